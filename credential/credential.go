@@ -22,6 +22,8 @@ const (
 	MaxUserLength  = maxFieldLength
 	maxFieldLength = 255
 	formatVersion  = 1
+	// escrowedEpochIDLength is the size of an EpochID that EscrowKey follows.
+	escrowedEpochIDLength = 32
 )
 
 // Errors that this package returns, possibly wrapped.
@@ -44,10 +46,20 @@ type Credential struct {
 	// RevocationCount is the account's revocation count at issuance.
 	RevocationCount uint64
 	// EpochID identifies the derivation epoch that SigningKey is derived from.
-	EpochID     []byte
-	SigningKey  []byte
+	EpochID    []byte
+	SigningKey []byte
+	// EscrowKey is empty, or the SigningKey of an earlier credential, whose private key all the user's devices have.
+	EscrowKey   []byte
 	IssuerKeyID KeyID
 	Signature   []byte
+}
+
+// GetEscrowKey returns the key to which members encrypt message keys while a leaf with c is evicted.
+func (c *Credential) GetEscrowKey() []byte {
+	if len(c.EscrowKey) > 0 {
+		return c.EscrowKey
+	}
+	return c.SigningKey
 }
 
 // Marshal returns the identity of the MLS basic credential:
@@ -59,10 +71,11 @@ type Credential struct {
 //	opaque  user<1..255>, epoch_id<1..255>, signing_key<1..255>
 //	opaque  signature[64]
 //
+// An epoch_id of 64 bytes is EpochID followed by EscrowKey, a form that release 0.2.0 accepts from other users.
 // The encoding is canonical: Parse accepts no other encoding of c.
 func (c *Credential) Marshal() []byte {
 	const maxHeaderSize = 1 + 4 + 2*binary.MaxVarintLen64 + 3
-	out := make([]byte, 0, maxHeaderSize+len(c.User)+len(c.EpochID)+len(c.SigningKey)+len(c.Signature))
+	out := make([]byte, 0, maxHeaderSize+len(c.User)+len(c.EpochID)+len(c.EscrowKey)+len(c.SigningKey)+len(c.Signature))
 	return append(c.appendSignedFields(out), c.Signature...)
 }
 
@@ -71,7 +84,7 @@ func (c *Credential) appendSignedFields(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, c.Epoch)
 	dst = binary.AppendUvarint(dst, c.RevocationCount)
 	dst = append(append(dst, byte(len(c.User))), c.User...)
-	dst = append(append(dst, byte(len(c.EpochID))), c.EpochID...)
+	dst = append(append(append(dst, byte(len(c.EpochID)+len(c.EscrowKey))), c.EpochID...), c.EscrowKey...)
 	return append(append(dst, byte(len(c.SigningKey))), c.SigningKey...)
 }
 
@@ -95,6 +108,9 @@ func Parse(identity []byte) (*Credential, error) {
 		return nil, fmt.Errorf("%w: identity of %d bytes does not decode", ErrMalformed, len(identity))
 	}
 	c.User, c.Signature = string(user), slices.Clip(input)
+	if len(c.EpochID) == escrowedEpochIDLength+ed25519.PublicKeySize {
+		c.EpochID, c.EscrowKey = slices.Clip(c.EpochID[:escrowedEpochIDLength]), c.EpochID[escrowedEpochIDLength:]
+	}
 	if err := c.validateFields(); err != nil {
 		return nil, err
 	}
@@ -122,6 +138,12 @@ func (c *Credential) validateFields() error {
 		if field.length == 0 || field.length > maxFieldLength {
 			return fmt.Errorf("%w: %s has %d bytes, expected 1 to %d", ErrMalformed, field.name, field.length, maxFieldLength)
 		}
+	}
+	isAmbiguous := len(c.EpochID) == escrowedEpochIDLength+ed25519.PublicKeySize
+	if isAmbiguous ||
+		len(c.EscrowKey) > 0 && (len(c.EpochID) != escrowedEpochIDLength || len(c.EscrowKey) != ed25519.PublicKeySize) {
+		return fmt.Errorf("%w: epoch_id has %d bytes and escrow_key %d, expected 32 each, or no escrow_key and not 64",
+			ErrMalformed, len(c.EpochID), len(c.EscrowKey))
 	}
 	if !utf8.ValidString(c.User) {
 		return fmt.Errorf("%w: user %q is not UTF-8", ErrMalformed, c.User)
@@ -151,7 +173,8 @@ func CheckSuccessor(previous, next *Credential) error {
 		return fmt.Errorf("%w: revocation count decreases from %d to %d",
 			ErrInvalidSuccessor, previous.RevocationCount, next.RevocationCount)
 	case next.Epoch == previous.Epoch && (next.RevocationCount != previous.RevocationCount ||
-		!bytes.Equal(next.EpochID, previous.EpochID) || !bytes.Equal(next.SigningKey, previous.SigningKey)):
+		!bytes.Equal(next.EpochID, previous.EpochID) || !bytes.Equal(next.SigningKey, previous.SigningKey) ||
+		!bytes.Equal(next.EscrowKey, previous.EscrowKey)):
 		return fmt.Errorf("%w: two different credentials have credential epoch %d", ErrInvalidSuccessor, next.Epoch)
 	}
 	return nil

@@ -88,6 +88,25 @@ func TestIssueRejectsInvalidUser(t *testing.T) {
 	}
 }
 
+func TestEscrowKeyHasOneEncoding(t *testing.T) {
+	issuer, claims := newTestIssuer(t, 1), newTestClaims()
+	claims.EscrowKey = bytes.Repeat([]byte{3}, 32)
+	issued, err := issuer.Issue(claims)
+	if err != nil {
+		t.Fatal(err)
+	}
+	parsed, err := newTestKeySet(t, issuer.PublicKey()).VerifyLeaf(issued.Marshal(), issued.SigningKey)
+	if err != nil || !reflect.DeepEqual(parsed, issued) {
+		t.Errorf("VerifyLeaf = %+v, %v, expected %+v", parsed, err, issued)
+	}
+	for _, sizes := range [][2]int{{64, 0}, {33, 32}, {32, 31}} {
+		claims.EpochID, claims.EscrowKey = make([]byte, sizes[0]), make([]byte, sizes[1])
+		if _, err := issuer.Issue(claims); !errors.Is(err, ErrMalformed) {
+			t.Errorf("epoch_id and escrow_key of %v bytes: error %v, expected ErrMalformed", sizes, err)
+		}
+	}
+}
+
 func TestCheckSuccessor(t *testing.T) {
 	for _, test := range []struct {
 		name      string
@@ -106,7 +125,8 @@ func TestCheckSuccessor(t *testing.T) {
 		previous, next := newTestClaims(), newTestClaims()
 		test.modify(&next)
 		if err := CheckSuccessor(&previous, &next); !errors.Is(err, test.expected) || next.Refreshes(&previous) != test.isRefresh {
-			t.Errorf("%s: error %v and refresh %t, expected %v and %t", test.name, err, next.Refreshes(&previous), test.expected, test.isRefresh)
+			t.Errorf("%s: error %v and refresh %t, expected %v and %t", test.name, err, next.Refreshes(&previous),
+				test.expected, test.isRefresh)
 		}
 	}
 }

@@ -92,7 +92,8 @@ func NewKeySet(keys ...ed25519.PublicKey) (*KeySet, error) {
 	set := &KeySet{keys: make(map[KeyID]ed25519.PublicKey, len(keys)), verified: verified}
 	for index, key := range keys {
 		if len(key) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("%w: issuer key %d has %d bytes, expected %d", ErrMalformed, index, len(key), ed25519.PublicKeySize)
+			return nil, fmt.Errorf("%w: issuer key %d has %d bytes, expected %d",
+				ErrMalformed, index, len(key), ed25519.PublicKeySize)
 		}
 		id := ComputeKeyID(key)
 		if existing, found := set.keys[id]; found && !existing.Equal(key) {

@@ -27,7 +27,30 @@ groups:
       - alert: KorvelDiskFull
         expr: korvel_shard_disk_full == 1
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} accepts no writes because its disk is almost full." }
+        annotations: { summary: "{{ $labels.instance }} has only the disk space that is reserved for revocations." }
+      - alert: KorvelStoreDamaged
+        expr: korvel_store_damaged == 1
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has a damaged file and is waiting to stop." }
+      - alert: KorvelRepeatedElections
+        expr: sum(rate(korvel_shard_leaderships_total[5m])) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Leaders have been changing for 30 minutes. Unless nodes are being restarted, check their links and disks." }
+      - alert: KorvelShardsFenced
+        expr: korvel_fenced_shards > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} leads shards that were rolled back and serve nothing." }
+      - alert: KorvelLedgerFailed
+        expr: korvel_ledger_failed == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot write to its ledger directory." }
+      - alert: KorvelLedgerCopyBehind
+        expr: min(korvel_ledger_copy_lag_seconds) > 60
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "No korvel backup ledger --follow has a current copy." }
       - alert: KorvelDiskSlow
         expr: rate(korvel_shard_log_sync_seconds_total[5m]) / rate(korvel_shard_log_syncs_total[5m]) > 0.05
         for: 10m

@@ -25,6 +25,9 @@ type Config struct {
 	Store store.Store
 	// SignIn is needed to enrol, link, recover and revoke.
 	SignIn SignInFunc
+	// ShowRecoveryCode is called if Recover needs approval, with the code to give to the help desk or to
+	// ApproveRecovery. Recover then waits, and signs in again. With nil it returns ErrApprovalRequired.
+	ShowRecoveryCode func(code string)
 	// Shared lets the devices of one process share public data. With nil, nothing is shared.
 	Shared *Shared
 	// IssuerKeys pins the keys that sign credentials. With nil, the device trusts the keys that the
@@ -38,7 +41,7 @@ type Config struct {
 	// value disables self-updates, including the one after joining.
 	SelfUpdateInterval time.Duration
 	// TakeoverTimeout is how long a sibling's refresh may make no progress before this device takes
-	// over. Zero means 1.5 s.
+	// over. After 10 times as long it stops waiting for other members too. Zero means 1.5 s.
 	TakeoverTimeout time.Duration
 	// MaxReplayRecords is the largest backlog that a refresh fetches before it commits, plus one
 	// record for every 8 members. With a larger one it resyncs first. Zero means 4; see
@@ -47,8 +50,8 @@ type Config struct {
 	// MaxLoadedGroups bounds the groups whose state stays in memory if there is a Store. Zero means
 	// 256. A higher value trades memory for refresh time; see journal/device-storage.md.
 	MaxLoadedGroups int
-	// DisableSharedRefresh makes this device leave a sibling's refresh alone until that stalls, and commit
-	// nothing for other members, for example on a metered link. See journal/shared-refresh.md.
+	// DisableSharedRefresh makes this device ignore the service's invitations to commit for other members, which
+	// slows their revocations. Set it on a metered link. See journal/replacement.md.
 	DisableSharedRefresh bool
 
 	// DeliverOwnMessages makes the device receive its own messages too, at their log position.
@@ -69,6 +72,7 @@ func (c Config) buildEngineConfig() deviceengine.Config {
 		Client:               c.Client,
 		Store:                c.Store,
 		SignIn:               c.SignIn,
+		ShowRecoveryCode:     c.ShowRecoveryCode,
 		IssuerKeys:           c.IssuerKeys,
 		KeyPackageCount:      c.KeyPackageCount,
 		SelfUpdateInterval:   c.SelfUpdateInterval,

@@ -27,13 +27,15 @@ func Enrol(ctx context.Context, config Config) (*Device, error) {
 }
 
 // Recover is Enrol for a user who has lost every device. It revokes them all, and resyncs each of
-// the user's groups in the background. Earlier messages are reported as gaps.
+// the user's groups in the background. Earlier messages are reported as gaps. For a week after a
+// report of theft or another recovery it needs approval: see Config.ShowRecoveryCode.
 func Recover(ctx context.Context, config Config) (*Device, error) {
 	return wrapDevice(deviceengine.Recover(ctx, config.buildEngineConfig()))
 }
 
 // Open resumes the device in config.Store and connects it. It does not wait for the network, and
-// loads a group's secrets and tree on first use.
+// loads a group's secrets and tree on first use. It returns ErrRevoked or ErrDeactivated if the device has
+// ever stopped with that error; call store.Erase then.
 func Open(config Config) (*Device, error) {
 	return wrapDevice(deviceengine.Open(config.buildEngineConfig()))
 }
@@ -66,6 +68,12 @@ func (d *Device) Disconnect() {
 // Close stops the device and waits until its state is durable.
 func (d *Device) Close() error {
 	return d.engine.Close()
+}
+
+// Erase closes the device and deletes its keys and unread messages from the store, which can then hold a new
+// device. Call it after ErrRevoked or ErrDeactivated. It does not revoke the device.
+func (d *Device) Erase() error {
+	return d.engine.Erase()
 }
 
 // Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A

@@ -18,6 +18,7 @@ var (
 	ErrNoKeyPackage       = deviceengine.ErrNoKeyPackage
 	ErrQuotaExceeded      = deviceengine.ErrQuotaExceeded
 	ErrInvalidArgument    = deviceengine.ErrInvalidArgument
+	ErrApprovalRequired   = deviceengine.ErrApprovalRequired
 	ErrUnknownLinkCode    = deviceengine.ErrUnknownLinkCode
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the
 	// Device; the store keeps its last consistent state.

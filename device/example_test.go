@@ -51,6 +51,25 @@ func Example() {
 	// 3 message "ama" "hello"
 }
 
+// Devices of one process can share a connection and a cache, and need no store.
+func ExampleNewShared() {
+	ctx, client, shared := context.Background(), dialService(), device.NewShared(1000)
+	defer client.Close()
+	var bots []*device.Device
+	for _, user := range []string{"bot1", "bot2"} {
+		config := device.Config{User: user, Name: "server", Client: client, Shared: shared, SignIn: cluster.SignIn(user)}
+		bot := requireValue(device.Enrol(ctx, config))
+		defer bot.Close()
+		bots = append(bots, bot)
+	}
+
+	group := requireValue(bots[0].CreateGroup(ctx))
+	requireValue(bots[0].AddMembers(ctx, group, "bot2"))
+	event := requireValue(bots[1].Receive(ctx))
+	fmt.Println(event.Kind, event.Sender)
+	// Output: joined bot1
+}
+
 func ExampleDevice_Revoke() {
 	ctx, client := context.Background(), dialService()
 	defer client.Close()

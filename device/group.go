@@ -68,9 +68,11 @@ func (d *Device) GetGroup(id GroupID) (state GroupState, err error) {
 	return d.engine.GetGroup(id)
 }
 
-// ListMembers returns the group's users in leaf order, or none while GroupState.NeedsResync is set.
+// ListMembers returns the group's users in leaf order, and then its evicted users, who also read the next message.
+// It returns none while GroupState.NeedsResync is set. A connected device asks the service for the evicted users,
+// and waits at most 5 s. Without an answer, it lists those that it has reported as MemberEvicted.
 func (d *Device) ListMembers(id GroupID) (users []string, err error) {
-	return d.engine.ListMembers(id)
+	return d.engine.ListReaders(id)
 }
 
 // AddMembers claims a KeyPackage of each user and adds them all in one commit.
@@ -84,7 +86,7 @@ func (d *Device) RemoveMembers(ctx context.Context, id GroupID, users ...string)
 }
 
 // ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
-// locked-out device does this by itself.
+// desynchronized device does this by itself.
 func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
 	return d.engine.ReplaceMembers(ctx, id, users...)
 }
@@ -98,8 +100,8 @@ func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
 
 // Commit applies change in one commit, which it builds again after each lost epoch race.
 //
-// Removing a user whose stale leaf the service evicted ends their right to rejoin, and needs no
-// commit. If that is all that change does, the Position is zero.
+// Removing a user whose stale leaf the service evicted ends their right to rejoin, which a separate
+// commit announces. If that is all that change does, the Position is zero.
 func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
 	return d.engine.Commit(ctx, id, change)
 }

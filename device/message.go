@@ -19,7 +19,7 @@ const MaxPlaintextBytes = deviceengine.MaxPlaintextBytes
 //	Sender       string
 //	Plaintext    []byte
 //	Changes      []MemberChange // of an EventMembersChanged; must not be modified
-//	Time         time.Time      // when the service accepted the commit that caused the event, or zero
+//	Time         time.Time      // when the service accepted the message or commit, or zero
 type Event = deviceengine.Event
 
 // EventKind says what an Event reports. Its String and text encoding are its name in snake case.

@@ -13,7 +13,7 @@ import (
 //	Commit             []byte // the MLSMessage
 //	EpochAuthenticator []byte // of the epoch that Commit starts
 //	Refresh, External  bool   // Refresh: Commit raises the revocation count of this user's leaf
-//	EpochID            []byte // this and the next two are set with ObservedGeneration
+//	EpochID            []byte // this and the next two are set with ObservedGeneration, and with an attempt that has a new leaf
 //	OperationType      uint8
 //	Generation         uint32
 type Observation = deviceengine.Observation

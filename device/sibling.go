@@ -35,6 +35,12 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	return d.engine.ApproveLink(ctx, code)
 }
 
+// ApproveRecovery lets the device that shows code recover the account within an hour. It needs a sign-in.
+// The recovery revokes this device too; ApproveLink adds a device without that.
+func (d *Device) ApproveRecovery(ctx context.Context, code string) error {
+	return d.engine.ApproveRecovery(ctx, code)
+}
+
 // ListDevices returns the user's linking, active and revoked devices.
 func (d *Device) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
 	return d.engine.ListDevices(ctx)
@@ -42,6 +48,7 @@ func (d *Device) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
 
 // Revoke revokes one of the user's devices, which needs a sign-in unless it is this one. It returns
 // once the revocation is recorded. The refresh runs in the background: see WatchRevocation.
+// Revoke, ListDevices and GetRevocation work even after the device has stopped with ErrStorage.
 func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {
 	return d.engine.Revoke(ctx, id)
 }

@@ -14,8 +14,9 @@ func (d *Device) ListMembershipChanges(ctx context.Context, id ID, since time.Ti
 	return d.engine.NewUndoClient(id, since).ListChanges(ctx)
 }
 
-// UndoMembershipChanges removes the added users of selected, which is part of the list for id and since,
-// and returns the new list. It skips a change that is not UNDOABLE. No member needs to be online.
+// UndoMembershipChanges undoes selected, which is part of the list for id and since, and returns the new list.
+// It removes added users and, unless since is zero, lets the users of an emptied group rejoin.
+// It skips a change that is not UNDOABLE. No member needs to be online.
 // After an error, some changes may be undone, and the call can be repeated.
 func (d *Device) UndoMembershipChanges(
 	ctx context.Context, id ID, since time.Time, selected ...*korvelv1.MembershipChange,
@@ -27,4 +28,10 @@ func (d *Device) UndoMembershipChanges(
 // make during the call.
 func (d *Device) UndoAllMembershipChanges(ctx context.Context, id ID, since time.Time) ([]*korvelv1.MembershipChange, error) {
 	return d.engine.NewUndoClient(id, since).UndoAllChanges(ctx)
+}
+
+// ListSentMessages returns, oldest first, the positions of the messages that the revoked device id sent from since on.
+// Each has the Group and Sequence of its Event. The list is complete once the revocation is acknowledged.
+func (d *Device) ListSentMessages(ctx context.Context, id ID, since time.Time) ([]*korvelv1.SentMessage, error) {
+	return d.engine.NewUndoClient(id, since).ListSentMessages(ctx)
 }

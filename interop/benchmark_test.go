@@ -96,7 +96,8 @@ func (m *korvelMember) runOperation(operation string, arguments payload) (result
 		config := &mls.Config{Identity: func(credential mls.Credential) []byte { return credential.Identity }, MaxPastEpochs: 3}
 		opened := requireValue(mls.OpenWelcome(arguments.parseMessage().Welcome, m.keyPackage.Ref(), mls.KeyPair{Private: m.secrets.InitKey}, nil))
 		tree := requireValue(mls.ParseTree(config, &opened.GroupInfo.Context, arguments.Tree))
-		m.group, err = opened.Join(config, tree, mls.KeyPair{Private: m.secrets.EncryptionKey}, mls.KeyPair{Private: m.secrets.SignatureKey})
+		m.group, err = opened.Join(config, tree, mls.KeyPair{Private: m.secrets.EncryptionKey},
+			mls.KeyPair{Private: m.secrets.SignatureKey})
 	case "create_commit":
 		commit := requireValue(m.group.Commit(mls.CommitOptions{OmitGroupInfo: true}))
 		m.group, result.Message = commit.Group, commit.Message.Marshal()

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -48,7 +49,9 @@ type bridge struct {
 	ownSequences []uint64
 }
 
-func (s *testService) signInFor(user string, action korvelv1.SignIn_Action, deviceKey []byte, revocationCount uint64) *korvelv1.SignIn {
+func (s *testService) signInFor(
+	user string, action korvelv1.SignIn_Action, deviceKey []byte, revocationCount uint64,
+) *korvelv1.SignIn {
 	signIn := &korvelv1.SignIn{Salt: suite.RandomSecret()[:16], RevocationCount: revocationCount}
 	signIn.IdToken = requireValue(s.cluster.SignIn(user)(s.ctx, korvelv1.ComputeSignInNonce(action, deviceKey, revocationCount, signIn.Salt)))
 	return signIn
@@ -58,7 +61,10 @@ func (s *testService) signInFor(user string, action korvelv1.SignIn_Action, devi
 // peer's signing key.
 func (s *testService) startBridge(implementation string) *bridge {
 	deviceKey := ed25519.NewKeyFromSeed(suite.RandomSecret())
-	b := &bridge{testService: s, peer: startPeer(s.t, implementation), session: s.client.OpenSession(implementation, deviceKey, transport.Handler{})}
+	b := &bridge{
+		testService: s, peer: startPeer(s.t, implementation),
+		session: s.client.OpenSession(implementation, deviceKey, transport.Handler{}),
+	}
 	creation := requireValue(virtualclient.CreateInnerGroup(suite.RandomSecret()[:16], deviceKey))
 	records := b.callService(&korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{
 		SignIn: s.signInFor(implementation, korvelv1.SignIn_ENROL, deviceKey[ed25519.SeedSize:], 0), DeviceName: "bridge",
@@ -89,7 +95,9 @@ func (b *bridge) uploadKeyPackage() {
 }
 
 func (b *bridge) createGroup() {
-	extensions := mls.Extensions{{Type: mls.ExtensionExternalSenders, Data: requireValue(b.session.WaitForHello(b.ctx)).ExternalSenders}}
+	extensions := mls.Extensions{
+		{Type: mls.ExtensionExternalSenders, Data: requireValue(b.session.WaitForHello(b.ctx)).ExternalSenders},
+	}
 	b.peer.runOperation("create_group", payload{Data: b.groupID[:], GroupExtensions: extensions.Marshal()})
 	exported := b.peer.runOperation("export_group_info", payload{})
 	b.callService(&korvelv1.Request{Body: &korvelv1.Request_CreateGroup{
@@ -182,11 +190,25 @@ func (b *bridge) fetchRecords() []*korvelv1.Record {
 	return b.callService(&korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{AfterSequence: b.cursor}}}).GetFetch().Records
 }
 
+// replacesUser reports whether record is a commit with a Replacement of user.
+func replacesUser(record *korvelv1.Record, user string) bool {
+	return len(record.Welcome) > 0 && slices.ContainsFunc(requireValue(mls.ParseMessage(record.Body)).Public.Commit.Proposals,
+		func(entry mls.ProposalOrRef) bool {
+			return entry.Proposal != nil && entry.Proposal.Type == mls.ProposalAdd &&
+				pendingchange.ReadUser(entry.Proposal.KeyPackage.Leaf) == user
+		})
+}
+
 // processLog passes the new records of other devices to the peer and returns the plaintexts.
 func (b *bridge) processLog() (plaintexts []string) {
 	b.t.Helper()
 	for _, record := range b.fetchRecords() {
 		if b.cursor = record.Sequence; slices.Contains(b.ownSequences, record.Sequence) {
+			continue
+		} else if b.peer.DerivationEpoch != nil && replacesUser(record, "kofi") {
+			request := &korvelv1.GetJoinRequest{MinSequence: record.Sequence}
+			join := b.callService(&korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}}).GetJoin()
+			b.peer.runOperation("follow_replacement", payload{Message: join.Message, Tree: join.Tree})
 			continue
 		}
 		for _, message := range slices.Concat(record.Proposals, [][]byte{record.Body}) {

@@ -107,6 +107,19 @@ func TestOtherImplementationsAreMembers(t *testing.T) {
 	t.Log("the phone revokes the laptop and refreshes the leaf")
 	requireValue(phone.Revoke(s.ctx, laptop.ID()))
 	requireValue(phone.WatchRevocation(s.ctx, laptop.ID(), nil))
+
+	t.Log("the phone replaces the other members' leaves, as a repair does")
+	for _, b := range bridges {
+		b.uploadKeyPackage()
+	}
+	requireValue(phone.ReplaceMembers(s.ctx, s.groupID, "openmls", "ts-mls"))
+	requireValue(phone.Send(s.ctx, s.groupID, []byte("repaired")))
+	for _, b := range bridges {
+		b.joinGroup()
+		if received := b.processLog(); !slices.Equal(received, []string{"repaired"}) {
+			t.Fatalf("%s received %q after its Welcome, expected the message", b.peer.implementation, received)
+		}
+	}
 	s.checkEpoch(phone, 1, bridges)
 
 	t.Log("the phone resyncs by external commit")

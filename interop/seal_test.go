@@ -11,9 +11,7 @@ import (
 
 func TestOtherImplementationsWorkInSealedGroups(t *testing.T) {
 	s := startService(t)
-	phoneConfig := s.buildDeviceConfig("kofi", "phone")
-	phoneConfig.Hooks.DelegateRefreshes = true
-	phone := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, phoneConfig)))
+	phone := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig("kofi", "phone"))))
 	ama := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig("ama", "laptop"))))
 	bridges := []*bridge{s.startBridge("openmls"), s.startBridge("ts-mls")}
 	requireNoError(t, ama.CreateGroupWithID(s.ctx, s.groupID))
@@ -43,14 +41,14 @@ func TestOtherImplementationsWorkInSealedGroups(t *testing.T) {
 	}
 
 	for _, isBehind := range []bool{false, true} {
-		t.Logf("Ama commits the refresh of a phone (behind: %t)", isBehind)
+		t.Logf("Ama commits the Replacement of a phone (behind: %t)", isBehind)
 		stolen := revokeNewDevice()
 		if isBehind {
 			requireValue(ama.UpdateLeaf(s.ctx, s.groupID))
 		}
 		phone.Connect()
 		if status := requireValue(phone.WatchRevocation(s.ctx, stolen, nil)); status.DelegatedCount != 1 {
-			t.Fatalf("status is %v, expected one delegated group", status)
+			t.Fatalf("status is %v, expected one replaced group", status)
 		}
 		checkDelivery()
 	}

@@ -109,10 +109,12 @@ func (b *siblingBridge) convertUpload(upload []byte, isFromOpenMLS bool) []byte 
 	const leafAndGenerationSize, suiteAndIndexSize = 8, 6
 	var epochID, position, infos, converted []byte
 	input := cryptobyte.String(upload)
-	isValid := wire.ReadVector(&input, &epochID) && input.ReadBytes(&position, leafAndGenerationSize) && wire.ReadVector(&input, &infos)
+	isValid := wire.ReadVector(&input, &epochID) && input.ReadBytes(&position, leafAndGenerationSize) &&
+		wire.ReadVector(&input, &infos)
 	for input = infos; isValid && !input.Empty(); {
 		var reference, suiteAndIndex, extensions []byte
-		isValid = wire.ReadVector(&input, &reference) && input.ReadBytes(&suiteAndIndex, suiteAndIndexSize) && (isFromOpenMLS || wire.ReadVector(&input, &extensions))
+		isValid = wire.ReadVector(&input, &reference) && input.ReadBytes(&suiteAndIndex, suiteAndIndexSize) &&
+			(isFromOpenMLS || wire.ReadVector(&input, &extensions))
 		if converted = append(wire.AppendVector(converted, reference), suiteAndIndex...); isFromOpenMLS {
 			converted = wire.AppendVector(converted, nil)
 		}

@@ -24,6 +24,7 @@ func startSiblingTest(t *testing.T) *siblingTest {
 	s := &siblingTest{testService: startService(t)}
 	config := s.buildDeviceConfig("kofi", "phone")
 	config.KeyPackageCount = -1 // The test decides whose KeyPackage Ama claims.
+	config.Hooks.DisableHedging = true
 	s.phone = s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, config)))
 	for range 2 {
 		linked := s.linkDevice(s.phone, config)
@@ -63,7 +64,8 @@ func (s *siblingTest) checkAgreement(group *bridge, expectedEpoch, revocationCou
 	for _, d := range []*deviceengine.Device{s.phone, s.colleague} {
 		requireNoError(s.t, d.SyncGroup(s.ctx, group.groupID))
 		if state := requireValue(d.GetGroup(group.groupID)); state.Epoch != expectedEpoch || !bytes.Equal(state.EpochAuthenticator, authenticator) {
-			s.t.Fatalf("%s has epoch %d and authenticator %x, expected %d and %x", d.User(), state.Epoch, state.EpochAuthenticator, expectedEpoch, authenticator)
+			s.t.Fatalf("%s has epoch %d and authenticator %x, expected %d and %x",
+				d.User(), state.Epoch, state.EpochAuthenticator, expectedEpoch, authenticator)
 		}
 	}
 }
@@ -125,7 +127,11 @@ func TestOpenMLSIsSibling(t *testing.T) {
 
 	requireValue(s.phone.Revoke(s.ctx, s.offlineDevices[0]))
 	revocationCount = s.waitForRevocation(s.offlineDevices[0])
-	runStep("OpenMLS follows the SDK's inner Remove and refreshes", followAccount)
+	epoch++ // OpenMLS has no generation ID after a Welcome, until a sibling commits.
+	runStep("OpenMLS follows the SDK's inner Remove, and joins by the Welcomes of its Replacement", func(group *bridge) {
+		followAccount(group)
+		group.submitCommit(payload{})
+	})
 
 	s.phone.Disconnect()
 	s.openMLS.revokeDevice(s.offlineDevices[1], revocationCount)

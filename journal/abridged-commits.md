@@ -40,3 +40,17 @@ It costs the committer one signature and 66 bytes, and the log 100 bytes and abo
 
 A device that applies an abridged commit has no digest of the log's bytes. The checker compares its epoch authenticator, which depends on them through the
 transcript hash, with those of the devices that have.
+
+## Two contents under one transcript hash
+
+The second signature only says that the committer claims this content and this transcript hash. A committer could sign a Remove by value in one form and by
+reference in the other, or other `authenticated_data`, and all members still reached one epoch authenticator.
+
+| Option | Assessment |
+|---|---|
+| Abridge only commits without proposals or `authenticated_data` | Not built. The abridged form could still omit what the complete one has |
+| Send the state of SHA-256 after the ciphertexts | Not built. The content precedes them, and nothing links it to that state |
+| A hash of the content in the committer's new leaf | Chosen. The tree hash covers it, and the service verifies it too. It adds 37 bytes to a leaf whose commit had six or more recipients |
+
+Ignoring the membership tag was also too broad. A removed member verifies no confirmation tag, so it had no proof of membership at all.
+It now checks the tag, and so does everybody for a commit without that hash.

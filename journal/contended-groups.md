@@ -1,5 +1,7 @@
 # Writers of contended groups on full links
 
+**Partly deleted in 0.3.0.** Carried changes have replaced these turns ([pending-changes.md](pending-changes.md)). The gateway's order remains.
+
 ## Problem
 In the fault test (`fault-test.md`), 295 calls timed out after 60 s at dee4a3c. All were in three groups of 200, which a revocation sealed about once a second, and in two small
 groups with several Adds and Removes a second. The guess was that a lagging sender never catches up with the Adds. A build that recorded every request showed other causes.

@@ -1,5 +1,7 @@
 # Delegating refreshes
 
+**Deleted in 0.3.0.** One Replacement for all groups took the role of these proposals ([replacement.md](replacement.md)). Invitations remain.
+
 ## Problem
 
 A refresh by commit costs the sibling about 6 KB and up to 5 ms for each group with a blank tree. A phone in 3,000 groups needs over 17 s for that, while

@@ -15,7 +15,8 @@ Each data node computes its own shards and each worker its own devices. Nothing 
   in the measured phase. The audit takes the first members from the plan, and the checker is unchanged.
 - Secrets depend on the issuer key, which workers need anyway to compute other users' credentials.
 - Machines must agree on KeyPackage lifetimes, so time is that of the cluster's certificate authority.
-- `mls` and `virtualclient` hand their constructors over through `internal/assembly`, and export none.
+- `mls` and `virtualclient` each export one `NewAssembler`, which needs a token of `internal/assembly`. They used to register their
+  constructors from `init` as `any`, which linked them into `korvel` (16 symbols). A build tag would hide the simulator from `go test ./...`.
 
 Tests compare the result with groups built by handshakes and with a population built through the API: equal tree sizes,
 commit sizes from every leaf, path keys, indexes and devices.

@@ -41,3 +41,14 @@ reports a short lifetime in a field of its own, which only an upgraded device re
 
 A user who never connects an upgraded device stays limited to the 83 days. The lifetime is signed with a key that only that user's
 devices hold, and RFC 9420 requires the inviter to check it.
+
+## A node's wrong clock
+
+Deletions then trusted one gateway's wall clock instead. With it 8 days ahead, a device deleted its idempotency keys and sent a message
+twice. With 90 days, it would delete derivation epochs. An account's leader likewise expired Welcomes for new devices and membership tombstones.
+
+| Option | Outcome |
+|---|---|
+| Delete only if the device's clock agrees | A device whose clock is behind never deletes a secret |
+| Count the device's own running time | A phone application runs for minutes a day |
+| A clock in the account's shard, advanced by measured time as in group shards | Chosen, for nodes and devices. It starts at the wall clock, so stored dates stay valid. It costs one command a minute for each shard, and downtime postpones deletions |

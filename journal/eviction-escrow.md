@@ -29,7 +29,7 @@ before the next message. The first sender of an epoch pays two more round trips.
 | 1 | 301 B | 1.1 KB | 0.11-0.15 ms | 1.3 ms | 0.11-0.15 ms |
 | 400 | 120 KB | 212 KB | 42-55 ms | 504 ms | 51-72 ms |
 
-`TestMeasureSendsAmongEvictedUsers` with `-evicted-count 400`, on a local cluster and 32 shared cores: in five epochs the first `Send` took 13-17 ms
+`TestMeasureSendsAmongEvictedUsers` of 5203d39 with `-evicted-count 400`, on a local cluster and 32 shared cores: in five epochs the first `Send` took 13-17 ms
 and the second 1.1-2.4 ms. All 400 users then read every message.
 
 The service's share was a surprise. It comes from converting keys and hashing the padding to the curve, and every refused sender paid it, so a node now caches the
@@ -46,13 +46,15 @@ lists. Padding to the limit of 32 devices would make all of this four times larg
   of a fetched page together.
 - **Random padding** would differ between two lists, and so reveal the real keys. It is derived from a service key and the user.
 
-## Limits
+## Limits of 0.2.0
 
 Recipients are the X25519 forms of the device keys, so devices enrolled earlier need no new key, but a deposit has no forward secrecy. Senders
 cannot verify the keys. A commitment to the device keys in the user's leaf was considered: it would enlarge every leaf, a thief could overwrite it, and a
-member who joins during the eviction never sees that leaf. `docs/security.md` states the consequence.
+member who joins during the eviction never sees that leaf.
 
 ## Checking the users
+
+This mechanism was deleted in 0.3.0. See [Verifying users and keys](#verifying-users-and-keys).
 
 At first the list held only keys, so a node could ask any sender for any epoch's keys, and only a log line showed it. Before escrow, reading a
 group took a commit. The list now names users. A device keeps 8 bytes for each removal that it has verified, refuses the users that contradict
@@ -91,3 +93,77 @@ A scratch build in which half of the devices declared no support had no gap in n
 - **A device linked before the rejoin** is not a recipient of any deposit. Adding it would close each group's epoch, so `ApproveLink` rejoins first instead.
 - **A reader that resumes** after an error starts with the deposit's ratchets. If one sender had over 16,384 delivered messages in that epoch, the rest was a gap.
   The reader then starts again at the eviction, and delivers nothing twice.
+
+## Verifying users and keys
+
+In 0.2.0 a proxy without any service key marked six records, named an invented user to a device that had joined by Welcome, and decrypted all six.
+
+| Way to bind the keys | Verdict |
+|---|---|
+| Each user signs a list of escrow keys | Needs new keys, verifiable padding and account state. An account that has not connected since the upgrade has no list |
+| A placeholder leaf instead of deposits | The evicting member knows its key, and other implementations would not add it |
+| An inner layer for the leaf's encryption key | Siblings cannot derive it once its operation secret is deleted |
+| An inner layer for the leaf's signing key | Chosen. Every leaf of every release has one, and the service needs no new state |
+
+The earlier table rejected the leaf's key because the thief holds it. That was the wrong guess: one key need not exclude both parties. A signed list is no
+stronger, because the service and the thief together could name the stolen device from it. In both designs a leaf whose signing key the siblings never had, after a hijack or a
+recovery, cannot vouch for them, so that period is now a gap.
+
+| Way to verify the users | Verdict |
+|---|---|
+| Only members who saw the eviction deposit | A repair leaves none |
+| Every commit carries a digest of the evicted users | Devices and the service must agree on the exact set, although a leave looks like an eviction and a resync knows nothing. Commits of other implementations and of 0.2.0 still need a replay |
+| A GroupContext extension | Other implementations would not update it, and an external commit cannot |
+| Replay the commits from the eviction to the device's own state | Chosen as the base, since it needs nothing of any committer. Alone it is unbounded, and ends with retention |
+| A member signs the leaves that it has verified | Chosen as the shortcut, after each commit and off the refresh's path |
+
+Attacks found on paper, each now a rule:
+
+- A signer that was once a member could vouch for a new name for ever. It must have a leaf in the deposit's epoch.
+- The service could replay an old attestation, or hide `cancel_rejoin`. The verifier applies all later commits, and the removal is announced in one.
+- A thief could announce removals that never happened, and so stop deposits unseen. The service refuses that commit.
+
+The history was at first served only to current members. The random lifecycle test showed that a sibling which returns after its user has left then loses
+the evicted period and all after it, so a former member now reads the commits of its own memberships.
+
+With both layers, a deposit for 400 users has 240 KB instead of 212 KB, and took the sender 30 to 34 ms in three runs of the benchmark above.
+The earlier times are from a busier machine, so they do not compare. The attestations and the replay have not been measured.
+
+Removing a recipient now closes the epoch without a stored deposit too. That changes what an old command does, so commands carry a rules version. It would also
+let an evicted user who links and revokes close epochs without end, so one eviction admits 64 devices.
+
+A wrong deposit still hides its epoch. Only a deposit by every sender, or one that every sender recomputes, prevents that, at the cost that the first table rejects.
+
+## A signing key of the thief's choice
+
+The inner layer was for the leaf's signing key. The service cannot tell whether siblings can derive a key that it certifies, so a thief could make the
+evicted period a gap, which 0.2.0 had delivered. `TestDepositOpensAlthoughTheThiefChoseTheSigningKeyOfTheLeaf` reproduces that.
+
+| Option | Verdict |
+|---|---|
+| Also encrypt to the user's previous leaf | The thief commits twice, or its leaf is the first one |
+| The depositor encrypts again to the leaf of the rejoin | The service can forge that leaf, and would read the past |
+| The credential has a hash of the device keys | A leaf is not updated by a link, and the service must keep every old list |
+| A key that changes with each link or revocation | An offline sibling that the thief's inner commit has desynchronized lacks it |
+| One key for the life of the inner group, which the issuer puts into each credential | Chosen. It adds 32 bytes to a leaf |
+
+The price is that every former device of the user has the inner key, not only the latest. That matters only together with the service.
+
+A device that lacks the key cannot be told from a thief who claims so. Each device therefore names the key while it is honest, and the key becomes
+mandatory once all have named the same one. That also covers siblings of 0.2.0 and of other implementations, which never name one. The key travels inside
+`epoch_id`, because 0.2.0 refuses a new credential version, even from a colleague.
+
+## Evictions older than the retention period
+
+A sender that had joined or resynced since an eviction needed an attestation or the commits. If the only signer had left or refreshed, and the commits had
+expired, the user got zeros. In a group of two, one resync of the colleague suffices.
+
+| Option | Verdict |
+|---|---|
+| Refuse to send | One absent user would block the group until somebody removes that user |
+| Leave the deposit to another member | There may be none who can verify |
+| The sender keeps the keys until the rejoin | It can verify no more then than now |
+| A commit that repeats the list before the evidence expires | It bounds the evidence, but an idle group commits nothing, so the service must hold it anyway. Not built |
+| The service holds the evidence while the eviction lasts | Chosen |
+
+Segments expire as whole files, so a group with an evicted user stores each commit a second time, in the state. That storage has no bound but the eviction's end.

@@ -2,7 +2,7 @@
 
 ## Problem
 Seals, evictions, ledgers and the new delivery path had been tested one at a time. `audit.toml` was extended to cover them together, without
-changes to the product by its author. **The test still fails: its last run has no violation, but 47 failed calls.**
+changes to the product by its author. **The test still fails: its two runs on the final code have no violation, but 836 and 10,323 failed calls** ([final check](#the-final-check-of-030)).
 
 ## Schedule
 Data nodes 1 to 6 form the zones {1, 4}, {2, 5} and {3, 6}, and node 7 is a gateway. Each has 4 cores. Seven workers have 8 cores each: four for siblings and
@@ -70,7 +70,7 @@ A call fails after 60 s. Most failures began between seconds 45 and 75, before o
 | 1 | Each leaf update needed an epoch of its own | `reservations.md` |
 | 2, 3 | Senders and committers lost every epoch of a busy group | `contended-groups.md` |
 | 2 | The lockout of 31 s: a deposed leader's heartbeat made a verified disk count as old | `old-disks.md` |
-| 4 | Revocations, about one a second, preempted ordinary requests nearly all the time | Preemption takes at most a tenth of the time |
+| 4 | Revocations, about one a second, preempted ordinary requests nearly all the time | Preemption took at most a tenth of the time, and was later deleted |
 | 4 | Gateways started the newest request first, so old ones expired | They start the oldest call first |
 | 4 | A catch-up that the quorum needed waited in the bulk lane | `old-disks.md` |
 | 5 | Acknowledgements waited 1 to 3 s behind fetched records, on one socket from the leader to each gateway | Calls with large replies have a lane of their own |
@@ -80,13 +80,137 @@ A call fails after 60 s. Most failures began between seconds 45 and 75, before o
 
 The failed steps of run 4 were control probes so late that their sender had been revoked meanwhile. The simulator now accepts that one error.
 
-## What remains
+## What remained in 0.2.0
 - **One Add in run 9** lost every epoch for 60 s, in a small group that is offered about 9 commits a second and takes one or two on full links.
 - **One eviction with a sibling online**, in run 9. That sibling's first commits came 4.2 s after a report in second 96, and it lost an epoch in ten groups.
   We did not trace the delay.
 - **Reconnects: 46 of the 47 failures of run 9.** The simulator reconnects a device only when it has no call in flight, and counts a failure if that
-  takes 60 s. No request is sent. A device's calls overlap for that long if it is busy or its group stays sealed. The rule is unchanged.
-- **Segments.** A replica that lacks segments does not lead. Node 2 applied the log, deleted the records and then had to download them again
+  takes 60 s. No request is sent. A device's calls overlap for that long if it is busy or its group stays sealed. That rule has since been replaced: see [checker-coverage.md](checker-coverage.md).
+- **Segments.** A replica that lacked segments did not lead, a rule that 0.3.0 deleted. Node 2 applied the log, deleted the records and then had to download them again
   as segments, which did not finish while the links were full. Copying for two replicas at a time did not change that. It could build them from its own records.
 - **Latency on full links.** In run 9 the probe's median reached 8 s and its maximum 32 s. Its p99 was normal at seconds 116 and 167, where the goals are
   108 and 166. One lockout in that period took 5.4 s, where the goal is 3.
+
+## Release 0.3.0
+The schedule is unchanged. Devices now reconnect with calls in flight, and a revocation causes a [repair](group-repair.md) wherever its device had committed.
+One run each, with no violation; runs 12 to 17 had AVX-512. The counts vary widely between runs, so one run proves little, and no change was measured by itself.
+
+| Run | Code | `segment_age` | Failed calls: in the five hot groups; elsewhere | Slowest lockout |
+|---|---|---|---|---|
+| 10, 11 | 203d89c. The reports are lost | 5 min; 10 s | 4,777 and 1,513 in all | |
+| 12 | 18d5517 | 5 min | 884; 0 | 10.3 s |
+| 13 | Repairs preempt turns and are all leased; replies pass downloads | 10 s | 932; 1,337 | 12.7 s |
+| 14 | Shorter repairs; a held Update blocks no message; rates follow sessions | 10 s | 364; 520 | 11.8 s |
+| 15 | Joins are shared; conflicts do not close windows; siblings hedge | 10 s | 9; 0 | 12.0 s |
+| 16 | b40353f: a message accompanies its deposit; the link's window tolerates more jitter | 10 s | 79; 3 | 13.2 s |
+| 17 | The same | 5 min | 257; 0 | 12.9 s |
+
+One of runs 10 and 11 also had a failed step: an undo's accomplice had no epoch to test. It did not recur and is unexplained.
+The port of the schedule to [virtual time](virtual-time.md) passed at 18d5517, so it could not show the causes. The histories of five busy groups did:
+
+| Run | Observation | Change |
+|---|---|---|
+| 12 | Hot groups accepted almost no message from second 56 to 124. A message needs the seal's end, then a repair, then a deposit, all before the next seal a second later | [group-repair.md](group-repair.md), [pending-changes.md](pending-changes.md) |
+| 12 | Turns, refusals and claimed KeyPackages waited up to 5 s for the link, in one queue with trees and fetched records | Large reads have their own queue. The oldest reply then waited 1.1 s at most |
+| 13 | Two gateways returned in second 92 with a rate of records near zero. All follow the same lag, so each served 103 sends a second while another served 2,036 | The rate scales with the sessions. In run 14 the rates still differed fourteenfold for some seconds |
+| 14 | The two busiest small groups remove their own senders. Each `Send` of a removed user then asked for a join, one after another, more slowly than new calls began | Calls share an attempt. 100 sends had made 100 requests |
+| 14 | Commits expired after 10 s in idle gateways. First attempts that waited 2 s for a turn had closed the shard's window | Conflicts are no samples |
+
+**Wrong guesses.** I took the 104,000 `GetJoin` calls of run 12 for what filled the links. They were 5 of 117 MB/s; nine tenths were pushes. I then took the
+siblings' commits in hot groups for self-updates, which the simulator turns off.
+
+**What remains.** The 9 messages of run 15 began around second 50, shortly before the links filled. On full links a round trip takes seconds, and a hot group is open for less than that
+between two seals. Since that run, a message [accompanies its deposit](pending-changes.md#the-deposits-round-trips). Since run 17, siblings
+[verify commits](group-repair.md), which avoids some of the repairs.
+
+## The check at b40353f
+A model that did not write the service or the device engine ran it at b40353f, on separate machines. Its only changes to the product were one fix of a gap's
+end and two faster commands. Runs 16 and 17 were planned together, and the load generators were saturated at times.
+
+| | Run 16 | Run 17 | Restore | Upgrade from 0.1.0 | From 0.2.0 |
+|---|---|---|---|---|---|
+| Observations checked, with no violation | 23 million | 23 million | 461,000 | 453,000 | 465,000 |
+| Revocations; groups, all verified | 172; 23,014 | 172; 23,047 | 11; 1,383 | 11; 1,389 | 11; 1,389 |
+| Failed calls | **82** of 724,000 | **257** of 717,000 | 0 of 19,000 | 0 of 19,500 | 0 of 19,500 |
+| Slowest lockout; seal; revocation, s | 13.2; 12.7; 35.6 | 12.9; 16.1; 35.0 | 1.9; 1.6; 22.1 | 0.2; 0.2; 20.8 | 0.3; 0.3; 20.8 |
+| Slowest send in a sealed group, s | **77** | **77** | 26 | 6.0 | 5.6 |
+
+No step or probe failed, and all shards were healthy at the end. Runs 16 and 17 served 97% and 96% of the offered messages, and fenced no shard. The slowest revocations wait for a sibling that
+returns after 20 to 25 s. Run 15's count of 9 did not repeat; these runs cannot tell variance from an effect of the two later changes. We did not trace their failures.
+
+The last three runs had 400 users, 300 messages a second, three data nodes of 2 cores and one worker. For the restore, all nodes were killed 10 s after a backup under load,
+and served again 3 s later. For an upgrade, the old release created the cluster and saved its population. The new one then ran the workload on those data and
+ledger directories and device states. Its simulator was built without the comparison of the saved parameters, which have gained keys.
+
+The only gaps of runs 16 and 17 were `hijacked_leaf`, 81 and 266 messages. Latency was normal 19 s after the restore. In the upgrades, no device of an old release stayed connected.
+
+## The final check of 0.3.0
+A model that wrote none of the code made two runs on separate machines, with the workload, seed and schedule unchanged. **Run 19 has the final code. Neither passes, because calls failed.**
+The scripts were written again, and build the population through the API; how runs 16 and 17 built it is not recorded. Faults began within 2 s of their times.
+
+| | Run 18 | Run 19 |
+|---|---|---|
+| Commit; `segment_age` | 4d5d9fe; 10 s | 3bb92a8; the default |
+| Hosts have AVX-512 | Yes | No |
+| Observations checked, with no violation | 23.1 million | 22.7 million |
+| Revocations; groups, all verified; evictions | 172; 23,025; 1,631 | 172; 23,026; 1,639 |
+| Failed calls | **51** of 723,000 | **836** of 718,000 |
+| Of those, in the five hot groups: sends; leaf updates | 51; 0 | 576; 256 |
+| Offered messages served | 97% | 96% |
+| Slowest lockout; seal; revocation, s | 12.7; 13.6; 40.3 | 12.7; 14.4; 28.4 |
+| Slowest sibling until it could use all its groups, s | 82 | 85 |
+| Sends in sealed groups: median; p99; maximum, s | 3.3; 29; 72 | 4.0; 42; 98 |
+| Messages in gaps: `hijacked_leaf`; `malformed_commit` | 275; 11 | 79; 123 |
+| Saturated workers of seven; p99 of an operation's late start, ms | 5; 152 | 6; 852 |
+
+No step or probe failed. At the end all 25 shards were healthy, and none was fenced. The slowest siblings were offline for the first 25 s.
+
+**The failed calls** began in seconds 59 to 70 of run 18, and 44 to 72 of run 19. Those outside the hot groups were in one small group.
+
+- We traced three senders of run 18. With a second or more for each attempt, they were refused for a repair, an old epoch, a missing deposit or a used generation until
+  the next seal. Some attempts took over 10 s while others of the same device took one.
+- The group with 40 commits a second had 42 and 466 of the failures. It accepted no message for 38 and 40 s from about second 92, and in run 19 also for 45 s from second 45.
+- Reports that the full links had delayed then arrived together: 54 in seconds 103 to 129 of run 18. So that group stayed sealed after the limit ended.
+- After node 2's old disk, node 1 led 13 of the 25 shards as the links filled. In second 80 it still led 7 in run 18, and 10 in run 19.
+
+**We do not know why run 19 is worse** than run 17, which had 257 failures with the same setting. Its hosts lacked AVX-512, and the counts vary widely. But it is also the only run with
+the changes to restarts and invitations, and leaderships returned later: nodes 1 and 4 led 7 shards in second 54 of run 18, and one in run 19. A regression is not excluded.
+
+**Run 20** added the missing case, the final code with `segment_age` of 10 s, on hosts with AVX-512. An author of the code ran the same scripts. It had no violation in 20.0 million
+observations and no failed step. All 22,960 groups were verified, the only gaps were 133 of `hijacked_leaf`, and the cluster ended healthy. The slowest lockout, seal and revocation
+took 16.0, 16.0 and 39.0 s. But **10,323 calls failed**, 3,601 of them outside the hot groups.
+
+| | Run 18 | Run 20 |
+|---|---|---|
+| Acknowledgement p50 before the first fault, ms | 26-33 | 69-100 |
+| Node 1: mean log sync in its first 80 s, ms | 2.5 | 16.9 |
+| Node 1: wait for a processor in seconds 58 to 98, ms | 0-1 | 3-49, with 1.3 of 4 cores used |
+| Acknowledgement p50 in seconds 76 to 96, s | 0.6-1.4 | 4.8-7.1 |
+
+Node 1's host was slow, and the node gave up its shards before the traffic began. It took them back, and led up to 9 while the links were full. We infer that this caused the failures, and did
+not trace it. To look for a regression, both builds ran `full-links.toml` side by side on 16 cores each, with seeds 901 to 903. Neither had a violation, and they do not differ beyond the seeds' variation.
+That workload has kills on full links, but no old disk or lost zone, so it does not settle the question.
+
+| | 4d5d9fe | Final code |
+|---|---|---|
+| Deliveries a second | 13,057; 16,945; 19,358 | 18,023; 13,696; 19,362 |
+| Failed calls | 111,693; 105,358; 99,755 | 100,867; 114,149; 100,651 |
+| Slowest revocation, s | 3.7; 2.6; 2.2 | 3.0; 2.9; 2.8 |
+
+| The README and the docs promise | Checked by | Result |
+|---|---|---|
+| P1 to P8 through kills, partitions, a lost zone, full links, old and empty disks and power losses | Run 19 | Held |
+| The same with segments | Run 20 | Held |
+| P9, and that devices converge after a restore | `restore.toml` at 3bb92a8, once, **on one machine**. On separate machines last at b40353f | Held in 160,000 observations, with no failed call |
+| Data of 0.1.0 and 0.2.0 opens with no manual step | The upgrades under load, **last at b40353f**. Member rows and device stores have gained fields since | Held then |
+| An evicted user reads every message after a return | Run 19 | Held: no gap was unexplained |
+| An undo removes the thief's accomplice | Six thefts in run 19 | Held |
+| A repair is skipped only for commits that a sibling has verified | **Reading only**: the workload has no `selective_commit` | See below |
+| The service limits a `Send`'s wait for stale leaves to 15 s, which does not bound the `Send` | `sealed_send_ms` | **Not shown.** It includes outages, repairs and full links |
+| When links are full, revocations go first, and ordinary calls can time out | Run 19 | Both happened. The slowest delivery took 68 s |
+
+**Verification by siblings** was reviewed before it was merged. An ephemeral key depends on the context, the recipient's key and the plaintext, so a retry or a restored store repeats one only
+with an identical ciphertext. Its seed derives from the same secret as the path. An abridged or unverified commit of a sibling, or an omitted epoch, restarts the range. The review found one older defect:
+a thief's Welcome can omit the path secret, and a commit without a path then exempted its victim from the repair. 4d5d9fe fixes that.
+
+Not covered here: recovery approvals, receipts, ledger damage and the bindings, which have [tests of their own](checker-coverage.md#can-the-tests-of-the-fixes-fail); and every figure for speed.

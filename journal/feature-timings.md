@@ -87,3 +87,37 @@ and the background window runs 128 tasks. A larger window was not tried: it boun
 
 A rebuild takes 11 round trips, and was left alone. In one run, while the load average rose from 10 to 270, the first two sends after the restore
 took 13 and 6 s, and sending to every group 96 s. Eight later runs of those two sends stayed under 1 s, and the cause was not found.
+
+## Release 0.3.0
+
+The same benchmarks, once each, with a load average of 40 to 45 on 32 cores. `Send`, the woken phone, the lists and the undo are within 1.5 times
+the figures above. New or slower:
+
+| ms | 150 groups | 3,000 groups |
+|---|---|---|
+| List a revoked device's messages, one in each group | 82 | 398 |
+| Rejoin every group after an eviction, and read a message from escrow in each | 1,773 | 13,869 |
+| `backup restore` of three nodes | 446 | 1,252 |
+
+A search among 10,000 users took 58 to 97 ms. The commands ran against `korvel dev` on loopback, with a load average of 130 to 330, once each.
+The thief had sent a message in every group, added a user to a tenth of them and emptied another tenth. One colleague was online.
+
+| Command, with the start of its process, ms | 150 groups | 3,000 groups |
+|---|---|---|
+| `device approve` | 433 | 2,363 |
+| `device revoke`, until done | 393 | 3,343 |
+| `device messages`; `admin messages` | 186; 95 | 1,268; 408 |
+| `device changes`; `undo --all` | 142; 389 | 276; 776 |
+| `device sync` that rejoins the emptied groups | 261 | 2,541 |
+| `admin approve-recovery`; from then until `device recover` ends | 67; 637 | 58; 1,402 |
+| `device erase` | 56 | 198 |
+
+The two worst were older commands. `ListMembers` now asks the service for evicted users, and `device groups` called it for one group at a time,
+which would take 150 s for 3,000 groups at a 50 ms round trip. `device receive` synchronized the disk once for each event. Three alternating runs:
+
+| 3,000 groups, ms | Before | After |
+|---|---|---|
+| `device groups`, with 256 concurrent calls | 7,457; 7,845; 7,080 | 703; 1,258; 620 |
+| `device receive` of 7,571 events, acknowledged 256 at a time | 12,715; 15,653; 12,004 | 728; 809; 611 |
+
+An application that lists the members of every group pays the same request for each.

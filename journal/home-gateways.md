@@ -19,7 +19,7 @@ share for 10 minutes, so a zone's loss moves only its own devices.
 ## What it cost
 
 Figures are from `workloads/zone-loss-small.toml` before its faults, one run each. It has one organization on six gateways, where
-homes can save no copies. The saving with many organizations has not been measured.
+homes can save no copies. [controllers.md](controllers.md#home-gateways-and-lazy-commits) has the saving with many organizations.
 
 | | MB/s between nodes |
 |---|---|

@@ -16,8 +16,9 @@ had a device that was linked in between. Both reported a gap.
 A first refusal pauses nothing, because in most groups the second attempt succeeds. A pause has a fixed length, which the
 sender derives from its round trip, so an accepted message does no extra work on the leader. Each pause is followed by as
 much time without one. A member who abuses pauses can therefore take only half of the time of ordinary commits.
+That rationing and the extensible pauses below are deleted: an epoch now has one pause ([pending-changes.md](pending-changes.md)).
 
-`go test ./internal/deviceengine -run MeasureSends -add-count 250 -v` offers 25 Adds a second for 10 s, while four senders send
+At 5203d39, `go test ./internal/deviceengine -run MeasureSends -add-count 250 -v` offers 25 Adds a second for 10 s, while four senders send
 one message after another. Three runs each, on 32 cores with a load average of 70 to 100:
 
 | Design | Round trip | Messages | Median | Maximum | Adds a second |

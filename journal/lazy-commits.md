@@ -44,3 +44,4 @@ within 1.9 s each, and those 2 s had -13,000, 35,000 and 38,000 more deliveries 
 
 Releasing 2 MB/s plus a sixteenth would have kept commits held for minutes, and a device that moves downloads all of them at once. With [abridged commits](abridged-commits.md) the
 share is 8 MB/s plus a quarter. A released commit waits up to 750 ms for another write to its connection. That saving was not measured by itself.
+[controllers.md](controllers.md#home-gateways-and-lazy-commits) compares the result with pushing every commit at once.

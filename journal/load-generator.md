@@ -44,7 +44,7 @@ calls, messages and commit-only backlogs in weighted turns. Three alternating ru
 | 49322e4 | 2.16, 2.07, 2.10 | 94, 86, 70 | 410, 385, 279 | 1,058, 1,193, 1,095 |
 
 Revocations were 20% slower, and we did not establish why. The worker now runs at a lower CPU priority than the
-siblings. That, batches of up to 8 jobs and a GC target of 400% (13% of the worker's time before, 8% after) were not
+siblings. That, batches of up to 8 jobs (later deleted) and a GC target of 400% (13% of the worker's time before, 8% after) were not
 timed apart.
 
 ## `headline.toml` on one machine is still saturated
@@ -142,3 +142,28 @@ its time writing to SQLite and 29% on records; preparing statements once removed
 The first organization of `peak.toml` has 42 to 48% of the deliveries' cost, but had 30% of the workers, because set-up counted for half.
 It now counts for a fifth, and the other organizations keep enough workers for their connections. Rounding shares to whole workers
 had given some 16,000 devices and others 10,700, so a boundary now moves by at most an eighth of a share.
+
+## Cost of a connection
+One worker ran 4,000 users of `peak.toml` with 6,489 connections, the same rates for each user, messages of up to 8 KB and no revocation. Single runs
+on a shared machine.
+
+| | `GOMAXPROCS=32`, 60 s | `GOMAXPROCS=4` and 11 GiB, 340 s |
+|---|---|---|
+| Cores, for 16,000 deliveries a second | 3.4 | 2.0, with 5.6% of the operations late |
+| Share of the scheduler, MLS decryption, the connections' readers | 18, 22, 23% | 9, 23, 29% |
+| Live heap for each connection, near the end | 290 KB | 490 KB |
+
+The connection itself is under a tenth of that heap. The rest is 150 groups: 80 KB of entries, about as much of MLS state, and secret trees that
+grow with each new sender of an epoch, to 110 KB. Resident memory is three times the live heap because of the GC target, so a worker that reaches its
+memory limit is not thereby short of memory.
+
+Two changes were timed side by side at half that size, on three seeds:
+
+| Version | Worker cores |
+|---|---|
+| Before | 1.28, 1.50, 1.16 |
+| The worker's sockets use `rawsocket` | 1.29, 1.42, 1.13 |
+| Also, the SDK's WebSocket read buffer has 256 bytes instead of 4 KiB | 1.19, 1.42, 1.15 |
+
+Together they save 1 to 7%, which is near the noise. No item of the profile would halve a worker. The 205 core-hours of a peak run are 746 cores
+for 16.5 minutes, of which 6 are measured, so the time for which machines are held matters more.

@@ -184,7 +184,7 @@ Server cores at 40,000 messages a second, `benchmarks/throughput` with 10,000 gr
 |---|---|---|---|
 | None | 4.08, 3.87, 3.74 | 10.3-10.7 | |
 | The pacing grid, so a batch forms only while a round is in flight | 8.01, 7.98, 7.81 | 3.9-4.5 | Yes |
-| Paced reads | 4.43, 5.05, 4.24 | 8.8-9.1 | Yes |
+| Paced reads | 4.43, 5.05, 4.24 | 8.8-9.1 | Later deleted |
 | `rawsocket` | 4.09, 4.70, 3.97 | 10.4-10.9 | Yes |
 
 169307f took 3.86, 2.88 and 3.28 cores in the same runs.

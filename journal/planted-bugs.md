@@ -64,6 +64,50 @@ after 12 s. Without a defect it shows no violation.
 Sending probes right after the seal would catch the second row. They were not added: with no sibling online they would
 cause evictions in groups that the workload leaves idle.
 
+## Replacements and carried changes
+
+The model that planted these wrote neither path. Each row is one run on a heavily loaded machine, built with `go build -overlay`.
+"Contended" has 150 users, 60 commits a second of which 90% are Adds and Removes, mostly in a few groups, and four users in
+100 groups who each report two thefts 150 ms apart. Without a defect it shows no violation.
+
+| Planted bug | Workload | Violations |
+|---|---|---|
+| A Replacement takes its keys from generation 20 of the previous derivation epoch | `smoke.toml` with one sibling | 111 of P3, one for each replaced group |
+| The same with generation 700 | The same | **None at first.** The search for a Replacement ended at generation 64, and a user's first KeyPackages take only a few |
+| The uploader deletes the Replacement's seed at once | `smoke.toml` | 45 of P7 |
+| The next seal does not void a Replacement, and the service records its leaf with the next revocation count | Contended | 3 of P2, 737 of P3, 1,569 of P8 |
+| Only the first half of that | Contended; and 500 groups with 300 to 700 ms between the thefts | **None at first.** Colleagues commit within milliseconds, so we infer that no such commit began after the second acknowledgement. `TestNextSealVoidsAReplacement` fails |
+| Events name the committer as the author of a carried change | Contended | 49 of P1 |
+| Any carried change completes all of a device's waiting calls | Contended | 230 of P1 |
+| A carried Add is not recorded in the added user's account | Contended | 252 of P4, 252 of P7 |
+| A change is carried after its author's revocation | Not run: the simulated thief leaves no change waiting | `TestRefusedEditFailsNoOtherChange` fails |
+
+Both misses were then planted again, by the model that changed the checker:
+
+| Planted bug | Change | Violations |
+|---|---|---|
+| Keys from generation 700; from 20 | A Replacement has its own budget of trials, and up to 2,048 generations. The sibling's commits could also use up the shared budget, after which only the named generation was tried | 69; 49 of P3, one for each replaced group |
+| The next seal does not void a Replacement | `late-replacements.toml` in virtual time | 16 of P2, in each of three runs |
+
+No search covers all 2^32 generations. A defect that takes an unrelated one above the bound is still missed.
+
+The second defect needs two conditions: a colleague slower than the second report, and no new Replacement, since a leader refuses any but the latest offer.
+So the workload delays the colleagues' commits and kills the sibling. Delaying all devices by 400 ms did not work, because it also made the administrator's report take 2.8 s.
+
+## Hedged commits, and messages with their deposit
+
+One run each. "Hedged" is `smoke.toml` with one sibling at 120 ms and 8 Mbit/s, where about a third of the hedges lose. Neither workload has a violation without a defect.
+
+| Planted bug | Workload | Violations |
+|---|---|---|
+| A hedge takes its keys from the previous derivation epoch | Hedged | 110 of P3 |
+| The service acknowledges a hedge that lost | Hedged | 102 of P1, 45 of P3, 96 of P4, 159 of P7 |
+| The sibling applies a hedge that lost | Hedged | 62 of P1, 54 of P3, 54 of P4, 201 of P7 |
+| Two hedges share a generation | Hedged | **None at first.** Generations were recorded only where they were taken, and leaf keys differ by group. With each commit's generation recorded too, 75 of P4 |
+| A message that waited for its deposit is acknowledged but not logged | `second-theft.toml` | 169 of P7 |
+| The service trusts `deposit_version`, and the SDK omits the deposit | The same | 285 of P7 |
+| A sender deposits for an earlier epoch's recipients without asking | The same | 39 of P8 |
+
 ## Still missed by the simulator
 
 | Planted bug | Runs | Caught by |

@@ -1,5 +1,7 @@
 # What fills the links after a zone's loss
 
+Delegation, which this entry mentions, was deleted in 0.3.0 ([replacement.md](replacement.md)).
+
 ## Problem
 
 Revocations survived full links, but ordinary traffic did not recover. In `zone-loss.toml` on separate machines, gateways sent

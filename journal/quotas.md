@@ -1,5 +1,7 @@
 # Quotas
 
+Delegation, which this entry mentions, was deleted in 0.3.0 ([replacement.md](replacement.md)).
+
 ## Problem
 
 One user could fill the disks, or take all 32,768 group slots of another. A thief who made 800 groups of 500 colleagues from
@@ -28,6 +30,18 @@ applied, and a final refusal would say that it was not.
 
 The daily quota alone lets one user fill another's slots in 36 days. A count for each inviter would add a row to every join, so
 an account attributes only the slots beyond 4,096. A leave frees the slot but keeps the leaf in the index, since the leaf still needs its refresh.
+
+## Deposits
+
+With 1,000 evicted users a deposit has about 530 KB, so 511 epochs used up an honest sender's day, and the SDK then retried for hours.
+
+| Option | Verdict |
+|---|---|
+| Deposits are free | A commit of 1 KB would buy a stored deposit of any size |
+| A sender reuses its wrapped keys in later epochs | Each rejoin changes the recipients, which is when deposits are frequent. It also needs a row that outlives epochs |
+| Charge the message keys, which the sender chooses, in full, and the rest at 1/32 | Chosen. That allows about 14,000 such deposits a day (calculated), and bounds an abuser at 32 quotas |
+
+The SDK now returns `ErrQuotaExceeded`. The code on the wire stays `OVERLOADED`, and an earlier transmission's unknown outcome stays in the error.
 
 ## First measurements
 
@@ -88,16 +102,16 @@ The last column includes other changes to the scheduler and to conflicts.
 - Hundreds of delegations failed at once, and each conflict carried up to 32 KiB and 256 bytes a member of a backlog that the phone
   then discarded. It now carries a whole backlog of about a resync's size, or nothing. That took the last row to 45.3 s.
 - A phone that had learnt from a conflict that its leaf was replaced still fetched the backlog, 19 MB in all.
-- Where it had not, it would replay every group up to the hijacking commit. It now resyncs after 32 such replays. This and the
+- Where it had not, it would replay every group up to the hijacking commit. It then resynced after 32 such replays, and now does after 8. This and the
   previous fix were measured only together.
 
 The last row downloads 42 MB, so it is at the limit of the link. A replaced leaf whose user has a new credential costs the
 full 280 bytes. If that held for all 188,000, the download alone would exceed 60 s. Credentials change about monthly, and a thief cannot
 change a colleague's.
 
-## Larger groups still break P3
+## Larger groups
 
-The benchmark's first sizes, with a mean of about 190 members, ran again at b3f9b2d. One run each, three at a time on 32 cores:
+The benchmark's first sizes, with a mean of about 190 members, broke P3 in release 0.2.0. One run each, three at a time on 32 cores:
 
 | Groups | Flood | Done |
 |---|---|---|
@@ -108,4 +122,54 @@ The benchmark's first sizes, with a mean of about 190 members, ran again at b3f9
 | 3,000 | `padded_leaves` | **78.6 s** |
 | 3,000 | `replaced_and_padded` | **97.6 s** |
 
-The commits alone take 47 s of the uplink (calculated), which leaves 13 s for what a flood adds. This is not fixed.
+The commits alone take 47 s of the uplink (calculated), which leaves 13 s for what a flood adds. With no flood the phone now takes
+53.7 s, so the download and the processor must hide behind the upload. The worst flood, `replaced_and_padded`, after each change; single runs
+on a busy machine:
+
+| Change | Done |
+|---|---|
+| Release 0.2.0 | 98 s |
+| A quota of replaced leaves (80,000 a day), a leaf of at most 1 KiB and a GroupInfo of at most 512 bytes | 69 to 73 s |
+| Replacements instead of delegation. The phone now spent 24 s on backlogs of groups of over 512 members, which it then discarded | 80 to 82 s |
+| That rule for large groups deleted; also the order by size deleted | 150; 140 s, on a saturated machine |
+| A download holds one slot for each 64 members, and 8 failed replays end replaying: by size; by ID | 69.8; 70.1 s |
+| No verification of the leaves' signatures in a resync | 55.8 and 57.3 s |
+
+- Deleting the rule first made things worse. The window counted requests, so it queued 70 s of large downloads, and the acknowledgements
+  of the uploads waited behind them.
+- The order by size gained nothing once downloads were weighted, and is deleted with the rule for the busiest groups.
+- At 70 s the phone's two cores were the limit, and leaf signatures took 43% of them. The service can prune those leaves anyway, and the device
+  discards the resync's result and validates the whole tree before it uses the epoch.
+- `replayed_backlog` then took 75.7 s: backlogs of a quarter of the tree are 60 MB. The limit is now an eighth, and that flood, refitted
+  to the new limit, takes 54.9 s. A stale sibling in a large group resyncs sooner as a result, which was not measured separately.
+
+All floods with these changes, one run each. The load average was 75 to 205, and the timed part had scheduling priority:
+
+| Flood | Done, s |
+|---|---|
+| `none` | 53.7 |
+| `large_backlog_size_1`, `_20`, `_2000` | 54.4, 56.1, 58.1 |
+| `replayed_backlog`, `conflict_backlog`, `resync_and_backlog` | 54.9, 55.3, 55.3 |
+| `tree_sized_backlog` | 56.3; 70.1 in a run at a load average of 415 |
+| `hijacked_leaves`, `padded_leaves` | 54.7, 54.5 |
+| `replaced_leaves`, `replaced_and_padded` | 57.5, 55.8 |
+
+A flood therefore adds at most 4.4 s. The margin to 60 s is the user's own: 570,000 leaves of blank trees are what 8 Mbit/s carries in that time.
+
+Four rows were repeated after the reporter's [hedges](replacement.md#hedges): 53.0 s with no flood, and 56.1 to 58.1 s with the three slowest.
+
+## With colleagues online
+
+The same groups with 30% of the colleagues' devices connected, one run each at a load average of 50 to 120. The goal is 3 s.
+
+| Flood | Done, s |
+|---|---|
+| `none` | 3.6 |
+| `large_backlog_size_1`, `_20`, `_2000` | 5.3, 2.4, 3.4 |
+| `replayed_backlog`, `conflict_backlog`, `resync_and_backlog`, `tree_sized_backlog` | 2.8, 2.9, 3.7, 2.9 |
+| `hijacked_leaves`, `padded_leaves` | 7.7, 7.2 |
+| `replaced_leaves`, `replaced_and_padded` | 9.0, 17.4 |
+
+With no flood, the phone's cold start and report took 1.1 s, and the colleagues' one process then used 29 s of CPU, 41% of it for encryption. The other rows were
+not traced. We infer that after a hijack or a replacement of leaves, the colleagues must first process that commit or join again. Without scheduling
+priority, at a load average of 140 to 260, four of these took 6.5 to 23 s.

@@ -1,5 +1,7 @@
 # A recall of hundreds of devices
 
+Delegation, which this entry mentions, was deleted in 0.3.0 ([replacement.md](replacement.md)).
+
 ## Problem
 
 `recall.toml` revokes 400 users of one organization at once, which makes 40,000 leaves stale in about 12,800 groups (calculated). It took 13.1 s

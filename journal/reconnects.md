@@ -18,7 +18,7 @@ it turned a kill into a collapse. This sequence is inferred from metrics and pro
 
 79,000 of 1.44 million authentications succeeded, and latency never recovered. Isolation now means that the peer
 transport hears nothing from most peers, which load does not cause. Those requests get `OVERLOADED`, and a client that
-left a node for its refusals stays longer on the next. In the rerun only the partitioned node announced isolation.
+left a node for its refusals stayed longer on the next, which a fixed wait later replaced. In the rerun only the partitioned node announced isolation.
 
 Three nodes on one core with 6,775 devices did not reproduce the loop. There a partition, 6 s after another node's
 restart, cost 19 s before these changes, and 10 and 8 s after them.

@@ -1,5 +1,7 @@
 # Creating each commit just before it is sent
 
+**Partly deleted in 0.3.0.** The window remains, for the groups in which nobody commits a Replacement ([replacement.md](replacement.md)). The order by activity and size is gone.
+
 ## Problem
 
 `phones.toml` took 26.5 s against a roofline of 17.1 s, and the last few groups of a fast refresh took a tenth of its time.

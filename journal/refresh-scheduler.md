@@ -1,5 +1,7 @@
 # The sibling's scheduler
 
+**Partly deleted in 0.3.0.** The state machine remains. Delegation, its pace and the order by size are gone ([replacement.md](replacement.md)).
+
 ## Problem
 
 The refresh was a dispatcher goroutine, three semaphores and a dozen atomics, so no test could choose an interleaving. It also had no

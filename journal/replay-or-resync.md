@@ -1,5 +1,7 @@
 # Replay or resync for a lagging sibling
 
+**Partly deleted in 0.3.0.** Groups of over 512 members no longer have a rule of their own, and a refresh never submits an Update proposal.
+
 ## Problem
 
 A sibling that is behind must refresh 3,000 groups. It can fetch and apply each backlog and then commit (replay), or replace
@@ -46,7 +48,7 @@ replays up to the service's limit, because a resync cannot share its epoch with 
 At 8 missed commits per group, the limit in records alone took 19.4 MB and 3.7 s, and the limit in bytes 9.2 MB and 2.4 s. Compressing
 the pruned tree accounts for 1.2 MB of that.
 
-Since a resync downloads only a [patch](quotas.md#tree-patches), the limit is a quarter of the pruned tree plus 2 KiB.
+Since a resync downloads only a [patch](quotas.md#tree-patches), the limit is an eighth of the pruned tree plus 2 KiB. It was a quarter in 0.2.0.
 
 On an idle 32-core machine, 60,000 missed commits took 2.01 s and 600,000 took 2.08 s (one run each).
 

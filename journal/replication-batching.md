@@ -100,8 +100,8 @@ on a wall-clock grid makes it wait once. A prototype with fixed settings, 30,000
 | 8 ms and 2 cores per node | 2.9 | 13.0, 35.0 |
 | No pacing, 2 cores per node | 4.2 | 6.9, 40.1 |
 
-6 ms is the longest period within the p99 goal of 20 ms; it doubles the median. Paced reads help only
-connections that carry many sessions. The stages are 1.5 ms apart instead of the prototype's 1 ms,
+6 ms is the longest period within the p99 goal of 20 ms; it doubles the median. Paced reads, since deleted, help only
+connections that carry many sessions, and were later deleted. The stages are 1.5 ms apart instead of the prototype's 1 ms,
 because Go's timers can be 1 ms late and a request that misses a stage waits a whole period. Replies and
 log writes wait a twelfth of a period. That gained nothing here, and is meant to bound their rate when
 replies complete one by one or clocks disagree.

@@ -1,5 +1,8 @@
 # Reservations and held proposals
 
+**Partly deleted in 0.3.0.** A reservation is now called a commit lease. Refreshes no longer collect proposals ([replacement.md](replacement.md)), and carried changes
+have replaced the turns of Adds and Removes ([pending-changes.md](pending-changes.md)).
+
 ## Problem
 
 A refresh is a commit, and one commit wins each epoch. A sibling whose round trip is longer than the

@@ -17,7 +17,7 @@ Other groups' latency is the probe's, over the 200 sends in the second after a r
 
 ## Causes
 
-**Preemption.** The sends that had stalled for 235 to 423 ms all waited for their gateway's window, which the revocation had shrunk. dba669e
+**Preemption**, which was later deleted. The sends that had stalled for 235 to 423 ms all waited for their gateway's window, which the revocation had shrunk. dba669e
 spares a short backlog. On other machines the p99 was then 152, 56, 54 and 43 ms, and with blank trees 88, 106, 52 and 46 ms.
 
 **Garbage collection.** The remaining slow sends waited for the log of one leader at a time, for about 0.1 s. Go's execution traces placed a

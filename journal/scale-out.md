@@ -37,6 +37,8 @@ with 10 leaderships each of 29. Measured on the cores that they may use, they re
 
 ## Balancing
 
+Balancing by load is deleted ([controllers.md](controllers.md)).
+
 Moving leaders alone is too little, since every replica pays for storage. `load_balancer.go` moves
 leaderships first and then follower replicas, and records each move as an offset, so that balancing by
 count does not undo it. In the model of its test (24 nodes, a quarter at half speed, 4% noise), the
@@ -65,7 +67,28 @@ Fewer pairs of failed nodes then cost a shard its quorum. In exchange, a failed 
 
 We expected less CPU, and could not show it. Twelve one-core nodes at 12,000 messages/s, sharing 6 cores of a loaded machine with the generator, took
 364, 337 and 348 µs per message with triples and 375, 348 and 320 without, alternating. Forwarded requests still connect all pairs.
-Throughput on separate machines has not been measured again. Balancing by load and added nodes can still split a triple.
+Throughput on separate machines has not been measured again. Added nodes can still split a triple.
 
 A founder recomputes the first placement from the topology, so a changed tie-break could have given a shard two sets of first voters.
 The topology records which one its cluster uses.
+
+## One machine
+
+Release 0.3.0 was measured only on one idle machine of 32 virtual cores without AVX-512 IFMA. Each node was pinned to one core, and the generator to the others:
+
+```sh
+go run ./throughput -nodes $N -cores 1 -shards $((2*N)) -groups $((5000*N)) -in-flight $((2048*N)) \
+  -connections $((8*N)) -rates 0 -zipf 0.7 -warmup 3s -duration 6s
+```
+
+| Nodes | Thousand messages/s, three runs | Share of linear | CPU for each message, µs |
+|---|---|---|---|
+| 3 | 61; 84; 88 | | 43; 32; 30 |
+| 6 | 96; 113; 126 | 80; 67; 71% | 51; 47; 42 |
+| 12 | 139; 166; 189 | 57; 49; 53% | 73; 63; 54 |
+| 24 | 189; 252; 244 | 39; 37; 35% | 111; 81; 83 |
+
+Every message was read back. The goal, now 85%, is missed. Nodes were 83 to 90% busy at every size, so the loss is in the cost of a message.
+These figures do not compare with the 63% above, and we did not separate their causes. All nodes share one disk, memory and last-level cache, and the host's cores may be
+hardware threads. A one-core node also serves a quarter as many requests over the same number of peer connections: with 24 nodes it forwards under three requests
+to each peer in a period of 6 ms (calculated). Clients that dial the node of a group's leader would avoid the forwarding, but a device has one connection for all its groups.

@@ -43,11 +43,21 @@ Holding the send itself in the leader would save the sender a round trip. But th
 a timeout would show the service another ciphertext. So the refusal is immediate, and the sender waits in `await_unseal`. The refusal has already
 told the account, so the extra round trip overlaps the sibling's.
 
-Commits that remove a member are not held back for a working sibling, although they can cost it an epoch. A removal is as urgent as a
+Since 0.3.0 a seal holds back no commit ([pending-changes.md](pending-changes.md)). Before that, commits that remove a member were not held back for a working sibling, although they can cost it an epoch. A removal is as urgent as a
 refresh, and a lost race still ends in a reservation.
 
 The hourly budget counts the time for which a sender was really waiting, and goes into the member's row after each 6 s of that, so a new leader forgets less than that. Counting from the
 report to done, in the account, was rejected: one revocation without a sibling would use up the budget in groups where nobody had waited.
+
+Three members who each linked and revoked every 8 s blocked a sender for 207 s: each revocation counted as progress, and each member had a budget.
+One message now waits 15 s in total.
+
+| Option | Verdict |
+|---|---|
+| Fail the send after 15 s | The abusers still silence the group |
+| Evict every stale leaf after 15 s | Evicts an honest user who was revoked a moment earlier |
+| Measure the wait in the leader alone | In a busy group some sender always waits, although each message passes quickly |
+| The sender reports its total, which the leader caps by what it has seen. After 10 s, each user gets a third of the remaining time, and at least 0.5 s | Chosen. Only more than four different users, each revoked just as the previous one is evicted, exceed the limit, by up to 0.75 s each |
 
 ## Measurements
 

@@ -33,6 +33,10 @@ A quorum syncs the file before the command that deletes the rows is proposed.
 **A missing segment must not stop a refresh.** A replay that needs one is answered like a backlog above the
 replay limit, so the sibling resyncs.
 
+**A leader reads a missing segment from another replica.** At first such a replica did not lead. On full links its copies never finished, so
+the other nodes led its shards too ([fault-test.md](fault-test.md)). Building the file from the replica's own records would save the second transfer,
+but would not help one that received a snapshot or lost a file. A remote scan covers all three, in pages of 64 KiB.
+
 ## Rebuild time
 
 `benchmarks/throughput -rates 4000 -bytes 2000 -cores 2 -groups 20000 -warmup 1s -rebuild-after 35s`, with
@@ -44,6 +48,17 @@ busy 32-core machine, at the default transfer rate:
 | 0.2 GB | 2.5 s | 1.0 s | 2.6 s |
 | 0.6 GB | 7.0 s | 0.9 s | 6.0 s |
 | 1.7 GB | 17.3 s | 0.9 s | 14.6 s |
+
+Release 0.3.0 voted after 0.8, 4.0 and 0.9 s with those three histories. The second run had a load average of up to 190; repeated, it took 1.0 s.
+
+## Freeing the disk
+
+`-retention 150s` reports a node's disk every 30 s while 0.6 GB of messages expire. In the first run the last segment stayed for 66 to 96 s too long. The shard's clock
+advanced by the whole seconds of an interval of 1.5 s, so it ran at two thirds of the real rate. The default interval is a minute, and the tests' was a second, which hid that.
+The interval is now truncated. In two further runs the segments were gone in the first sample that came over 2 s after the expiry, at 18 and 32 s.
+
+The state held 45 MB of live rows, and stayed at 45, 239 and 107 MB in the three runs. A forced compaction waits until half of the store is deleted, and for 50 times the duration of the
+previous one; we did not establish which of the two applied. So an idle node can keep copies of archived records beyond their retention, until writes cause compactions.
 
 ## CPU
 

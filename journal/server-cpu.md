@@ -72,3 +72,46 @@ phase on the shared machine, against 6% without one. a21f654 also has unrelated 
 With the traffic mix of `peak.toml`, cut to 2,000 users in groups of up to 60, 2,000 messages/s and 100 commits/s, three nodes on the shared machine used 2.43, 2.68, 2.48 and
 2.42 cores against 2.81, 2.73, 2.65 and 2.53 without the kept changes, alternating. The acknowledgement p99 was 557, 32, 28 and 25 ms against 70, 31, 38 and 125; we did not
 establish the cause of the outliers.
+
+## Release 0.3.0: fewer shards
+
+A data node also pays for each gateway and shard: a gateway reads each shard's stream every 10 ms. The large runs had six group shards for
+each node. `benchmarks/delivery` with `delivery/data-nodes.toml` and `-cores 3` is one triple of the peak's nine nodes, with a third of the messages and all
+27 gateways. Its caches are warm and it has no commits. An idle machine of 32 cores without AVX-512 IFMA; the first two rows alternated, with three seeds:
+
+| Messages/s | Group shards | Gateways | Cores of the 3 data nodes | Cores of the gateways | Acknowledgement p50; p99, ms |
+|---|---|---|---|---|---|
+| 13,333 | 18 | 27 | 4.26; 3.92; 3.89 | 9.72; 9.39; 9.00 | 7.7-10.2; 24-41 |
+| 13,333 | 6 | 27 | 3.48; 3.53; 3.32 | 8.22; 8.42; 7.82 | 7.6-8.2; 23-27 |
+| 13,333 | 3 | 27 | 3.93 | 8.28 | 6.3; 26 |
+| 13,333 | 6 | 12 | 3.17 | 5.10 | 5.1; 12 |
+| 6,667 | 6 | 27 | 2.60 | 6.06 | 8.5; 14 |
+| 20,000 | 6 | 27 | 4.36 | 9.47 | 8.2; 32 |
+| 26,667 | 6 | 27 | 4.44 | 10.18 | 8.5; 35 |
+| 40,000, overloaded | 6 | 27 | 4.64 | 11.67 | 705; 9,437 |
+
+A line through the rows with 6 shards and 27 gateways is 0.7 cores for each node and 95 µs for each message. We did not establish what limited the last row.
+Stream reads count towards the request rate that selects the [pacing](replication-batching.md#one-period-for-the-whole-node) period, so the row with 3 shards
+probably had shorter rounds. With 12 gateways each was busier and delayed its pushes longer: the delivery p99 rose from 40 to 135 ms.
+
+We chose two shards for each node, the fewest that let a failed node's leaderships spread over both others. A shard then has three times the rate, so a replica keeps
+twice as many events for gateways that are behind. Six nodes instead of nine would save about 1.6 cores (calculated), but their links would [bound a revocation](replacement-cost.md#the-links).
+
+On separate machines, with a third of the peak, 9 gateways and 18 group shards, one data node's process used 2.1 cores, and its machine 2.9. Its profile has no large part:
+
+| Peer connections | Pebble's flushes, compactions | Scheduler | Apply: groups | Apply: accounts | Memtable | Commits on the leader | Collector | Raft, log | Sends on the leader | Streams |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 12% | 12% | 10% | 10% | 6% | 4% | 9% | 7% | 7% | 3% | 4% |
+
+Point reads are 9% of it, nearly all for commits and accounts. Sends read the store only for a duplicate check that the cached fingerprints do not cover, which is 1.2%.
+
+## Release 0.3.0: other changes
+
+Each followed a profile. Their separate gains were not kept, except as quoted. [replacement-cost.md](replacement-cost.md) measures those that concern commits.
+
+| Change | What the profile or trace had shown |
+|---|---|
+| Idle groups stay [encoded in the cache](server-memory.md) | A leader read three rows for most messages to quiet groups |
+| A stream's topics are an open hash table | A leader looks up every event for every gateway |
+| The scans of one snapshot share an iterator | Opening tables was half of the time in which a new leader fills its cache |
+| Log segments are recycled once every replica has their entries | A new node appended to fresh files for its first 640 MB. Each sync then also wrote metadata, and took twice as long on a busy disk |

@@ -1,5 +1,7 @@
 # One sibling refreshing, or all of them
 
+**Deleted in 0.3.0.** Siblings no longer divide the groups, because other members commit a Replacement ([replacement.md](replacement.md)). The takeover remains.
+
 ## Problem
 
 A refresh of 3,000 groups is bound by one device's cores and uplink, while its siblings are idle. A device does not know which

@@ -1,5 +1,7 @@
 # Where a revocation's time goes
 
+Delegation, which this entry mentions, was deleted in 0.3.0 ([replacement.md](replacement.md)).
+
 ## Problem
 
 A user in 3,000 groups took up to 1.7 s in `headline.toml` on separate machines, no less than with 169307f. We assumed that the uplinks or the

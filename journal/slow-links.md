@@ -38,6 +38,8 @@ those reads. The window is now suspended while the gateway does not read.
 
 ## Pings
 
+In 0.3.0 the gateway keeps this delay and sends [heartbeats](heartbeats.md). A device pings only a node that is late.
+
 A ping after each gap of 2 s is 0.17 a second for a device that gets 0.34 records a second (calculated). The delay now doubles with each ping
 and shrinks with each push. In virtual time that gives 0.032 pings a second at that rate, 0.057 at 2.8 records a second and 0.053 for an idle
 device. With a bound of 20 s for all devices, the 99th percentile of them left a silent zone after 18.7 s, so one with a recent push waits at most 9 s.

@@ -49,6 +49,6 @@ No other node became slow in those runs, nor any node in the overloads of [tripl
 With a tenth of its *traffic* as bandwidth, a node on one machine lost its elections before the detector fired, and latency was normal after 6 s.
 
 The first two runs showed another cause of uneven leaderships. The load balancer took the emptied node for an idle one, and gave it 12 of 25
-on its return. A slow node now reports no utilization.
+on its return. A slow node then reported no utilization, and the load balancer was later deleted.
 
 Moving clients off a node whose pushes lag ([push-bytes.md](push-bytes.md)) is deleted. With it, `zone-loss.toml` on separate machines was normal after 36 s, and without it after 18.

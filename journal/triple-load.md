@@ -67,7 +67,7 @@ The *Cores* set-up serves 42,500 messages a second without request windows (41,8
 Neither meets both goals. A revocation's first request waits for the queue that large batches need, so its floor is the idle time plus the target. We kept the throughput.
 After an overload of 10 s, the median latency was normal within 2 s. With three nodes on one core the minimum windows alone hold about 1 s of work, and revocations took 2 to 6 s.
 
-Preemption was wrong twice. With up to half of the time, it turned the short backlogs of the fault test into thousands of failed calls. And in `headline.toml` it delayed messages by up to 0.4 s
-behind a backlog that the revocation itself had caused. It now takes a tenth of the time, and only from a backlog that has lasted 1 s.
+Preemption is deleted ([controllers.md](controllers.md)). It was wrong twice. With up to half of the time, it turned the short backlogs of the fault test into thousands of failed calls. And in `headline.toml` it delayed messages by up to 0.4 s
+behind a backlog that the revocation itself had caused. It then took a tenth of the time, and only from a backlog that has lasted 1 s.
 
 An administrator's revocation travelled in the class of messages, and so waited for full links. Reading the code found that, and no run.

@@ -39,6 +39,32 @@ accomplice's invitee. Such a user is listed as undoable.
 Requiring a revoked device keeps a thief from undoing what the owner's phone did. An owner whom a colleague has removed needs
 an administrator. Otherwise an expelled accomplice could revoke a device of their own and act on the group again.
 
+## A leaf without a member
+
+The last member's leave or deactivation ended the membership at once, and the account then no longer covered the leaf. An evicted
+user could rejoin and send before reading the Remove proposal, and the stolen keys decrypted that. Committing the proposal after a
+revocation even turned the former member into an evicted one. That membership now ends as an expulsion, which already seals. The leader
+marks it in the command, so that a log entry of release 0.2.0 applies as it did.
+
+## An emptied group
+
+A thief removed everybody from 150 groups and left, in 0.6 s. No member was left to add anybody.
+
+| Option | Result |
+|---|---|
+| The first user who returns adds the others from a list of the service | One commit, and offline users miss nothing. But a proxy could name any user, and the Add would be an honest member's. Not built |
+| Every removal by the device is undoable | A user who once left could revoke a device and return among members who never agreed. Not built |
+| Removed users count as evicted, with escrow | Members would deposit keys for users whom they saw a member remove. Not built |
+| Removed users may join by external commit, only if every remaining leaf stems from the device or from this undo | Chosen. It costs one commit for each user |
+
+Accounts and devices see the state `EVICTED`, so they need no new one. Accounts order reports by sequence, so the reinstatement
+repeats the proposal to remove the last leaf, which gives it a sequence of its own. Users who have already returned do not count as
+remaining members, because a selection of more than 24 changes takes several requests.
+
+If the thief stays, the owner adds everybody again. Exempting only the removals by the revoked device needed a field in each member's row,
+and missed those by an accomplice. Instead, no former member is charged. Replacing a leaf was already free and causes the same work, and the byte
+quota bounds both. The price is that a thief can bring a group's former members back for free.
+
 ## Measurement
 
 One accomplice in 3,000 groups, through the SDK, three local nodes with `GOMAXPROCS=3` on an overloaded machine, three runs:

@@ -13,7 +13,7 @@ deliveries and a falling number of sessions, and data nodes at their connection 
 3. Connected clients then found their own node silent, and dialled too.
 4. After its homes a client tried every other node, which had to verify its 150 groups.
 
-A gateway now accepts 250 on each core and skips a connection that is already closed. A client stays among its homes for two rounds. We tried no other rate.
+A gateway then accepted 250 on each core and skipped a connection that was already closed. That backlog is deleted ([recovery.md](recovery.md)). A client stays among its homes for two rounds. We tried no other rate.
 A limit on concurrent handshakes would adapt to the processor, but covers only the key exchange, which is under half of a connect.
 
 | | 30% of the peak, cc9c25e | 10%, 3b59cca's delivery path | 15%, 070e0d9 |
@@ -45,7 +45,7 @@ The goal of 5 s after the return is missed. The four remaining links have about 
 go back, which takes 5 s by itself, and meanwhile feed two more gateways. The clients need about 3 s to leave them.
 
 - **Leaderships.** I expected the slowest deliveries to come from uneven clients. The sessions were within 3% of even. The balancer had moved leaders by CPU, so one node sent
-  25 MB/s to its peers and two others 2. Once a link has been full, leaderships are balanced by count, and no replica moves for load.
+  25 MB/s to its peers and two others 2. Once a link has been full, leaderships are balanced by count, and no replica moves for load. Balancing by load was later deleted.
 - **The return.** A healed node refuses clients until it has reached its peers, and a refusal quadrupled the client's period. The clients took over 12 s to return, and now take 4.
 - **Catch-up** for a preferred leader shares the lane of the streams, and took 30% of the full links. With all of it in the bulk lane, followers in `zone-loss-small.toml` lagged to the end.
 

@@ -40,7 +40,9 @@ func (g *Group) Encrypt(plaintext, authenticatedData []byte, options EncryptOpti
 	if err := g.public.checkCompleteTree(); err != nil {
 		return nil, nil, err
 	}
-	content, err := g.signContent(FramedContent{AuthenticatedData: authenticatedData, ContentType: ContentApplication, Application: plaintext}, &options)
+	content, err := g.signContent(FramedContent{
+		AuthenticatedData: authenticatedData, ContentType: ContentApplication, Application: plaintext,
+	}, &options)
 	if err != nil {
 		return nil, nil, err
 	}

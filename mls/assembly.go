@@ -9,7 +9,11 @@ import (
 	"korvel.example/korvel/mls/wire"
 )
 
-func init() { assembly.MLS = assembler{} }
+// NewAssembler is for Korvel's simulator. Other modules cannot call it.
+func NewAssembler(token assembly.Token) assembler {
+	token.Require()
+	return assembler{}
+}
 
 // assembler builds groups without handshakes or validation. See package assembly.
 type assembler struct{}
@@ -31,10 +35,10 @@ type groupAssembly struct {
 	public     *PublicGroup
 }
 
-// StartGroup returns a *groupAssembly with blank parents. The tree retains the encodings that getLeaf returns.
+// StartGroup returns a group with blank parents. The tree retains the encodings that getLeaf returns.
 func (assembler) StartGroup(
 	config *Config, options CreateOptions, leafCount int, getLeaf func(index int) (*LeafNode, []byte),
-) any {
+) *groupAssembly {
 	nodes := make([]*treeNode, 2*leafCount-1)
 	for index := range leafCount {
 		leaf, encoding := getLeaf(index)

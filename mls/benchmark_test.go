@@ -190,7 +190,9 @@ func BenchmarkMembersOfOneProcess(b *testing.B) {
 				for range messageCount {
 					sender, encrypted, err := members[random.IntN(memberCount)].Encrypt(make([]byte, 400), nil, EncryptOptions{})
 					requireNoError(b, err)
-					decryptTime += advanceMembers(b, members, sender, func(member *Group) (*Group, *Decrypted, error) { return member.Decrypt(encrypted.Message) })
+					decryptTime += advanceMembers(b, members, sender, func(member *Group) (*Group, *Decrypted, error) {
+						return member.Decrypt(encrypted.Message)
+					})
 				}
 			}
 			receiptCount := float64(b.N * (memberCount - 1))

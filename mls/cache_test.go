@@ -59,3 +59,13 @@ func TestCacheSharesOnlyEqualLeaves(t *testing.T) {
 	leaf.EncryptionKey = invertLastBit(leaf.EncryptionKey)
 	requireEqualBytes(t, "other leaf with the same signature", cache.internLeaf(leaf, leaf.Marshal()), leaf.Marshal())
 }
+
+func TestSignatureCacheHoldsOnlyKeyPackageSignatures(t *testing.T) {
+	config := newTestConfig()
+	config.SignatureCache = NewCache(64)
+	g := newTestGroup(t, ciphersuite.Default(), config, 4)
+	count := config.SignatureCache.signatures.insertionCount.Load()
+	if count != 2*3 || config.SignatureCache.FindTree(g.server.Context()) != nil {
+		t.Fatalf("the cache has %d signatures, expected two for each of three KeyPackages, and no tree", count)
+	}
+}

@@ -15,6 +15,7 @@ import (
 // therefore signs a second time, with the same key: the FramedContentTBS without any encrypted path secret,
 // followed by the new confirmed transcript hash. The receiver checks its path secret against the signed public
 // keys. The confirmation tag, which depends on the old init secret, replaces the membership tag.
+// commit_binding.go makes the content of both forms equal.
 
 const abridgedCommitLabel = "Korvel AbridgedCommitTBS"
 
@@ -27,7 +28,7 @@ type Abridgement struct {
 }
 
 // WithAbridgement returns a copy of m that ProcessCommit treats as an abridged commit. A member needs
-// Config.AcceptsAbridgedCommits for that.
+// Config.MinAbridgedRecipients for that.
 func (m *Message) WithAbridgement(abridgement Abridgement) *Message {
 	return &Message{Public: m.Public, abridgement: &abridgement}
 }
@@ -43,7 +44,7 @@ func (s *CommitSummary) ListPathRecipients() (recipients []NodeIndex) {
 // GetLeaf returns the leaf that n denotes, unless n is a parent.
 func (n NodeIndex) GetLeaf() (_ LeafIndex, isLeaf bool) { return n.firstLeaf(), n.level() == 0 }
 
-// SignAbridgedCommit returns the signature that [AbridgeCommit] needs for result, a commit of g.
+// SignAbridgedCommit returns the signature that [AbridgeCommit] needs for result, an abridgeable commit of g.
 func (g *Group) SignAbridgedCommit(result *CommitResult) ([]byte, error) {
 	content, err := marshalAbridgedTBS(result.Message.Public, g.Context(), result.Group.Context().ConfirmedTranscriptHash)
 	if err != nil {

@@ -14,7 +14,7 @@ func abridgeCommit(committer *Group, result *CommitResult) (*Message, Abridgemen
 
 func TestAbridgedCommitIsAuthenticated(t *testing.T) {
 	config := newTestConfig()
-	config.Cache, config.AcceptsAbridgedCommits = NewCache(1024), true
+	config.Cache, config.MinAbridgedRecipients = NewCache(1024), 1
 	g := newTestGroup(t, ciphersuite.Default(), config, 64)
 	result := requireValue(g.members[1].Commit(CommitOptions{Proposals: []*Proposal{NewRemoveProposal(9)}}))
 	for _, test := range []struct {
@@ -55,7 +55,7 @@ func TestAbridgedCommitIsAuthenticated(t *testing.T) {
 
 func TestBothFormsAgreeOnAWrongMembershipTag(t *testing.T) {
 	config := newTestConfig()
-	config.AcceptsAbridgedCommits = true
+	config.MinAbridgedRecipients = 1
 	g := newTestGroup(t, ciphersuite.Default(), config, 8)
 	result := requireValue(g.members[1].Commit(CommitOptions{}))
 	abridged, abridgement := abridgeCommit(g.members[1], result)
@@ -66,4 +66,53 @@ func TestBothFormsAgreeOnAWrongMembershipTag(t *testing.T) {
 	if abridgedErr != nil || completeErr != nil {
 		t.Errorf("the abridged commit returned %v and the complete one %v, expected no error", abridgedErr, completeErr)
 	}
+}
+
+func TestWrongMembershipTagIsRefused(t *testing.T) {
+	for name, test := range map[string]struct{ minAbridgedRecipients, receiver int }{
+		"by the target of an abridgeable Remove":     {1, 4},
+		"by any member, in a commit with no binding": {100, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newTestConfig()
+			config.MinAbridgedRecipients = test.minAbridgedRecipients
+			g := newTestGroup(t, ciphersuite.Default(), config, 8)
+			commit := requireValue(g.members[1].Commit(CommitOptions{Proposals: []*Proposal{NewRemoveProposal(4)}})).Message.Public
+			commit.MembershipTag = invertLastBit(commit.MembershipTag)
+			_, _, err := g.members[test.receiver].ProcessCommit(reparseMessage(&Message{Public: commit}), ProcessOptions{})
+			requireError(t, err, ErrMembershipTag)
+		})
+	}
+}
+
+func TestCommitterCannotSignOtherContentInTheAbridgedForm(t *testing.T) {
+	for _, minAbridgedRecipients := range []int{1, 100} { // With the second, the leaf has no binding.
+		config := newTestConfig()
+		config.MinAbridgedRecipients = minAbridgedRecipients
+		g := newTestGroup(t, ciphersuite.Default(), config, 8)
+		proposals := []*Message{requireValue(g.members[2].Propose(NewRemoveProposal(6), ProposalOptions{})).Message}
+		result := requireValue(g.members[1].Commit(CommitOptions{References: proposals}))
+		for _, modify := range []func(*PublicMessage){
+			func(m *PublicMessage) { m.AuthenticatedData = []byte{1} },
+			func(m *PublicMessage) { m.Commit.Proposals = []ProposalOrRef{{Proposal: NewRemoveProposal(6)}} },
+		} {
+			other := *result
+			other.Message = &Message{Public: reparseMessage(result.Message).Public}
+			modify(other.Message.Public)
+			abridged := (*Message).WithAbridgement(abridgeCommit(g.members[1], &other))
+			_, _, err := g.members[4].ProcessCommit(abridged, ProcessOptions{Proposals: proposals})
+			requireError(t, err, ErrInvalidCommit)
+		}
+	}
+}
+
+func TestCompleteCommitMustMatchItsBinding(t *testing.T) {
+	config := newTestConfig()
+	config.MinAbridgedRecipients = 1
+	g := newTestGroup(t, ciphersuite.Default(), config, 4)
+	commit := requireValue(g.members[1].Commit(CommitOptions{})).Message.Public
+	commit.AuthenticatedData = []byte{1}
+	commit.Signature = requireValue(g.members[1].signContent(commit.FramedContent, nil)).Signature
+	_, _, err := g.server.ProcessCommit(reparseMessage(&Message{Public: commit}), nil)
+	requireError(t, err, ErrInvalidCommit)
 }

@@ -17,6 +17,9 @@ type CommitOptions struct {
 	Leaf LeafOptions
 	// PathSecret is the path secret of the lowest parent. The default is random.
 	PathSecret []byte
+	// EncryptionSeed, if not nil, replaces the randomness with which the path secrets are encrypted, for
+	// [Group.VerifyOwnCommit]. It must be as secret as PathSecret, and independent of it.
+	EncryptionSeed []byte
 	// OmitPath leaves out the update path, which only Add, PreSharedKey and ReInit allow.
 	OmitPath          bool
 	AuthenticatedData []byte
@@ -54,8 +57,8 @@ func (g *Group) Commit(options CommitOptions) (*CommitResult, error) {
 // ExternalCommitOptions describes an external commit.
 type ExternalCommitOptions struct {
 	Leaf LeafOptions
-	// PathSecret is the path secret of the lowest parent. The default is random.
-	PathSecret []byte
+	// PathSecret and EncryptionSeed are as in CommitOptions.
+	PathSecret, EncryptionSeed []byte
 	// LeafExtensions, if set, computes Leaf.Extensions from the external init secret.
 	LeafExtensions func(initSecret []byte) (Extensions, error)
 	// Proposals may hold the Remove of the joiner's previous leaf, and PreSharedKeys.
@@ -68,7 +71,8 @@ type ExternalCommitOptions struct {
 // be the result of [NewPublicGroup], and its tree may be pruned.
 func (p *PublicGroup) CommitExternally(options ExternalCommitOptions) (*CommitResult, error) {
 	if p.externalPublicKey == nil {
-		return nil, fmt.Errorf("%w: epoch %d did not come from a GroupInfo with a usable external_pub", ErrInvalidGroupInfo, p.Epoch())
+		return nil, fmt.Errorf("%w: epoch %d did not come from a GroupInfo with a usable external_pub",
+			ErrInvalidGroupInfo, p.Epoch())
 	}
 	suite := p.context.Suite
 	kemOutput, initSecret, err := suite.SendExport(p.externalPublicKey, nil, externalInitLabel, suite.HashSize())
@@ -84,7 +88,8 @@ func (p *PublicGroup) CommitExternally(options ExternalCommitOptions) (*CommitRe
 	joiner.signatureKey = options.Leaf.SignatureKey
 	return joiner.createCommit(initSecret, CommitOptions{
 		Proposals: slices.Concat([]*Proposal{{Type: ProposalExternalInit, KEMOutput: kemOutput}}, options.Proposals),
-		Leaf:      options.Leaf, PathSecret: options.PathSecret, AuthenticatedData: options.AuthenticatedData, PSKs: options.PSKs,
+		Leaf:      options.Leaf, PathSecret: options.PathSecret, EncryptionSeed: options.EncryptionSeed,
+		AuthenticatedData: options.AuthenticatedData, PSKs: options.PSKs,
 	})
 }
 
@@ -163,7 +168,8 @@ func (b *commitBuilder) updateTree() error {
 	if err != nil {
 		return err
 	}
-	if b.commit.Path, b.pathSecrets, err = b.createUpdatePath(leaf, pathSecret, requireUniqueness); err != nil {
+	b.commit.Path, b.pathSecrets, err = b.createUpdatePath(leaf, pathSecret, b.options.EncryptionSeed, requireUniqueness, b.bindLeaf)
+	if err != nil {
 		return err
 	}
 	next := g.newSuccessor(b.commitOutcome)
@@ -175,12 +181,15 @@ func (b *commitBuilder) updateTree() error {
 
 func (b *commitBuilder) signCommit() error {
 	g, next := b.committer, b.successor
-	content, err := g.signContent(FramedContent{AuthenticatedData: b.options.AuthenticatedData, ContentType: ContentCommit, Commit: new(b.commit)}, b.options.Encrypt)
+	content, err := g.signContent(FramedContent{
+		AuthenticatedData: b.options.AuthenticatedData, ContentType: ContentCommit, Commit: new(b.commit),
+	}, b.options.Encrypt)
 	if err != nil {
 		return err
 	}
 	b.finishTranscript(content)
-	b.joinerSecret, b.memberSecret, err = next.advanceKeySchedule(b.initSecret, b.pathSecrets.commitSecret, b.psks, g.extendPSKLookup(b.options.PSKs))
+	b.joinerSecret, b.memberSecret, err = next.advanceKeySchedule(b.initSecret, b.pathSecrets.commitSecret,
+		b.psks, g.extendPSKLookup(b.options.PSKs))
 	if err != nil {
 		return err
 	}

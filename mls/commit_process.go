@@ -2,6 +2,8 @@ package mls
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/hmac"
 	"fmt"
 	"slices"
 )
@@ -22,7 +24,9 @@ func (p *PublicGroup) ProcessCommit(commit *Message, proposals []*Message) (*Pub
 type handshakeUnwrapper func(*Message, ContentType) (*authenticatedContent, error)
 
 // evaluateCommit returns the public outcome of a commit, from the cache if possible.
-func (p *PublicGroup) evaluateCommit(config *Config, unwrap handshakeUnwrapper, message *Message, proposals []*Message) (*authenticatedContent, *commitOutcome, error) {
+func (p *PublicGroup) evaluateCommit(
+	config *Config, unwrap handshakeUnwrapper, message *Message, proposals []*Message,
+) (*authenticatedContent, *commitOutcome, error) {
 	commit, err := unwrap(message, ContentCommit)
 	if err != nil {
 		return nil, nil, err
@@ -54,7 +58,9 @@ func (p *PublicGroup) computeCommitKey(commit *authenticatedContent) cacheKey {
 }
 
 // validateCommit performs the public steps of RFC 9420 section 12.4.2.
-func (p *PublicGroup) validateCommit(config *Config, unwrap handshakeUnwrapper, commit *authenticatedContent, messages []*Message) (*commitOutcome, error) {
+func (p *PublicGroup) validateCommit(
+	config *Config, unwrap handshakeUnwrapper, commit *authenticatedContent, messages []*Message,
+) (*commitOutcome, error) {
 	if err := p.verifyHandshakeSignature(config, commit); err != nil {
 		return nil, err
 	}
@@ -70,7 +76,7 @@ func (p *PublicGroup) validateCommit(config *Config, unwrap handshakeUnwrapper, 
 		return nil, err
 	}
 	if path := commit.Commit.Path; path != nil {
-		err = stage.applyUpdatePath(path, commit.abridgement != nil)
+		err = cmp.Or(stage.applyUpdatePath(path, commit.abridgement != nil), stage.verifyBinding(commit))
 	} else {
 		err = stage.checkPathOptional()
 	}
@@ -94,7 +100,9 @@ func (s *commitStage) checkPathOptional() error {
 }
 
 // resolveProposals returns the proposals of commit and authenticates the referenced ones.
-func (p *PublicGroup) resolveProposals(config *Config, unwrap handshakeUnwrapper, commit *authenticatedContent, messages []*Message) ([]VerifiedProposal, error) {
+func (p *PublicGroup) resolveProposals(
+	config *Config, unwrap handshakeUnwrapper, commit *authenticatedContent, messages []*Message,
+) ([]VerifiedProposal, error) {
 	supplied := make(map[string]*authenticatedContent, len(messages))
 	for _, message := range messages {
 		if content, err := unwrap(message, ContentProposal); err == nil {
@@ -129,8 +137,8 @@ type LeafSecrets struct {
 	EncryptionKey KeyPair
 	// SignatureKey may be zero if the key is unchanged.
 	SignatureKey KeyPair
-	// PathSecret is CommitOptions.PathSecret, if the leaf came with an update path.
-	PathSecret []byte
+	// PathSecret and EncryptionSeed are those of CommitOptions, if the leaf came with an update path.
+	PathSecret, EncryptionSeed []byte
 	// InitSecret is the init secret of an external commit. If it is nil, a Group
 	// decapsulates it from the ExternalInit proposal.
 	InitSecret []byte
@@ -145,6 +153,9 @@ type ProcessOptions struct {
 	// leaf, by its path or by an Update proposal. external says whether leaf came
 	// from an external commit. A nil function or result causes ErrMissingSecret.
 	OwnLeafSecrets func(leaf *LeafNode, external bool) (*LeafSecrets, error)
+	// Readmit is called after public validation if the commit removes the own leaf. A nil function
+	// or result causes ErrRemoved.
+	Readmit func(*CommitSummary) (*Readmission, error)
 }
 
 // ProcessCommit validates a commit and returns the member's state in the next epoch.
@@ -159,10 +170,19 @@ func (g *Group) ProcessCommit(message *Message, options ProcessOptions) (*Group,
 	}
 	defer commit.releaseBuffer()
 	path := commit.Commit.Path
-	if path == nil || !g.config.AcceptsAbridgedCommits {
+	readmission, readmissionErr := g.findReadmission(&outcome.summary, options)
+	isRemoved := readmission == nil && readmissionErr == nil && g.isRemovedBy(&outcome.summary)
+	// A removed member cannot verify the confirmation tag, which otherwise replaces the membership tag.
+	if g.config.MinAbridgedRecipients == 0 || !outcome.summary.IsAbridgeable || isRemoved {
 		if err := checkMembershipTag(message, commit); err != nil {
 			return nil, &outcome.summary, err
 		}
+	}
+	if readmissionErr != nil {
+		return nil, &outcome.summary, readmissionErr
+	} else if readmission != nil {
+		next, err := g.followReadmission(outcome, readmission, options.PSKs)
+		return next, &outcome.summary, err
 	}
 	if commit.abridgement != nil {
 		path = commit.abridgement.expandPath(path, outcome, g.ownIndex)
@@ -202,25 +222,43 @@ func (g *Group) followCommit(path *UpdatePath, outcome *commitOutcome, options P
 	if err != nil {
 		return nil, err
 	}
-	if _, _, err := next.advanceKeySchedule(initSecret, commitSecret, outcome.psks, g.extendPSKLookup(options.PSKs)); err != nil {
+	if g.isMember() && own.InitSecret != nil {
+		decapsulated, _ := g.selectInitSecret(outcome, nil) // After an error it is nil.
+		next.usedWrongExternalKey = !hmac.Equal(decapsulated, initSecret)
+	}
+	return next.confirmEpoch(initSecret, commitSecret, outcome.psks, g.extendPSKLookup(options.PSKs))
+}
+
+// confirmEpoch completes g, which is under construction, and verifies the commit's confirmation tag.
+func (g *Group) confirmEpoch(initSecret, commitSecret []byte, psks []*PreSharedKeyID, lookup PSKLookup) (*Group, error) {
+	if _, _, err := g.advanceKeySchedule(initSecret, commitSecret, psks, lookup); err != nil {
 		return nil, err
 	}
-	if err := next.schedule.verifyConfirmationTag(next.Context(), next.public.confirmationTag); err != nil {
+	if err := g.schedule.verifyConfirmationTag(g.Context(), g.public.confirmationTag); err != nil {
 		return nil, err
 	}
-	return next, nil
+	return g, nil
+}
+
+// UsedWrongExternalKey reports, for a result of [Group.ProcessCommit], that LeafSecrets.InitSecret is not the
+// secret which the other members decapsulate. None of them can follow that commit. The value is not serialized.
+func (g *Group) UsedWrongExternalKey() bool { return g.usedWrongExternalKey }
+
+func (g *Group) isOwnChange(change LeafChange) bool { return change.OldIndex == g.ownIndex }
+
+func (g *Group) isRemovedBy(summary *CommitSummary) bool {
+	return slices.ContainsFunc(summary.Removed, g.isOwnChange)
 }
 
 // adoptOwnLeaf updates the index and leaf keys of g, which is under construction,
 // if the commit replaced its leaf. Otherwise it returns empty secrets.
 func (g *Group) adoptOwnLeaf(summary *CommitSummary, options ProcessOptions) (secrets *LeafSecrets, err error) {
-	isOwnChange := func(change LeafChange) bool { return change.OldIndex == g.ownIndex }
-	if slices.ContainsFunc(summary.Removed, isOwnChange) {
+	if g.isRemovedBy(summary) {
 		return nil, fmt.Errorf("%w: leaf %d, removed by leaf %d", ErrRemoved, g.ownIndex, summary.Committer)
 	}
 	change := LeafChange{Index: summary.Committer, New: summary.CommitterLeaf}
 	if g.isMember() {
-		position := slices.IndexFunc(summary.Updated, isOwnChange)
+		position := slices.IndexFunc(summary.Updated, g.isOwnChange)
 		if position < 0 {
 			return &LeafSecrets{}, nil
 		}
@@ -239,15 +277,16 @@ func (g *Group) adoptOwnLeaf(summary *CommitSummary, options ProcessOptions) (se
 
 // decryptUpdatePath updates the private keys of g, which is under construction,
 // and returns the commit secret. ownPathSecret is used if g's leaf committed.
-func (g *Group) decryptUpdatePath(previous *PublicGroup, path *UpdatePath, outcome *commitOutcome, ownPathSecret []byte) ([]byte, error) {
+func (g *Group) decryptUpdatePath(
+	previous *PublicGroup, path *UpdatePath, outcome *commitOutcome, ownPathSecret []byte,
+) ([]byte, error) {
 	steps, pathSecret := outcome.path, ownPathSecret
 	if g.ownIndex != outcome.summary.Committer {
 		publicKeys, err := g.dropReplacedKeys(previous.tree)
 		if err != nil {
 			return nil, err
 		}
-		provisional := *outcome.next.context
-		provisional.ConfirmedTranscriptHash = previous.context.ConfirmedTranscriptHash
+		provisional := buildProvisionalContext(previous.context, outcome.next.context)
 		stepIndex := outcome.findCommonStep(g.ownIndex)
 		if pathSecret, err = outcome.decryptPathSecret(path, stepIndex, &provisional, g.privateKeys, &publicKeys); err != nil {
 			return nil, err

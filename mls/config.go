@@ -1,6 +1,7 @@
 package mls
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -28,12 +29,19 @@ type Config struct {
 	// the proposals that it references and of their Update leaves. It is for a delivery
 	// service that supplies only proposals which VerifyProposal has accepted in that epoch.
 	SkipsProposalSignatures bool
-	// AcceptsAbridgedCommits makes a member ignore the membership tag of any commit with an
-	// update path. Set it if some members get abridged commits, which have no such tag, so that
-	// all accept the same commits. The confirmation tag proves the committer's membership.
-	AcceptsAbridgedCommits bool
+	// SkipsTreeSignatures omits the verification of the leaves' signatures in a parsed tree. It is
+	// for an external commit whose sender discards the resulting Group. Cache must be nil.
+	SkipsTreeSignatures bool
+	// MinAbridgedRecipients, unless zero, enables abridged commits. An own commit with at least
+	// that many encrypted path secrets is then abridgeable. The abridged form has no membership
+	// tag, so for all members to accept the same commits, those who verify the confirmation tag
+	// of an abridgeable commit ignore its membership tag.
+	MinAbridgedRecipients int
 	// Cache optionally shares public results between the groups of one process.
 	Cache *Cache
+	// SignatureCache replaces a nil Cache for the signatures that can recur in many groups: those of KeyPackages and
+	// of SignData. It then holds nothing else.
+	SignatureCache *Cache
 	// MaxPastEpochs is the number of previous epochs whose application messages can
 	// still be decrypted.
 	MaxPastEpochs int
@@ -58,6 +66,9 @@ func (c *Config) readClock() time.Time {
 	}
 	return c.Now()
 }
+
+// getRecurringCache returns the cache, or nil, for a signature that names no group.
+func (c *Config) getRecurringCache() *Cache { return cmp.Or(c.Cache, c.SignatureCache) }
 
 func (c *Config) verifySignature(suite *ciphersuite.Suite, publicKey []byte, label string, content, signature []byte) error {
 	if err := c.Cache.verifySignature(suite, publicKey, label, content, signature); err != nil {

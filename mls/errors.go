@@ -35,6 +35,7 @@ var (
 	ErrKeyMismatch       = errors.New("mls: private key does not match public key")
 	ErrRemoved           = errors.New("mls: commit removes the own leaf")
 	ErrNotRecipient      = errors.New("mls: Welcome is not addressed to this KeyPackage")
+	ErrInvalidWelcome    = errors.New("mls: Welcome does not match its commit")
 	ErrReinitialized     = errors.New("mls: group was closed by a ReInit proposal")
 	ErrStorage           = errors.New("mls: tree snapshot read failed")
 )

@@ -129,5 +129,7 @@ func NewRequiredCapabilitiesExtension(required RequiredCapabilities) Extension {
 }
 
 func readRequiredCapabilities(d *wire.Decoder) RequiredCapabilities {
-	return RequiredCapabilities{readUint16List[ExtensionType](d), readUint16List[ProposalType](d), readUint16List[CredentialType](d)}
+	return RequiredCapabilities{
+		readUint16List[ExtensionType](d), readUint16List[ProposalType](d), readUint16List[CredentialType](d),
+	}
 }

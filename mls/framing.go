@@ -173,11 +173,11 @@ func computeInterimTranscriptHash(context *GroupContext, confirmationTag []byte)
 }
 
 // signContent frames content for the epoch of context and signs it.
-func signContent(context *GroupContext, format wireFormat, content FramedContent, key KeyPair) (_ *authenticatedContent, err error) {
+func signContent(
+	context *GroupContext, format wireFormat, content FramedContent, key KeyPair,
+) (_ *authenticatedContent, err error) {
 	content.GroupID, content.Epoch = context.GroupID, context.Epoch
-	if len(content.AuthenticatedData) == 0 && context.usesSafeAAD() {
-		content.AuthenticatedData = Components{}.Marshal()
-	}
+	content.AuthenticatedData = context.completeAuthenticatedData(content.AuthenticatedData)
 	if size := len(content.AuthenticatedData) + len(content.Application); size > maxContentSize {
 		return nil, fmt.Errorf("%w: content of %d bytes exceeds %d", ErrUnsupported, size, maxContentSize)
 	}
@@ -202,6 +202,14 @@ func (a *authenticatedContent) verifySignature(config *Config, context *GroupCon
 func (c *GroupContext) usesSafeAAD() bool {
 	_, found := c.Extensions.FindComponent(ComponentSafeAAD)
 	return found
+}
+
+// completeAuthenticatedData returns an empty SafeAAD for empty data, if the group requires that framing.
+func (c *GroupContext) completeAuthenticatedData(data []byte) []byte {
+	if len(data) == 0 && c.usesSafeAAD() {
+		return Components{}.Marshal()
+	}
+	return data
 }
 
 // checkFraming checks the fields that both wire formats leave unencrypted.

@@ -18,7 +18,9 @@ func newFuzzGroup(f *testing.F) *testGroup {
 func FuzzParseMessage(f *testing.F) {
 	g := newFuzzGroup(f)
 	invitee := g.newInvitee()
-	result := requireValue(g.members[0].Commit(CommitOptions{Proposals: []*Proposal{NewAddProposal(invitee.keyPackage), NewRemoveProposal(1)}}))
+	result := requireValue(g.members[0].Commit(CommitOptions{
+		Proposals: []*Proposal{NewAddProposal(invitee.keyPackage), NewRemoveProposal(1)},
+	}))
 	for _, message := range []*Message{
 		result.Message, {Welcome: result.Welcome}, {GroupInfo: result.GroupInfo}, {KeyPackage: invitee.keyPackage},
 		g.encryptMessage(0, "text"), requireValue(g.members[0].ProposeUpdate(LeafOptions{}, ProposalOptions{})).Message,
@@ -112,8 +114,12 @@ func FuzzStoredState(f *testing.F) {
 	base := g.follower
 	g.commit(2, CommitOptions{})
 	g.decryptMessage(1, g.encryptMessage(0, "text"), "text")
-	templates := [...][]byte{requireValue(base.MarshalSnapshot()), requireValue(g.follower.MarshalDelta(base)), g.members[1].MarshalState()}
-	messages := [][]byte{g.encryptMessage(0, "text").Marshal(), requireValue(g.members[0].Commit(CommitOptions{})).Message.Marshal()}
+	templates := [...][]byte{
+		requireValue(base.MarshalSnapshot()), requireValue(g.follower.MarshalDelta(base)), g.members[1].MarshalState(),
+	}
+	messages := [][]byte{
+		g.encryptMessage(0, "text").Marshal(), requireValue(g.members[0].Commit(CommitOptions{})).Message.Marshal(),
+	}
 	for index := range templates {
 		f.Add(uint8(index), uint16(0), []byte{0})
 	}

@@ -11,10 +11,11 @@ import (
 // Group is one member's state in one epoch. It is immutable and safe for
 // concurrent use: each operation returns a new value that shares memory with it.
 type Group struct {
-	config       *Config
-	public       *PublicGroup
-	ownIndex     LeafIndex
-	signatureKey KeyPair
+	config               *Config
+	public               *PublicGroup
+	ownIndex             LeafIndex
+	usedWrongExternalKey bool
+	signatureKey         KeyPair
 	// privateKeys holds the HPKE keys of the own leaf and of the ancestors whose
 	// keys this member knows, from the leaf upwards.
 	privateKeys []NodeSecret
@@ -49,7 +50,9 @@ func CreateGroup(config *Config, options CreateOptions) (*Group, error) {
 		return nil, err
 	}
 	tree := &Tree{config: config, suite: suite, root: newLeafTreeNode(nil, leaf.LeafNode, leaf.Marshal())}
-	context := GroupContext{Suite: suite, GroupID: options.GroupID, TreeHash: tree.newWalker().hashSubtree(tree.root, 0), Extensions: options.Extensions}
+	context := GroupContext{
+		Suite: suite, GroupID: options.GroupID, TreeHash: tree.newWalker().hashSubtree(tree.root, 0), Extensions: options.Extensions,
+	}
 	if err := tree.validate(&context); err != nil {
 		return nil, err
 	}
@@ -137,7 +140,9 @@ func (g *Group) setOwnLeaf(index LeafIndex, leaf *LeafNode, encryptionKey, signa
 }
 
 // advanceKeySchedule sets the key schedule of g, which is under construction.
-func (g *Group) advanceKeySchedule(initSecret, commitSecret []byte, psks []*PreSharedKeyID, lookup PSKLookup) (joinerSecret, memberSecret []byte, _ error) {
+func (g *Group) advanceKeySchedule(
+	initSecret, commitSecret []byte, psks []*PreSharedKeyID, lookup PSKLookup,
+) (joinerSecret, memberSecret []byte, _ error) {
 	pskSecret, err := derivePSKSecret(g.suite(), psks, lookup)
 	if err != nil {
 		return nil, nil, err

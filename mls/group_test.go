@@ -56,8 +56,12 @@ func TestCommitFromOwnLeafNeedsMatchingSecrets(t *testing.T) {
 	for _, memberCount := range []int{1, 5} {
 		g := newDefaultTestGroup(t, memberCount)
 		sibling, signatureKey := g.members[0], g.suite.GenerateSigningKey()
-		secrets := LeafSecrets{EncryptionKey: g.suite.GenerateKeyPair(), SignatureKey: signatureKey, PathSecret: g.suite.RandomSecret()}
-		result := g.commit(0, CommitOptions{Leaf: LeafOptions{EncryptionKey: secrets.EncryptionKey, SignatureKey: signatureKey}, PathSecret: secrets.PathSecret})
+		secrets := LeafSecrets{
+			EncryptionKey: g.suite.GenerateKeyPair(), SignatureKey: signatureKey, PathSecret: g.suite.RandomSecret(),
+		}
+		result := g.commit(0, CommitOptions{
+			Leaf: LeafOptions{EncryptionKey: secrets.EncryptionKey, SignatureKey: signatureKey}, PathSecret: secrets.PathSecret,
+		})
 		next, _, err := sibling.ProcessCommit(result.Message, supplySecrets(secrets))
 		requireNoError(t, err)
 		requireEqualBytes(t, "state", next.MarshalState(), result.Group.MarshalState())
@@ -99,7 +103,8 @@ func TestJoinFromCreation(t *testing.T) {
 	creator := requireValue(CreateGroup(nil, options))
 	public := requireValue(NewPublicGroup(nil, requireValue(creator.SignGroupInfo(GroupInfoOptions{IncludeTree: true})), nil))
 	secrets := LeafSecrets{EncryptionKey: options.Leaf.EncryptionKey, SignatureKey: options.Leaf.SignatureKey}
-	requireEqualBytes(t, "state", requireValue(public.JoinFromCreation(secrets, options.EpochSecret)).MarshalState(), creator.MarshalState())
+	requireEqualBytes(t, "state", requireValue(public.JoinFromCreation(secrets, options.EpochSecret)).MarshalState(),
+		creator.MarshalState())
 	_, err := public.JoinFromCreation(secrets, suite.RandomSecret())
 	requireError(t, err, ErrConfirmationTag)
 }
@@ -108,7 +113,9 @@ func TestEncryptedHandshakeWithPreSharedKeys(t *testing.T) {
 	g := newDefaultTestGroup(t, 2)
 	lookup := func(*PreSharedKeyID) []byte { return []byte("shared key") }
 	external := &PreSharedKeyID{Type: PSKExternal, ID: []byte("id"), Nonce: g.suite.RandomSecret()}
-	proposal := requireValue(g.members[1].Propose(&Proposal{Type: ProposalPreSharedKey, PSK: external}, ProposalOptions{Encrypt: &EncryptOptions{}}))
+	proposal := requireValue(g.members[1].Propose(&Proposal{Type: ProposalPreSharedKey, PSK: external}, ProposalOptions{
+		Encrypt: &EncryptOptions{},
+	}))
 	references := []*Message{reparseMessage(proposal.Message)}
 	result := requireValue(g.members[0].Commit(CommitOptions{References: references, PSKs: lookup, Encrypt: &EncryptOptions{}}))
 	_, _, err := proposal.Group.ProcessCommit(result.Message, ProcessOptions{Proposals: references})
@@ -120,7 +127,9 @@ func TestEncryptedHandshakeWithPreSharedKeys(t *testing.T) {
 
 func TestReInitClosesGroup(t *testing.T) {
 	g := newDefaultTestGroup(t, 2)
-	g.commit(0, CommitOptions{Proposals: []*Proposal{{Type: ProposalReInit, ReInit: &ReInit{GroupID: []byte("new"), Version: 1, Suite: g.suite.ID()}}}})
+	g.commit(0, CommitOptions{
+		Proposals: []*Proposal{{Type: ProposalReInit, ReInit: &ReInit{GroupID: []byte("new"), Version: 1, Suite: g.suite.ID()}}},
+	})
 	member := reloadGroup(g.members[1])
 	_, err := member.Commit(CommitOptions{})
 	requireError(t, err, ErrReinitialized)

@@ -57,7 +57,8 @@ func (g *Group) decodeHandshake(message *Message, expected ContentType) (*authen
 	}
 	content, err := g.public.unwrapHandshake(message, expected)
 	if err == nil && content.Sender.Type == SenderMember {
-		content.hasValidMembershipTag = g.suite().VerifyMAC(g.getSecret(secretMembership), content.marshalTBM(g.Context()), content.MembershipTag)
+		content.hasValidMembershipTag = g.suite().VerifyMAC(g.getSecret(secretMembership),
+			content.marshalTBM(g.Context()), content.MembershipTag)
 	}
 	return content, err
 }
@@ -103,7 +104,9 @@ func (g *Group) Propose(proposal *Proposal, options ProposalOptions) (*ProposalR
 	if err := g.public.checkActive(); err != nil {
 		return nil, err
 	}
-	content, err := g.signContent(FramedContent{AuthenticatedData: options.AuthenticatedData, ContentType: ContentProposal, Proposal: proposal}, options.Encrypt)
+	content, err := g.signContent(FramedContent{
+		AuthenticatedData: options.AuthenticatedData, ContentType: ContentProposal, Proposal: proposal,
+	}, options.Encrypt)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +171,7 @@ func (g *Group) newReplacementLeaf(previous *LeafNode, options LeafOptions, sour
 			options.Capabilities = &previous.Capabilities
 		}
 		if options.Extensions == nil {
-			options.Extensions = previous.Extensions
+			options.Extensions = removeBinding(previous.Extensions)
 		}
 	}
 	return newOwnLeaf(g.suite(), options, source)
@@ -177,12 +180,15 @@ func (g *Group) newReplacementLeaf(previous *LeafNode, options LeafOptions, sour
 // NewExternalProposal signs proposal as entry senderIndex of the group's
 // external_senders extension (RFC 9420 section 12.1.8). Its authenticated_data is
 // an empty SafeAAD, which is valid whether or not the group requires that framing.
-func NewExternalProposal(suite *ciphersuite.Suite, groupID []byte, epoch uint64, senderIndex uint32, signatureKey []byte, proposal *Proposal) (*Message, error) {
+func NewExternalProposal(
+	suite *ciphersuite.Suite, groupID []byte, epoch uint64, senderIndex uint32, signatureKey []byte, proposal *Proposal,
+) (*Message, error) {
 	if err := checkOwnProposal(proposal, time.Now()); err != nil {
 		return nil, err
 	}
 	content, err := signContent(&GroupContext{Suite: suite, GroupID: groupID, Epoch: epoch}, wirePublicMessage, FramedContent{
-		Sender: Sender{SenderExternal, senderIndex}, AuthenticatedData: Components{}.Marshal(), ContentType: ContentProposal, Proposal: proposal,
+		Sender: Sender{SenderExternal, senderIndex}, AuthenticatedData: Components{}.Marshal(),
+		ContentType: ContentProposal, Proposal: proposal,
 	}, KeyPair{Private: signatureKey})
 	if err != nil {
 		return nil, err

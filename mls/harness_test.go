@@ -30,7 +30,9 @@ type testInvitee struct {
 }
 
 func newTestConfig() *Config {
-	return &Config{Identity: func(credential Credential) []byte { return credential.Identity }, MaxPastEpochs: 2}
+	return &Config{
+		Identity: func(credential Credential) []byte { return credential.Identity }, MaxPastEpochs: 2, MinAbridgedRecipients: 1,
+	}
 }
 
 // newTestGroup creates a group and adds memberCount-1 members in one commit.
@@ -38,7 +40,9 @@ func newTestGroup(t testReporter, suite *ciphersuite.Suite, config *Config, memb
 	g := &testGroup{t: t, suite: suite, config: config, externalSenderKey: suite.GenerateSigningKey()}
 	creator := requireValue(CreateGroup(config, CreateOptions{
 		Suite: suite, GroupID: []byte("test group"), Leaf: g.newLeafOptions(),
-		Extensions: Extensions{NewExternalSendersExtension(ExternalSender{g.externalSenderKey.Public, NewBasicCredential([]byte("service"))})},
+		Extensions: Extensions{
+			NewExternalSendersExtension(ExternalSender{g.externalSenderKey.Public, NewBasicCredential([]byte("service"))}),
+		},
 	}))
 	g.info = requireValue(creator.SignGroupInfo(GroupInfoOptions{IncludeTree: true}))
 	g.members, g.server = []*Group{creator}, requireValue(NewPublicGroup(config, g.info, nil))
@@ -55,7 +59,9 @@ func newDefaultTestGroup(t testReporter, memberCount int) *testGroup {
 
 func (g *testGroup) newLeafOptions() LeafOptions {
 	g.identityCount++
-	return LeafOptions{Credential: NewBasicCredential(fmt.Appendf(nil, "user %d", g.identityCount)), SignatureKey: g.suite.GenerateSigningKey()}
+	return LeafOptions{
+		Credential: NewBasicCredential(fmt.Appendf(nil, "user %d", g.identityCount)), SignatureKey: g.suite.GenerateSigningKey(),
+	}
 }
 
 func (g *testGroup) newInvitee() testInvitee { return g.newInviteeWithLeaf(g.newLeafOptions()) }
@@ -75,7 +81,8 @@ func (i testInvitee) joinGroup(config *Config, welcome *Welcome, encodedTree []b
 	if err != nil {
 		return nil, err
 	}
-	return opened.Join(config, tree, KeyPair{Private: i.secrets.EncryptionKey, Public: i.keyPackage.Leaf.EncryptionKey}, KeyPair{Private: i.secrets.SignatureKey})
+	return opened.Join(config, tree, KeyPair{Private: i.secrets.EncryptionKey, Public: i.keyPackage.Leaf.EncryptionKey},
+		KeyPair{Private: i.secrets.SignatureKey})
 }
 
 func reparseMessage(message *Message) *Message { return requireValue(ParseMessage(message.Marshal())) }
@@ -118,7 +125,7 @@ func (g *testGroup) deliverCommit(committer int, result *CommitResult, options P
 	g.follower = requireValue(g.follower.ApplyDelta(requireValue(server.Tree().MarshalDelta(g.server.Tree()))))
 	g.server = server
 	var abridged *Message
-	if summary.HasPath && !summary.External && g.members[committer].OwnIndex() == summary.Committer {
+	if summary.IsAbridgeable && g.members[committer].OwnIndex() == summary.Committer {
 		abridged = (*Message).WithAbridgement(abridgeCommit(g.members[committer], result))
 	}
 	for i, member := range g.members {
@@ -133,10 +140,7 @@ func (g *testGroup) deliverCommit(committer int, result *CommitResult, options P
 		g.members[i], _, err = member.ProcessCommit(message, options)
 		requireError(g.t, err, expectedErr)
 		if abridged != nil && err == nil {
-			accepting := *member
-			accepting.config = new(*member.config)
-			accepting.config.AcceptsAbridgedCommits = true
-			next, _, err := accepting.ProcessCommit(abridged, options)
+			next, _, err := member.ProcessCommit(abridged, options)
 			requireNoError(g.t, err)
 			requireEqualBytes(g.t, "state after the abridged commit", next.MarshalState(), g.members[i].MarshalState())
 		}
@@ -201,7 +205,8 @@ func (g *testGroup) checkAgreement() {
 		g.t.Fatalf("tree has %d members, expected %d", tree.MemberCount(), len(g.members))
 	}
 	for _, incremental := range []*Tree{g.follower, g.server.Tree()} {
-		requireEqualBytes(g.t, "incremental index", requireValue(incremental.loadIndex()).appendEntries(nil), requireValue(tree.loadIndex()).appendEntries(nil))
+		requireEqualBytes(g.t, "incremental index", requireValue(incremental.loadIndex()).appendEntries(nil),
+			requireValue(tree.loadIndex()).appendEntries(nil))
 	}
 	for _, member := range g.members {
 		requireEqualBytes(g.t, "context", member.Context().Marshal(), g.server.Context().Marshal())

@@ -105,12 +105,13 @@ func VerifyKeyPackage(config *Config, keyPackage *KeyPackage) error {
 
 func (k *KeyPackage) checkLifetime(now time.Time) error {
 	if lifetime := k.Leaf.Lifetime; !lifetime.Contains(now) {
-		return fmt.Errorf("%w: time %d is outside the lifetime [%d, %d]", ErrInvalidKeyPackage, now.Unix(), lifetime.NotBefore, lifetime.NotAfter)
+		return fmt.Errorf("%w: time %d is outside the lifetime [%d, %d]", ErrInvalidKeyPackage,
+			now.Unix(), lifetime.NotBefore, lifetime.NotAfter)
 	}
 	return nil
 }
 
-// validateKeyPackage applies RFC 9420 sections 10 and 10.1.
+// validateKeyPackage applies RFC 9420 sections 10 and 10.1. It ignores unknown extensions (section 13.4).
 func (v *leafValidator) validateKeyPackage(k *KeyPackage) error {
 	if k.Suite != v.suite {
 		return fmt.Errorf("%w: cipher suite %d, expected %d", ErrInvalidKeyPackage, k.Suite.ID(), v.suite.ID())
@@ -120,7 +121,6 @@ func (v *leafValidator) validateKeyPackage(k *KeyPackage) error {
 	}
 	_, dictionaryErr := k.Extensions.parseDictionary()
 	err := cmp.Or(dictionaryErr, k.Extensions.checkUniqueTypes(),
-		checkSupported("KeyPackage extension", k.Extensions.listTypes(), k.Leaf.Capabilities.Extensions),
 		checkPublicKey(v.suite, "init_key", k.InitKey),
 		k.Leaf.checkSource(LeafSourceKeyPackage), v.verifyKeyPackageSignatures(k), v.validateContent(k.Leaf, nil))
 	if err != nil {
@@ -133,5 +133,7 @@ func (v *leafValidator) verifyKeyPackageSignatures(k *KeyPackage) error {
 	if v.config.SkipsKeyPackageSignatures {
 		return nil
 	}
-	return cmp.Or(v.config.verifySignature(v.suite, k.Leaf.SignatureKey, "KeyPackageTBS", k.marshalTBS(), k.Signature), v.verifyLeafSignature(k.Leaf, 0))
+	config, key := Config{Cache: v.config.getRecurringCache()}, k.Leaf.SignatureKey
+	return cmp.Or(config.verifySignature(v.suite, key, "KeyPackageTBS", k.marshalTBS(), k.Signature),
+		config.verifySignature(v.suite, key, "LeafNodeTBS", k.Leaf.marshalTBS(v.groupID, 0), k.Leaf.Signature))
 }

@@ -93,7 +93,8 @@ func deriveKeySchedule(context *GroupContext, memberSecret []byte) keySchedule {
 
 // deriveKeyAndNonce derives the AEAD inputs of a Welcome or of sender data.
 func deriveKeyAndNonce(suite *ciphersuite.Suite, secret, context []byte) (key, nonce []byte) {
-	return suite.ExpandWithLabel(secret, "key", context, suite.KeySize()), suite.ExpandWithLabel(secret, "nonce", context, suite.NonceSize())
+	return suite.ExpandWithLabel(secret, "key", context, suite.KeySize()), suite.ExpandWithLabel(secret,
+		"nonce", context, suite.NonceSize())
 }
 
 func (g *Group) deriveExternalKey() KeyPair {

@@ -76,7 +76,9 @@ func readMessage(d *wire.Decoder) *Message {
 	case wirePublicMessage:
 		message.Public = readPublicMessage(d)
 	case wirePrivateMessage:
-		message.Private = &PrivateMessage{d.ReadVector(), d.ReadUint64(), readContentType(d), d.ReadVector(), d.ReadVector(), d.ReadVector()}
+		message.Private = &PrivateMessage{
+			d.ReadVector(), d.ReadUint64(), readContentType(d), d.ReadVector(), d.ReadVector(), d.ReadVector(),
+		}
 	case wireWelcome:
 		message.Welcome = readWelcome(d)
 	case wireGroupInfo:

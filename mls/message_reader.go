@@ -17,6 +17,14 @@ func (g *Group) ExportMessageKeys(epoch uint64) ([]byte, error) {
 	return keys.secretTree.appendTo(wire.AppendVector(nil, keys.senderDataSecret)), nil
 }
 
+// FindContext returns the GroupContext of the current epoch or a retained one, and nil for any other epoch.
+func (g *Group) FindContext(epoch uint64) *GroupContext {
+	if keys := g.findMessageKeys(epoch); keys.context.Epoch == epoch {
+		return keys.context
+	}
+	return nil
+}
+
 // MessageReader decrypts the application messages of one epoch for a client that has no leaf in it.
 // It is not safe for concurrent use.
 type MessageReader struct {
@@ -29,7 +37,9 @@ type MessageReader struct {
 func (p *PublicGroup) NewMessageReader(exportedKeys []byte) (*MessageReader, error) {
 	return wire.Parse("message keys", exportedKeys, func(d *wire.Decoder) *MessageReader {
 		depth := p.tree.depth
-		return &MessageReader{p, messageKeys{p.context, d.CopyVector(), readSecretTree(d, p.context.Suite, depth), uint8(depth), NoLeaf}}
+		return &MessageReader{
+			p, messageKeys{p.context, d.CopyVector(), readSecretTree(d, p.context.Suite, depth), uint8(depth), NoLeaf},
+		}
 	})
 }
 

@@ -22,7 +22,10 @@ type replacedLeaf struct {
 }
 
 func (g *Group) currentMessageKeys() messageKeys {
-	return messageKeys{g.Context(), g.getSecret(secretSenderData), g.schedule.getSecretTree(g.suite()), uint8(g.Tree().depth), g.ownIndex}
+	return messageKeys{
+		g.Context(), g.getSecret(secretSenderData), g.schedule.getSecretTree(g.suite()), uint8(g.Tree().depth),
+		g.ownIndex,
+	}
 }
 
 // findMessageKeys falls back to the current epoch, whose keys reject the message.
@@ -46,6 +49,14 @@ func (g *Group) withMessageKeys(keys messageKeys) *Group {
 		next.schedule.secretTree = keys.secretTree
 	}
 	return &next
+}
+
+// FindLeafInEpoch returns the leaf that index had in the current or a retained past epoch. A blank leaf is an error.
+func (g *Group) FindLeafInEpoch(index LeafIndex, epoch uint64) (*LeafNode, error) {
+	if g.findMessageKeys(epoch).context.Epoch != epoch {
+		return nil, fmt.Errorf("%w: epoch %d is not retained in epoch %d", ErrWrongEpoch, epoch, g.Epoch())
+	}
+	return g.findLeafAtEpoch(index, epoch)
 }
 
 func (g *Group) findLeafAtEpoch(index LeafIndex, epoch uint64) (*LeafNode, error) {
@@ -84,7 +95,8 @@ func (g *Group) WithPastEpochsFrom(previous *Group) (*Group, error) {
 	}
 	latest := g.pastEpochs[len(g.pastEpochs)-1]
 	if !bytes.Equal(latest.context.Marshal(), previous.Context().Marshal()) {
-		return nil, fmt.Errorf("%w: previous, at epoch %d, is not the predecessor of epoch %d", ErrWrongEpoch, previous.Epoch(), g.Epoch())
+		return nil, fmt.Errorf("%w: previous, at epoch %d, is not the predecessor of epoch %d",
+			ErrWrongEpoch, previous.Epoch(), g.Epoch())
 	}
 	next := *g
 	next.pastEpochs = previous.archiveEpoch(latest.replacedLeaves)

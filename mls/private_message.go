@@ -82,15 +82,19 @@ func (k *messageKeys) seal(content *authenticatedContent, options EncryptOptions
 		return nil, err
 	}
 	suite := k.context.Suite
-	message := &PrivateMessage{GroupID: content.GroupID, Epoch: content.Epoch, ContentType: content.ContentType, AuthenticatedData: content.AuthenticatedData}
+	message := &PrivateMessage{
+		GroupID: content.GroupID, Epoch: content.Epoch, ContentType: content.ContentType, AuthenticatedData: content.AuthenticatedData,
+	}
 	plaintext := content.appendAuthData(content.appendBody(make([]byte, 0, len(content.prefix)+128)))
 	aadBuffer := make([]byte, 0, 128)
-	if message.Ciphertext, err = suite.Seal(key.Key, key.computeGuardedNonce(), message.appendContentAAD(aadBuffer), plaintext); err != nil {
+	message.Ciphertext, err = suite.Seal(key.Key, key.computeGuardedNonce(), message.appendContentAAD(aadBuffer), plaintext)
+	if err != nil {
 		return nil, fmt.Errorf("%w: message key: %w", ErrInvalidKey, err)
 	}
 	senderData := append(wire.AppendUint32(wire.AppendUint32(make([]byte, 0, 12), k.ownIndex), key.Generation), key.reuseGuard[:]...)
 	senderKey, senderNonce := deriveSenderDataKey(suite, k.senderDataSecret, message.Ciphertext)
-	if message.EncryptedSenderData, err = suite.Seal(senderKey, senderNonce, message.appendSenderDataAAD(aadBuffer), senderData); err != nil {
+	message.EncryptedSenderData, err = suite.Seal(senderKey, senderNonce, message.appendSenderDataAAD(aadBuffer), senderData)
+	if err != nil {
 		return nil, fmt.Errorf("%w: sender data key: %w", ErrInvalidKey, err)
 	}
 	return &Encrypted{&Message{Private: message}, content.Epoch, key.Generation, key.retainedCount}, nil

@@ -112,14 +112,17 @@ func (s *commitStage) classifyProposals() error {
 		return fmt.Errorf("%w: %d GroupContextExtensions proposals", ErrInvalidProposal, counts[ProposalGroupContextExtensions])
 	}
 	if s.summary.External && (counts[ProposalExternalInit] != 1 || counts[ProposalRemove] > 1) {
-		return fmt.Errorf("%w: external commit has %d ExternalInit and %d Remove proposals", ErrInvalidProposal, counts[ProposalExternalInit], counts[ProposalRemove])
+		return fmt.Errorf("%w: external commit has %d ExternalInit and %d Remove proposals",
+			ErrInvalidProposal, counts[ProposalExternalInit], counts[ProposalRemove])
 	}
 	s.requiresPath = len(s.summary.Proposals) == 0 ||
 		counts[ProposalAdd]+counts[ProposalPreSharedKey]+counts[ProposalReInit] < len(s.summary.Proposals)
 	return nil
 }
 
-func (s *commitStage) recordLeafChange(changes *[]LeafChange, changedLeaves map[LeafIndex]bool, index LeafIndex, newLeaf *LeafNode) error {
+func (s *commitStage) recordLeafChange(
+	changes *[]LeafChange, changedLeaves map[LeafIndex]bool, index LeafIndex, newLeaf *LeafNode,
+) error {
 	oldLeaf, err := s.previous.tree.requireLeaf(index, ErrInvalidProposal)
 	switch {
 	case err != nil:

@@ -39,7 +39,9 @@ func NewPublicGroup(config *Config, info *GroupInfo, tree *Tree) (_ *PublicGroup
 	}
 	config = config.orDefault()
 	public, err := config.Cache.memoizeEpoch(info, tree, func() (*PublicGroup, error) {
-		public := &PublicGroup{config: config, context: info.Context.clone(), tree: tree, confirmationTag: bytes.Clone(info.ConfirmationTag)}
+		public := &PublicGroup{
+			config: config, context: info.Context.clone(), tree: tree, confirmationTag: bytes.Clone(info.ConfirmationTag),
+		}
 		if key, err := info.ExternalPublicKey(); err == nil {
 			public.externalPublicKey = bytes.Clone(key)
 		}
@@ -157,7 +159,8 @@ func (p *PublicGroup) verifyHandshakeSignature(config *Config, content *authenti
 	case sender.Type == SenderNewMemberCommit && content.Commit != nil && content.Commit.Path != nil:
 		key = content.Commit.Path.Leaf.SignatureKey
 	default:
-		return fmt.Errorf("%w: sender type %d cannot send this content of type %d", ErrInvalidSender, sender.Type, content.ContentType)
+		return fmt.Errorf("%w: sender type %d cannot send this content of type %d",
+			ErrInvalidSender, sender.Type, content.ContentType)
 	}
 	return content.verifySignature(config, p.context, key)
 }

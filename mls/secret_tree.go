@@ -70,7 +70,9 @@ func newSecretTree(rootSecret []byte) *secretTree {
 
 // updateLeaf returns the tree in which the result of update replaces leaf. The
 // secrets above leaf are expanded and absent from the result.
-func (t secretTree) updateLeaf(suite *ciphersuite.Suite, level int, leaf LeafIndex, update func(secretNode) (secretNode, error)) (_ secretTree, err error) {
+func (t secretTree) updateLeaf(
+	suite *ciphersuite.Suite, level int, leaf LeafIndex, update func(secretNode) (secretNode, error),
+) (_ secretTree, err error) {
 	if len(t.encoding) > maxSecretPageSize && t.encoding[0] == secretTagParent {
 		middle := 1 + measureSubtree(t.encoding[1:])
 		// Without the copies, each child would keep the other's consumed secrets in memory.
@@ -85,7 +87,9 @@ func (t secretTree) updateLeaf(suite *ciphersuite.Suite, level int, leaf LeafInd
 	return secretTree{children: &children}, err
 }
 
-func updateEncodedLeaf(suite *ciphersuite.Suite, encoding []byte, level int, leaf LeafIndex, update func(secretNode) (secretNode, error)) ([]byte, error) {
+func updateEncodedLeaf(
+	suite *ciphersuite.Suite, encoding []byte, level int, leaf LeafIndex, update func(secretNode) (secretNode, error),
+) ([]byte, error) {
 	offset := 0
 	for ; encoding[offset] == secretTagParent; level-- {
 		if offset++; leaf.side(level) == rightSide {
@@ -116,7 +120,9 @@ func updateEncodedLeaf(suite *ciphersuite.Suite, encoding []byte, level int, lea
 }
 
 // updateRatchet returns the tree in which update has replaced one ratchet of leaf.
-func (t secretTree) updateRatchet(suite *ciphersuite.Suite, depth int, leaf LeafIndex, contentType ContentType, update func(*ratchet) error) (*secretTree, error) {
+func (t secretTree) updateRatchet(
+	suite *ciphersuite.Suite, depth int, leaf LeafIndex, contentType ContentType, update func(*ratchet) error,
+) (*secretTree, error) {
 	next, err := t.updateLeaf(suite, depth, leaf, func(node secretNode) (secretNode, error) {
 		var ratchets leafRatchets
 		if node.tag == secretTagRatchets {

@@ -39,7 +39,10 @@ func (t secretTree) exportState(suite *ciphersuite.Suite, depth int) (state Secr
 			state.Nodes = append(state.Nodes, NodeSecret{index, node.content})
 		case secretTagRatchets:
 			for kind, r := range readLeafRatchets(&wire.Decoder{Input: node.content}) {
-				entry := RatchetState{Leaf: index.firstLeaf(), Handshake: ratchetKind(kind) == handshakeRatchet, Generation: r.generation, NextSecret: r.secret}
+				entry := RatchetState{
+					Leaf: index.firstLeaf(), Handshake: ratchetKind(kind) == handshakeRatchet,
+					Generation: r.generation, NextSecret: r.secret,
+				}
 				for encoding := range slices.Chunk(r.retained, computeRetainedKeySize(suite)) {
 					entry.Retained = append(entry.Retained, decodeRetainedKey(suite, encoding))
 				}
@@ -99,12 +102,14 @@ func (s SecretTreeState) encodeRatchets(suite *ciphersuite.Suite) (map[NodeIndex
 		ratchets := leaves[entry.Leaf]
 		r := &ratchets[selectRatchetKind(entry.Handshake)]
 		if entry.Leaf >= MaxLeafCount || r.secret != nil || len(entry.NextSecret) != suite.HashSize() {
-			return nil, fmt.Errorf("%w: ratchet of leaf %d is out of range, is repeated or has a secret of the wrong size", ErrMalformed, entry.Leaf)
+			return nil, fmt.Errorf("%w: ratchet of leaf %d is out of range, is repeated or has a secret of the wrong size",
+				ErrMalformed, entry.Leaf)
 		}
 		r.generation, r.secret = entry.Generation, entry.NextSecret
 		for _, key := range entry.Retained {
 			if len(key.Key) != suite.KeySize() || len(key.Nonce) != suite.NonceSize() {
-				return nil, fmt.Errorf("%w: key or nonce of leaf %d, generation %d has the wrong size", ErrMalformed, entry.Leaf, key.Generation)
+				return nil, fmt.Errorf("%w: key or nonce of leaf %d, generation %d has the wrong size",
+					ErrMalformed, entry.Leaf, key.Generation)
 			}
 			r.retained = key.appendTo(r.retained)
 		}
@@ -140,7 +145,9 @@ func readSecretTree(d *wire.Decoder, suite *ciphersuite.Suite, depth int) *secre
 		isValid := node.tag == secretTagConsumed || node.tag == secretTagUnexpanded && len(node.content) == suite.HashSize()
 		if node.tag == secretTagRatchets && index.level() == 0 {
 			ratchets, err := wire.Parse("ratchets", node.content, readLeafRatchets)
-			isValid = err == nil && !slices.ContainsFunc(ratchets[:], func(r ratchet) bool { return len(r.retained)%computeRetainedKeySize(suite) != 0 })
+			isValid = err == nil && !slices.ContainsFunc(ratchets[:], func(r ratchet) bool {
+				return len(r.retained)%computeRetainedKeySize(suite) != 0
+			})
 		}
 		d.Require(isValid, "invalid secret tree node")
 	})

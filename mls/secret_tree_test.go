@@ -20,7 +20,8 @@ func TestSecretTreeMatchesDirectDerivation(t *testing.T) {
 			generations[leaf] += 1 + random.Uint32N(3)
 			consumed := [][]byte{rootSecret}
 			for level := depth; level > 0; level-- {
-				consumed = append(consumed, suite.ExpandWithLabel(consumed[depth-level], "tree", childSecretContexts[leaf.side(level)], suite.HashSize()))
+				consumed = append(consumed,
+					suite.ExpandWithLabel(consumed[depth-level], "tree", childSecretContexts[leaf.side(level)], suite.HashSize()))
 			}
 			expected := requireValue((&ratchet{secret: suite.DeriveSecret(consumed[depth], "application")}).takeKey(suite, generations[leaf]))
 			tree = requireValue(tree.updateRatchet(suite, depth, leaf, ContentApplication, func(r *ratchet) error {

@@ -81,7 +81,8 @@ func (g *Group) importKeySchedule(secrets *MemberSecrets) (err error) {
 	g.schedule.secrets = make([]byte, 0, len(secretLabels)*suite.HashSize())
 	for kind, field := range secrets.listEpochSecrets() {
 		if len(*field) != suite.HashSize() {
-			return fmt.Errorf("%w: secret %q has %d bytes, expected %d", ErrMalformed, secretLabels[kind], len(*field), suite.HashSize())
+			return fmt.Errorf("%w: secret %q has %d bytes, expected %d",
+				ErrMalformed, secretLabels[kind], len(*field), suite.HashSize())
 		}
 		g.schedule.secrets = append(g.schedule.secrets, *field...)
 	}
@@ -97,7 +98,8 @@ func (g *Group) importPrivateKeys(secrets *MemberSecrets) error {
 	if err != nil {
 		return err
 	}
-	if err := g.setOwnLeaf(secrets.OwnIndex, leaf, KeyPair{Private: secrets.EncryptionKey}, KeyPair{Private: secrets.SignatureKey}); err != nil {
+	encryptionKey, signatureKey := KeyPair{Private: secrets.EncryptionKey}, KeyPair{Private: secrets.SignatureKey}
+	if err := g.setOwnLeaf(secrets.OwnIndex, leaf, encryptionKey, signatureKey); err != nil {
 		return err
 	}
 	for _, key := range secrets.PathKeys {

@@ -41,7 +41,9 @@ func (n *treeNode) isPruned() bool { return n != nil && n.stub == prunedStub }
 
 // appendTrustedSubtree encodes n with its summary and calls appendChild for each
 // of its children.
-func (w *treeWalker) appendTrustedSubtree(dst []byte, n *treeNode, level int, appendChild func(dst []byte, child *treeNode, side int) []byte) []byte {
+func (w *treeWalker) appendTrustedSubtree(
+	dst []byte, n *treeNode, level int, appendChild func(dst []byte, child *treeNode, side int) []byte,
+) []byte {
 	if n == nil {
 		return append(dst, subtreeBlank)
 	}

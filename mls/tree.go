@@ -118,7 +118,8 @@ func (t *Tree) checkContext(context *GroupContext) error {
 		return fmt.Errorf("%w: tree is nil", ErrInvalidTree)
 	}
 	if t.suite != context.Suite || !bytes.Equal(t.Hash(), context.TreeHash) {
-		return fmt.Errorf("%w: tree hash %x, but the GroupContext of epoch %d has %.64x", ErrInvalidTree, t.Hash(), context.Epoch, context.TreeHash)
+		return fmt.Errorf("%w: tree hash %x, but the GroupContext of epoch %d has %.64x", ErrInvalidTree,
+			t.Hash(), context.Epoch, context.TreeHash)
 	}
 	return nil
 }

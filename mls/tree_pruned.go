@@ -31,7 +31,9 @@ type prunedEncoder struct {
 
 // appendSubtree encodes enough of n to reach sortedLeaves and, if needsResolution
 // is set, to compute its resolution once the replaced paths are blank.
-func (e *prunedEncoder) appendSubtree(dst []byte, n *treeNode, index NodeIndex, needsResolution bool, sortedLeaves []LeafIndex) []byte {
+func (e *prunedEncoder) appendSubtree(
+	dst []byte, n *treeNode, index NodeIndex, needsResolution bool, sortedLeaves []LeafIndex,
+) []byte {
 	if n == nil {
 		return append(dst, subtreeBlank)
 	}

@@ -42,7 +42,9 @@ func (t *Tree) validate(context *GroupContext) error {
 	}
 	return runParallel(int(t.LeafCount()), func(i int) error {
 		leaf, err := t.Leaf(LeafIndex(i))
-		if leaf != nil {
+		if leaf != nil && t.config.SkipsTreeSignatures {
+			err = validator.validateContent(leaf, nil)
+		} else if leaf != nil {
 			err = validator.validateLeaf(leaf, nil, LeafIndex(i), leaf.Source)
 		}
 		if err != nil {
@@ -108,7 +110,8 @@ func (w *treeWalker) validateParent(n *treeNode, index NodeIndex) error {
 		}
 	}
 	if unmergedCount != len(parent.unmergedLeaves) {
-		return fmt.Errorf("%w: node %d lists an unmerged leaf that is repeated, blank, not its descendant or merged below it", ErrInvalidTree, index)
+		return fmt.Errorf("%w: node %d lists an unmerged leaf that is repeated, blank, not its descendant or merged below it",
+			ErrInvalidTree, index)
 	}
 	if chainCount != 1 {
 		return fmt.Errorf("%w: node %d is not parent-hash valid", ErrInvalidTree, index)

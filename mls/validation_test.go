@@ -68,33 +68,45 @@ func TestServiceAndMembersRejectInvalidCommits(t *testing.T) {
 		"low-order path key":        {ErrInvalidKey, func(c *Commit) { c.Path.Nodes[0].EncryptionKey = lowOrderPoint }},
 		"low-order leaf key":        {ErrInvalidKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = lowOrderPoint }},
 		"unchanged leaf key":        {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = ownLeaf.EncryptionKey }},
-		"unchanged path key":        {ErrDuplicateKey, func(c *Commit) { c.Path.Nodes[0].EncryptionKey = requireValue(g.follower.readPathKeys(0))[1] }},
-		"leaf key of old parent":    {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = requireValue(g.follower.readPathKeys(0))[1] }},
-		"key of another leaf":       {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = otherLeaf.EncryptionKey }},
-		"leaf key equals path key":  {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = c.Path.Nodes[0].EncryptionKey }},
-		"wrong leaf signature":      {ErrSignature, func(c *Commit) { c.Path.Leaf.SignatureKey = g.suite.GenerateSigningKey().Public }},
-		"wrong leaf source":         {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Source = LeafSourceUpdate }},
-		"changed identity":          {ErrCredential, func(c *Commit) { c.Path.Leaf.Credential.Identity = []byte("other") }},
-		"unlisted extension":        {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Extensions = Extensions{{Type: 0xff00}} }},
-		"unlisted component":        {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Extensions = Extensions{}.WithComponent(0x8000, nil) }},
-		"repeated extension":        {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Extensions = Extensions{{Type: 1}, {Type: 1}} }},
-		"unknown reference":         {ErrMissingProposal, func(c *Commit) { c.Proposals = []ProposalOrRef{{Reference: []byte{1}}} }},
-		"Remove of committer":       {ErrInvalidProposal, includeProposals(NewRemoveProposal(0))},
-		"Remove of blank leaf":      {ErrInvalidProposal, includeProposals(NewRemoveProposal(6))},
-		"Remove outside tree":       {ErrInvalidProposal, includeProposals(NewRemoveProposal(1<<31 + 1))},
-		"repeated Remove":           {ErrInvalidProposal, includeProposals(NewRemoveProposal(2), NewRemoveProposal(2))},
-		"Update of committer":       {ErrInvalidProposal, includeProposals(&Proposal{Type: ProposalUpdate, Leaf: ownLeaf})},
-		"ExternalInit from member":  {ErrInvalidProposal, includeProposals(&Proposal{Type: ProposalExternalInit})},
-		"ReInit with Add":           {ErrInvalidProposal, includeProposals(&Proposal{Type: ProposalReInit, ReInit: &ReInit{Version: 1}}, validAdd)},
-		"repeated PSK":              {ErrInvalidProposal, includeProposals(psk, psk)},
-		"two extension proposals":   {ErrInvalidProposal, includeProposals(emptyExtensions, emptyExtensions)},
+		"unchanged path key": {
+			ErrDuplicateKey, func(c *Commit) { c.Path.Nodes[0].EncryptionKey = requireValue(g.follower.readPathKeys(0))[1] },
+		},
+		"leaf key of old parent": {
+			ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = requireValue(g.follower.readPathKeys(0))[1] },
+		},
+		"key of another leaf":      {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = otherLeaf.EncryptionKey }},
+		"leaf key equals path key": {ErrDuplicateKey, func(c *Commit) { c.Path.Leaf.EncryptionKey = c.Path.Nodes[0].EncryptionKey }},
+		"wrong leaf signature":     {ErrSignature, func(c *Commit) { c.Path.Leaf.SignatureKey = g.suite.GenerateSigningKey().Public }},
+		"wrong leaf source":        {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Source = LeafSourceUpdate }},
+		"changed identity":         {ErrCredential, func(c *Commit) { c.Path.Leaf.Credential.Identity = []byte("other") }},
+		"unlisted extension":       {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Extensions = Extensions{{Type: 0xff00}} }},
+		"unlisted component":       {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Extensions = Extensions{}.WithComponent(0x8000, nil) }},
+		"repeated extension":       {ErrInvalidLeaf, func(c *Commit) { c.Path.Leaf.Extensions = Extensions{{Type: 1}, {Type: 1}} }},
+		"unknown reference":        {ErrMissingProposal, func(c *Commit) { c.Proposals = []ProposalOrRef{{Reference: []byte{1}}} }},
+		"Remove of committer":      {ErrInvalidProposal, includeProposals(NewRemoveProposal(0))},
+		"Remove of blank leaf":     {ErrInvalidProposal, includeProposals(NewRemoveProposal(6))},
+		"Remove outside tree":      {ErrInvalidProposal, includeProposals(NewRemoveProposal(1<<31 + 1))},
+		"repeated Remove":          {ErrInvalidProposal, includeProposals(NewRemoveProposal(2), NewRemoveProposal(2))},
+		"Update of committer":      {ErrInvalidProposal, includeProposals(&Proposal{Type: ProposalUpdate, Leaf: ownLeaf})},
+		"ExternalInit from member": {ErrInvalidProposal, includeProposals(&Proposal{Type: ProposalExternalInit})},
+		"ReInit with Add": {
+			ErrInvalidProposal, includeProposals(&Proposal{Type: ProposalReInit, ReInit: &ReInit{Version: 1}}, validAdd),
+		},
+		"repeated PSK":            {ErrInvalidProposal, includeProposals(psk, psk)},
+		"two extension proposals": {ErrInvalidProposal, includeProposals(emptyExtensions, emptyExtensions)},
 		"unsupported requirement": {ErrInvalidLeaf, includeProposals(&Proposal{Type: ProposalGroupContextExtensions, Extensions: Extensions{
 			NewRequiredCapabilitiesExtension(RequiredCapabilities{Extensions: []ExtensionType{0xff00}}),
 		}})},
-		"Add of existing identity": {ErrDuplicateIdentity, includeProposals(proposeAdd(func(o *LeafOptions) { o.Credential = otherLeaf.Credential }))},
-		"Add of existing signer":   {ErrDuplicateKey, includeProposals(proposeAdd(func(o *LeafOptions) { o.SignatureKey = g.members[3].signatureKey }))},
-		"Add of low-order key":     {ErrInvalidKey, includeProposals(proposeAdd(func(o *LeafOptions) { o.EncryptionKey = KeyPair{Private: []byte{1}, Public: lowOrderPoint} }))},
-		"Add of unsupported X.509": {ErrInvalidLeaf, includeProposals(proposeAdd(func(o *LeafOptions) { o.Credential = Credential{Type: CredentialX509} }))},
+		"Add of existing identity": {
+			ErrDuplicateIdentity, includeProposals(proposeAdd(func(o *LeafOptions) { o.Credential = otherLeaf.Credential })),
+		},
+		"Add of existing signer": {
+			ErrDuplicateKey, includeProposals(proposeAdd(func(o *LeafOptions) { o.SignatureKey = g.members[3].signatureKey })),
+		},
+		"Add of low-order key": {ErrInvalidKey, includeProposals(proposeAdd(func(o *LeafOptions) { o.EncryptionKey = KeyPair{Private: []byte{1}, Public: lowOrderPoint} }))},
+		"Add of unsupported X.509": {
+			ErrInvalidLeaf, includeProposals(proposeAdd(func(o *LeafOptions) { o.Credential = Credential{Type: CredentialX509} })),
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			message := signModifiedCommit(t, g.members[0], func(c *Commit) {
@@ -115,7 +127,9 @@ func TestServiceAndMembersRejectInvalidCommits(t *testing.T) {
 }
 
 func TestMemberIdentifiesSenderOfUnusableCommit(t *testing.T) {
-	g := newDefaultTestGroup(t, 4)
+	config := newTestConfig()
+	config.MinAbridgedRecipients = 0
+	g := newTestGroup(t, ciphersuite.Default(), config, 4)
 	wrongMembershipTag := requireValue(g.members[1].Commit(CommitOptions{})).Message
 	wrongMembershipTag.Public.MembershipTag = invertLastBit(wrongMembershipTag.Public.MembershipTag)
 	for expected, message := range map[error]*Message{
@@ -137,7 +151,7 @@ func TestMemberIdentifiesSenderOfUnusableCommit(t *testing.T) {
 
 func TestEveryModifiedByteIsRejected(t *testing.T) {
 	config := newTestConfig()
-	config.Cache = NewCache(4096)
+	config.Cache, config.MinAbridgedRecipients = NewCache(4096), 0
 	g := newTestGroup(t, ciphersuite.Default(), config, 3)
 	for _, original := range []*Message{requireValue(g.members[0].Commit(CommitOptions{})).Message, g.encryptMessage(0, "text")} {
 		// The valid message comes first, so that a cached result could hide a modification.
@@ -187,7 +201,9 @@ func TestCredentialCallbackSeesPreviousLeaf(t *testing.T) {
 func TestExternalCommitCannotRemoveAnotherIdentity(t *testing.T) {
 	g := newDefaultTestGroup(t, 3)
 	unchecked := requireValue(NewPublicGroup(nil, g.info, g.follower))
-	result := requireValue(unchecked.CommitExternally(ExternalCommitOptions{Leaf: g.newLeafOptions(), Proposals: []*Proposal{NewRemoveProposal(1)}}))
+	result := requireValue(unchecked.CommitExternally(ExternalCommitOptions{
+		Leaf: g.newLeafOptions(), Proposals: []*Proposal{NewRemoveProposal(1)},
+	}))
 	_, _, err := g.server.ProcessCommit(result.Message, nil)
 	requireError(t, err, ErrCredential)
 }
@@ -218,11 +234,18 @@ func TestVerifyKeyPackage(t *testing.T) {
 		expected error
 		modify   func(*KeyPackageOptions)
 	}{
-		"last resort":        {nil, func(o *KeyPackageOptions) { o.LastResort = true }},
-		"expired":            {ErrInvalidKeyPackage, func(o *KeyPackageOptions) { o.Leaf.Lifetime = Lifetime{1, uint64(time.Now().Unix() - 60)} }},
-		"equal keys":         {ErrInvalidKeyPackage, func(o *KeyPackageOptions) { o.InitKey, o.Leaf.EncryptionKey = sharedKey, sharedKey }},
-		"low-order init key": {ErrInvalidKey, func(o *KeyPackageOptions) { o.InitKey = KeyPair{Private: []byte{1}, Public: lowOrderPoint} }},
-		"unlisted extension": {ErrUnsupported, func(o *KeyPackageOptions) { o.Extensions = Extensions{{Type: 0xf001}} }},
+		"last resort": {nil, func(o *KeyPackageOptions) { o.LastResort = true }},
+		"expired": {
+			ErrInvalidKeyPackage, func(o *KeyPackageOptions) { o.Leaf.Lifetime = Lifetime{1, uint64(time.Now().Unix() - 60)} },
+		},
+		"equal keys": {ErrInvalidKeyPackage, func(o *KeyPackageOptions) { o.InitKey, o.Leaf.EncryptionKey = sharedKey, sharedKey }},
+		"low-order init key": {
+			ErrInvalidKey, func(o *KeyPackageOptions) { o.InitKey = KeyPair{Private: []byte{1}, Public: lowOrderPoint} },
+		},
+		"unlisted extension": {nil, func(o *KeyPackageOptions) { o.Extensions = Extensions{{Type: 0xf001}} }},
+		"GREASE extension":   {nil, func(o *KeyPackageOptions) { o.Extensions = Extensions{{Type: 0x0a0a, Data: []byte{1}}} }},
+		// RFC 9420 sections 7.3 and 13.5.
+		"unlisted leaf extension": {ErrUnsupported, func(o *KeyPackageOptions) { o.Leaf.Extensions = Extensions{{Type: 0x0a0a}} }},
 		"listed unknown extension": {nil, func(o *KeyPackageOptions) {
 			o.Extensions, o.Leaf.Capabilities = Extensions{{Type: 0xf001}}, new(NewCapabilities(g.suite, o.Leaf.Credential.Type))
 			o.Leaf.Capabilities.Extensions = append(o.Leaf.Capabilities.Extensions, 0xf001)
@@ -260,12 +283,16 @@ func TestParseTreeRejectsInvalidTrees(t *testing.T) {
 		expected []error
 		modify   func([]*treeNode)
 	}{
-		"unmodified":             {[]error{nil}, func([]*treeNode) {}},
-		"leaf signature":         {[]error{ErrSignature}, func(nodes []*treeNode) { nodes[8].content = invertLastBit(nodes[8].content) }},
-		"repeated leaf":          {[]error{ErrDuplicateKey, ErrDuplicateIdentity}, func(nodes []*treeNode) { nodes[8].content = nodes[10].content }},
-		"blank unmerged leaf":    {[]error{ErrInvalidTree}, func(nodes []*treeNode) { nodes[6] = nil }},
-		"parent without chain":   {[]error{ErrInvalidTree}, func(nodes []*treeNode) { nodes[1] = nil }},
-		"parent key":             {[]error{ErrInvalidTree}, modifyParent(func(p *parentNode) { p.encryptionKey = g.suite.GenerateKeyPair().Public })},
+		"unmodified":     {[]error{nil}, func([]*treeNode) {}},
+		"leaf signature": {[]error{ErrSignature}, func(nodes []*treeNode) { nodes[8].content = invertLastBit(nodes[8].content) }},
+		"repeated leaf": {
+			[]error{ErrDuplicateKey, ErrDuplicateIdentity}, func(nodes []*treeNode) { nodes[8].content = nodes[10].content },
+		},
+		"blank unmerged leaf":  {[]error{ErrInvalidTree}, func(nodes []*treeNode) { nodes[6] = nil }},
+		"parent without chain": {[]error{ErrInvalidTree}, func(nodes []*treeNode) { nodes[1] = nil }},
+		"parent key": {
+			[]error{ErrInvalidTree}, modifyParent(func(p *parentNode) { p.encryptionKey = g.suite.GenerateKeyPair().Public }),
+		},
 		"missing unmerged leaf":  {[]error{ErrInvalidTree}, modifyParent(func(p *parentNode) { p.unmergedLeaves = nil })},
 		"repeated unmerged leaf": {[]error{ErrInvalidTree}, modifyParent(func(p *parentNode) { p.unmergedLeaves = []LeafIndex{3, 3} })},
 		"foreign unmerged leaf":  {[]error{ErrInvalidTree}, modifyParent(func(p *parentNode) { p.unmergedLeaves = []LeafIndex{3, 4} })},
@@ -278,6 +305,11 @@ func TestParseTreeRejectsInvalidTrees(t *testing.T) {
 			_, err := ParseTree(g.config, &context, requireValue(tree.Marshal()))
 			if !slices.ContainsFunc(test.expected, func(expected error) bool { return errors.Is(err, expected) }) {
 				t.Fatalf("error is %v, expected one of %v", err, test.expected)
+			}
+			config := Config{Identity: g.config.Identity, SkipsTreeSignatures: true}
+			_, err = ParseTree(&config, &context, requireValue(tree.Marshal()))
+			if isAccepted := name == "unmodified" || name == "leaf signature"; (err == nil) != isAccepted {
+				t.Fatalf("error with SkipsTreeSignatures is %v, expected acceptance to be %t", err, isAccepted)
 			}
 		})
 	}

@@ -34,7 +34,10 @@ func TestVectorsKeySchedule(t *testing.T) {
 	runVectors(t, "key-schedule.json", func(t *testing.T, v vectorCase) {
 		suite, initSecret := v.getSuite(), v.getBytes("initial_init_secret")
 		for number, epoch := range v.getList("epochs") {
-			context := GroupContext{suite, v.getBytes("group_id"), uint64(number), epoch.getBytes("tree_hash"), epoch.getBytes("confirmed_transcript_hash"), nil}
+			context := GroupContext{
+				suite, v.getBytes("group_id"), uint64(number), epoch.getBytes("tree_hash"),
+				epoch.getBytes("confirmed_transcript_hash"), nil,
+			}
 			joinerSecret := deriveJoinerSecret(&context, initSecret, epoch.getBytes("commit_secret"))
 			memberSecret := suite.Extract(joinerSecret, epoch.getBytes("psk_secret"))
 			group := &Group{public: &PublicGroup{context: &context}, schedule: deriveKeySchedule(&context, memberSecret)}
@@ -58,7 +61,8 @@ func TestVectorsKeySchedule(t *testing.T) {
 			}
 			exporter := decodeField[vectorCase](epoch, "exporter")
 			exporter.requireField(t, "secret", requireValue(
-				group.ExportSecret(decodeField[string](exporter, "label"), exporter.getBytes("context"), int(exporter.getUint32("length")))))
+				group.ExportSecret(decodeField[string](exporter, "label"), exporter.getBytes("context"),
+					int(exporter.getUint32("length")))))
 		}
 	})
 }
@@ -71,7 +75,8 @@ func TestVectorsPSKSecret(t *testing.T) {
 			id := &PreSharedKeyID{Type: PSKExternal, ID: psk.getBytes("psk_id"), Nonce: psk.getBytes("psk_nonce")}
 			ids, keys[id] = append(ids, id), psk.getBytes("psk")
 		}
-		v.requireField(t, "psk_secret", requireValue(derivePSKSecret(v.getSuite(), ids, func(id *PreSharedKeyID) []byte { return keys[id] })))
+		v.requireField(t, "psk_secret",
+			requireValue(derivePSKSecret(v.getSuite(), ids, func(id *PreSharedKeyID) []byte { return keys[id] })))
 	})
 }
 
@@ -94,7 +99,10 @@ func TestVectorsTranscriptHashes(t *testing.T) {
 // newProtectionGroup returns leaf 1 of a two-member group with the vector's secrets.
 func newProtectionGroup(v vectorCase) *Group {
 	suite := v.getSuite()
-	context := GroupContext{suite, v.getBytes("group_id"), decodeField[uint64](v, "epoch"), v.getBytes("tree_hash"), v.getBytes("confirmed_transcript_hash"), nil}
+	context := GroupContext{
+		suite, v.getBytes("group_id"), decodeField[uint64](v, "epoch"), v.getBytes("tree_hash"),
+		v.getBytes("confirmed_transcript_hash"), nil,
+	}
 	group := &Group{
 		config: &defaultConfig, public: &PublicGroup{context: &context, tree: &Tree{depth: 1}}, ownIndex: 1,
 		signatureKey: KeyPair{Private: v.getBytes("signature_priv")}, schedule: (&keySchedule{secrets: suite.RandomSecret()}).expand(suite),

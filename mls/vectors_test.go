@@ -132,7 +132,8 @@ func TestVectorsMessages(t *testing.T) {
 			requireEqualBytes(t, name, requireValue(ParseProposal(encoded)).Marshal(), encoded)
 		}
 		v.requireField(t, "commit", requireValue(ParseCommit(v.getBytes("commit"))).Marshal())
-		v.requireField(t, "group_secrets", requireValue(wire.Parse("GroupSecrets", v.getBytes("group_secrets"), readGroupSecrets)).marshal())
+		v.requireField(t, "group_secrets",
+			requireValue(wire.Parse("GroupSecrets", v.getBytes("group_secrets"), readGroupSecrets)).marshal())
 		tree := requireValue(decodeTree(&defaultConfig, ciphersuite.Default(), v.getBytes("ratchet_tree")))
 		v.requireField(t, "ratchet_tree", requireValue(tree.Marshal()))
 	})

@@ -81,7 +81,10 @@ func newTreeKEMMembers(t *testing.T, v vectorCase) map[LeafIndex]*Group {
 	}}
 	members := map[LeafIndex]*Group{}
 	for _, leaf := range v.getList("leaves_private") {
-		secrets := &MemberSecrets{OwnIndex: LeafIndex(leaf.getUint32("index")), SignatureKey: leaf.getBytes("signature_priv"), EncryptionKey: leaf.getBytes("encryption_priv")}
+		secrets := &MemberSecrets{
+			OwnIndex: LeafIndex(leaf.getUint32("index")), SignatureKey: leaf.getBytes("signature_priv"),
+			EncryptionKey: leaf.getBytes("encryption_priv"),
+		}
 		for _, entry := range leaf.getList("path_secrets") {
 			_, nodeSecrets := derivePathSecrets(suite, entry.getBytes("path_secret"), 1)
 			key := suite.DeriveKeyPair(nodeSecrets[0])
@@ -100,19 +103,25 @@ func TestVectorsTreeKEM(t *testing.T) {
 			sender := members[LeafIndex(update.getUint32("sender"))]
 			path := requireValue(wire.Parse("UpdatePath", update.getBytes("update_path"), readUpdatePath))
 			pathSecrets := decodeField[[]hexBytes](update, "path_secrets")
-			tree := checkUpdatePath(t, members, sender, path, update.getBytes("commit_secret"), func(leaf LeafIndex) []byte { return pathSecrets[leaf] })
+			tree := checkUpdatePath(t, members, sender, path, update.getBytes("commit_secret"),
+				func(leaf LeafIndex) []byte { return pathSecrets[leaf] })
 			update.requireField(t, "tree_hash_after", tree.Hash())
 
 			stage := requireValue(sender.public.stageProposals(sender.config, sender.ownSender(), nil))
 			leaf := requireValue(sender.newReplacementLeaf(stage.committerChange.Old, LeafOptions{}, LeafSourceCommit))
-			path, secrets, err := stage.createUpdatePath(leaf, sender.suite().RandomSecret(), true)
+			path, secrets, err := stage.createUpdatePath(leaf, sender.suite().RandomSecret(), nil, true, func(*LeafNode) {})
 			requireNoError(t, err)
-			checkUpdatePath(t, members, sender, path, secrets.commitSecret, func(leaf LeafIndex) []byte { return secrets.secrets[stage.findCommonStep(leaf)] })
+			checkUpdatePath(t, members, sender, path, secrets.commitSecret, func(leaf LeafIndex) []byte {
+				return secrets.secrets[stage.findCommonStep(leaf)]
+			})
 		}
 	})
 }
 
-func checkUpdatePath(t *testing.T, members map[LeafIndex]*Group, sender *Group, path *UpdatePath, commitSecret []byte, getPathSecret func(LeafIndex) []byte) *Tree {
+func checkUpdatePath(
+	t *testing.T, members map[LeafIndex]*Group, sender *Group, path *UpdatePath, commitSecret []byte,
+	getPathSecret func(LeafIndex) []byte,
+) *Tree {
 	stage := requireValue(sender.public.stageProposals(sender.config, sender.ownSender(), nil))
 	requireNoError(t, stage.applyUpdatePath(path, false))
 	requireNoError(t, stage.finishTree(true))

@@ -135,7 +135,9 @@ func OpenWelcome(welcome *Welcome, keyPackageRef []byte, initKey KeyPair, psks P
 	if err != nil {
 		return nil, err
 	}
-	opened := &OpenedWelcome{PSKs: secrets.psks, pathSecret: secrets.pathSecret, memberSecret: suite.Extract(secrets.joinerSecret, pskSecret)}
+	opened := &OpenedWelcome{
+		PSKs: secrets.psks, pathSecret: secrets.pathSecret, memberSecret: suite.Extract(secrets.joinerSecret, pskSecret),
+	}
 	key, nonce := deriveWelcomeKey(suite, opened.memberSecret)
 	if plaintext, err = suite.Open(key, nonce, nil, welcome.EncryptedGroupInfo); err != nil {
 		return nil, fmt.Errorf("%w: GroupInfo: %w", ErrDecrypt, err)

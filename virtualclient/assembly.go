@@ -7,7 +7,11 @@ import (
 	"korvel.example/korvel/mls"
 )
 
-func init() { assembly.VirtualClient = assembler{} }
+// NewAssembler is for Korvel's simulator. Other modules cannot call it.
+func NewAssembler(token assembly.Token) assembler {
+	token.Require()
+	return assembler{}
+}
 
 // assembler exposes the steps that building a group without handshakes needs. See package assembly.
 type assembler struct{}

@@ -21,7 +21,7 @@
 //  6. Call [Keyring.DropEpoch] when no leaf, KeyPackage or unread record can
 //     refer to an epoch.
 //
-// docs/security.md lists the deviations from the draft.
+// docs/deviations.md lists the deviations from the draft.
 package virtualclient
 
 import (

@@ -74,6 +74,9 @@ func (e *Epoch) Number() uint64 { return e.number }
 // SigningPublicKey returns the signature key of every leaf derived from e.
 func (e *Epoch) SigningPublicKey() []byte { return e.signingKey.Public }
 
+// ExportSigningKey returns the key pair of SigningPublicKey.
+func (e *Epoch) ExportSigningKey() mls.KeyPair { return e.signingKey }
+
 // OwnIndex returns the device's inner leaf index in e, or mls.NoLeaf if the
 // device received e in a Transfer.
 func (e *Epoch) OwnIndex() mls.LeafIndex { return e.ownIndex }
@@ -140,7 +143,10 @@ func importSecret(target *ciphersuite.Suite, source []byte, label string, contex
 func (e *Epoch) clone() *Epoch {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return &Epoch{epochConstants: e.epochConstants, credential: e.credential, tree: e.tree.clone(), keyPackages: maps.Clone(e.keyPackages)}
+	return &Epoch{
+		epochConstants: e.epochConstants, credential: e.credential, tree: e.tree.clone(),
+		keyPackages: maps.Clone(e.keyPackages),
+	}
 }
 
 // cloneForTransfer returns a snapshot of e for a device that is not its member.

@@ -46,7 +46,9 @@ type testDevice struct {
 }
 
 func newTestDevice() *testDevice {
-	return &testDevice{key: ed25519.NewKeyFromSeed(innerSuite.RandomSecret()), keyring: NewKeyring(testConfig), records: map[string][]byte{}}
+	return &testDevice{
+		key: ed25519.NewKeyFromSeed(innerSuite.RandomSecret()), keyring: NewKeyring(testConfig), records: map[string][]byte{},
+	}
 }
 
 func (d *testDevice) getPublicKey() ed25519.PublicKey {
@@ -119,8 +121,12 @@ func newPeerLeaf(name string) mls.LeafOptions {
 
 // inviteToPeerGroup returns the commit with which an ordinary MLS client adds keyPackage to a new group.
 func inviteToPeerGroup(keyPackage *mls.KeyPackage) *mls.CommitResult {
-	group := mustSucceed(mls.CreateGroup(testConfig, mls.CreateOptions{Suite: outerSuite, GroupID: outerSuite.RandomSecret(), Leaf: newPeerLeaf("ama")}))
-	return mustSucceed(group.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewAddProposal(keyPackage)}, Welcome: mls.GroupInfoOptions{IncludeTree: true}}))
+	group := mustSucceed(mls.CreateGroup(testConfig, mls.CreateOptions{
+		Suite: outerSuite, GroupID: outerSuite.RandomSecret(), Leaf: newPeerLeaf("ama"),
+	}))
+	return mustSucceed(group.Commit(mls.CommitOptions{
+		Proposals: []*mls.Proposal{mls.NewAddProposal(keyPackage)}, Welcome: mls.GroupInfoOptions{IncludeTree: true},
+	}))
 }
 
 func (d *testDevice) acceptWelcome(welcome *mls.Welcome) *Joined {

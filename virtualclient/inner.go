@@ -99,7 +99,8 @@ func newOwnTransition(result *mls.CommitResult) (*Transition, error) {
 
 func buildInnerLeaf(deviceKey ed25519.PrivateKey) (mls.LeafOptions, error) {
 	if len(deviceKey) != ed25519.PrivateKeySize {
-		return mls.LeafOptions{}, fmt.Errorf("%w: device key has %d bytes, expected %d", ErrMalformed, len(deviceKey), ed25519.PrivateKeySize)
+		return mls.LeafOptions{}, fmt.Errorf("%w: device key has %d bytes, expected %d", ErrMalformed,
+			len(deviceKey), ed25519.PrivateKeySize)
 	}
 	key := innerSuite.DeriveSigningKey(deviceKey.Seed())
 	return mls.LeafOptions{Credential: mls.NewBasicCredential(key.Public), SignatureKey: key, Extensions: innerExtensions}, nil
@@ -112,7 +113,8 @@ func CreateInnerGroup(groupID []byte, deviceKey ed25519.PrivateKey) (*Transition
 	if err != nil {
 		return nil, err
 	}
-	group, err := mls.CreateGroup(innerConfig, mls.CreateOptions{Suite: innerSuite, GroupID: groupID, Leaf: leaf, Extensions: innerExtensions})
+	group, err := mls.CreateGroup(innerConfig,
+		mls.CreateOptions{Suite: innerSuite, GroupID: groupID, Leaf: leaf, Extensions: innerExtensions})
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +140,9 @@ type InnerChange struct {
 // A commit that only adds has no path, so that an earlier copy of this device's
 // state can process it. See journal/store-copies.md.
 func (g *InnerGroup) Commit(change InnerChange) (*Transition, error) {
-	options := mls.CommitOptions{AuthenticatedData: newEpochAAD, OmitGroupInfo: true, Welcome: mls.GroupInfoOptions{IncludeTree: true}}
+	options := mls.CommitOptions{
+		AuthenticatedData: newEpochAAD, OmitGroupInfo: true, Welcome: mls.GroupInfoOptions{IncludeTree: true},
+	}
 	for _, device := range change.Remove {
 		proposal, err := newDeviceRemoval(g.group.Tree(), device)
 		if err != nil {

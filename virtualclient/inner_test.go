@@ -26,7 +26,8 @@ func TestRemovedFounderCannotFollowRefresh(t *testing.T) {
 	}
 
 	refresh := phone.commitOuter(shared)
-	requireSameEpoch(t, refresh.Group, processAsPeer(t, peer, refresh.Message), mustSucceed(tablet.keyring.ProcessCommit(shared, refresh.Message, nil)).Group)
+	requireSameEpoch(t, refresh.Group, processAsPeer(t, peer, refresh.Message),
+		mustSucceed(tablet.keyring.ProcessCommit(shared, refresh.Message, nil)).Group)
 	_, err = laptop.keyring.ProcessCommit(shared, refresh.Message, nil)
 	requireError(t, err, ErrUnknownEpoch)
 }

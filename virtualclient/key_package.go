@@ -34,7 +34,9 @@ type keyPackageMaterial struct {
 	derivedKeys atomic.Pointer[[2]mls.KeyPair]
 }
 
-func newKeyPackageMaterial(suite *ciphersuite.Suite, operation *Operation, operationSecret []byte, index uint32) *keyPackageMaterial {
+func newKeyPackageMaterial(
+	suite *ciphersuite.Suite, operation *Operation, operationSecret []byte, index uint32,
+) *keyPackageMaterial {
 	return &keyPackageMaterial{
 		suite: suite, leaf: operation.Leaf, generation: operation.Generation, index: index,
 		seed: importSecret(suite, operationSecret, "vc key package seed", wire.AppendUint32(appendSuite(nil, suite), index)),
@@ -61,6 +63,8 @@ type KeyPackageOptions struct {
 	LastResort bool
 	// Lifetime defaults to that of package mls, and LastResortLifetime to Lifetime.
 	Lifetime, LastResortLifetime mls.Lifetime
+
+	extensions mls.Extensions
 }
 
 // KeyPackageBatch is the result of one OperationKeyPackage generation.
@@ -92,7 +96,9 @@ func (k *Keyring) CreateKeyPackages(generation Generation, options KeyPackageOpt
 	upload := keyPackageUpload{operation, make([]*keyPackageMaterial, total)}
 	for index := range total {
 		material := newKeyPackageMaterial(outerSuite, operation, secret, uint32(index))
-		info := derivationInfo{epoch: epoch, operation: operation, source: mls.LeafSourceKeyPackage, keyPackageIndex: material.index}
+		info := derivationInfo{
+			epoch: epoch, operation: operation, source: mls.LeafSourceKeyPackage, keyPackageIndex: material.index,
+		}
 		keyPackage, err := material.signKeyPackage(info, options)
 		if err != nil {
 			return nil, err
@@ -116,7 +122,9 @@ func (m *keyPackageMaterial) signKeyPackage(info derivationInfo, options KeyPack
 	if isLastResort {
 		leaf.Lifetime = cmp.Or(options.LastResortLifetime, options.Lifetime)
 	}
-	keyPackage, _, err := mls.NewKeyPackage(m.suite, mls.KeyPackageOptions{Leaf: leaf, InitKey: initKey, LastResort: isLastResort})
+	keyPackage, _, err := mls.NewKeyPackage(m.suite, mls.KeyPackageOptions{
+		Leaf: leaf, InitKey: initKey, Extensions: options.extensions, LastResort: isLastResort,
+	})
 	return keyPackage, err
 }
 
@@ -162,6 +170,28 @@ func (k *Keyring) DropKeyPackages(epochID []byte) {
 	if epoch := k.FindEpoch(epochID); epoch != nil {
 		epoch.modify(func() { epoch.keyPackages = map[string]*keyPackageMaterial{} })
 	}
+}
+
+// DeriveKeyPackageKeys returns the init and leaf keys of the first KeyPackage of an OperationKeyPackage or, once that
+// is consumed, of all its KeyPackages that are retained. Only callers that audit a leaf need it.
+func (k *Keyring) DeriveKeyPackageKeys(operation *Operation) (keys []mls.KeyPair) {
+	epoch := k.FindEpoch(operation.EpochID)
+	if epoch == nil {
+		return nil
+	}
+	epoch.mutex.Lock()
+	materials := slices.DeleteFunc(epoch.listKeyPackages(), func(m *keyPackageMaterial) bool {
+		return m.leaf != operation.Leaf || m.generation != operation.Generation
+	})
+	epoch.mutex.Unlock()
+	if secret, err := epoch.deriveOperationSecret(operation, nil); err == nil {
+		materials = append(materials, newKeyPackageMaterial(outerSuite, operation, secret, 0))
+	}
+	for _, material := range materials {
+		initKey, encryptionKey := material.deriveKeys()
+		keys = append(keys, initKey, encryptionKey)
+	}
+	return keys
 }
 
 // listKeyPackages returns the materials in a fixed order. The caller holds the
@@ -211,6 +241,9 @@ func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
 	return nil, fmt.Errorf("%w: none of the Welcome's %d recipients is retained", ErrUnknownKeyPackage, len(welcome.Secrets))
 }
 
+// KeyPackageRef identifies the KeyPackage that the Welcome is addressed to.
+func (w *OpenedWelcome) KeyPackageRef() []byte { return []byte(w.material.ref) }
+
 // Join enters the group. A nil tree selects the GroupInfo's ratchet_tree extension.
 func (w *OpenedWelcome) Join(tree *mls.Tree) (*Joined, error) {
 	group, err := w.opened.Join(w.config, tree, w.encryptionKey, w.epoch.signingKey)
@@ -224,8 +257,12 @@ func (w *OpenedWelcome) Join(tree *mls.Tree) (*Joined, error) {
 	if id, _ := LeafEpochID(leaf); !bytes.Equal(id, w.epoch.id) || !bytes.Equal(leaf.SignatureKey, w.epoch.signingKey.Public) {
 		return nil, fmt.Errorf("%w: KeyPackage leaf does not match inner epoch %d", ErrForeignLeaf, w.epoch.number)
 	}
-	operation := &Operation{w.epoch.id, OperationKeyPackage, w.material.leaf, w.material.generation, []byte(w.material.ref)}
-	return &Joined{Group: group, Operation: operation, LastResort: w.material.isLastResort()}, nil
+	isLastResort := w.material.isLastResort() && !w.material.isReplacement()
+	return &Joined{Group: group, Operation: w.buildOperation(), LastResort: isLastResort}, nil
+}
+
+func (w *OpenedWelcome) buildOperation() *Operation {
+	return &Operation{w.epoch.id, OperationKeyPackage, w.material.leaf, w.material.generation, []byte(w.material.ref)}
 }
 
 // keyPackageUpload is the draft's KeyPackageUpload.
@@ -260,7 +297,9 @@ func appendKeyPackageInfo(m *keyPackageMaterial, dst []byte) []byte {
 }
 
 func readKeyPackageInfo(d *wire.Decoder) *keyPackageMaterial {
-	m := &keyPackageMaterial{ref: string(d.CopyVector()), suite: ciphersuite.Read(d), index: d.ReadUint32(), extensions: readExtensions(d)}
+	m := &keyPackageMaterial{
+		ref: string(d.CopyVector()), suite: ciphersuite.Read(d), index: d.ReadUint32(), extensions: readExtensions(d),
+	}
 	m.checkRef(d)
 	return m
 }

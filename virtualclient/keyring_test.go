@@ -52,7 +52,9 @@ func TestParallelOutOfOrderGenerationsLeaveNoRetainedSecret(t *testing.T) {
 	for worker := range workerCount {
 		workers.Go(func() {
 			for index := worker; index < generationCount; index += workerCount {
-				operation := &Operation{EpochID: sender.ID(), Type: OperationLeafNode, Leaf: sender.OwnIndex(), Generation: uint32(order[index])}
+				operation := &Operation{
+					EpochID: sender.ID(), Type: OperationLeafNode, Leaf: sender.OwnIndex(), Generation: uint32(order[index]),
+				}
 				if !bytes.Equal(mustSucceed(receiver.deriveOperationSecret(operation, nil)), mustSucceed(sender.deriveOperationSecret(operation, nil))) {
 					t.Errorf("secrets of generation %d differ", operation.Generation)
 				}
@@ -103,6 +105,7 @@ func TestOperationPreconditions(t *testing.T) {
 		_, err := phone.keyring.CreateGroup(generation, []byte("group"), nil)
 		requireError(t, err, expected)
 	}
-	_, err := phone.keyring.CreateKeyPackages(Generation{certified.ID(), 0}, KeyPackageOptions{Count: MaxKeyPackagesPerUpload, LastResort: true})
+	_, err := phone.keyring.CreateKeyPackages(Generation{certified.ID(), 0},
+		KeyPackageOptions{Count: MaxKeyPackagesPerUpload, LastResort: true})
 	requireError(t, err, ErrMalformed)
 }

@@ -35,7 +35,8 @@ func (k *Keyring) Encrypt(group *mls.Group, plaintext, authenticatedData []byte)
 	if err := epoch.checkMembership(); err != nil {
 		return nil, nil, err
 	}
-	next, encrypted, err := group.Encrypt(plaintext, authenticatedData, mls.EncryptOptions{ReuseGuard: epoch.generateReuseGuard, RetainKey: true})
+	next, encrypted, err := group.Encrypt(plaintext, authenticatedData,
+		mls.EncryptOptions{ReuseGuard: epoch.generateReuseGuard, RetainKey: true})
 	if err != nil {
 		return nil, nil, err
 	}

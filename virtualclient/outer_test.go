@@ -76,7 +76,9 @@ func TestSiblingsFollowCommittedUpdateProposal(t *testing.T) {
 
 func TestExternalJoinThenResyncLeavesOneLeaf(t *testing.T) {
 	_, phone, tablet := createSiblings(t)
-	peer := mustSucceed(mls.CreateGroup(testConfig, mls.CreateOptions{Suite: outerSuite, GroupID: []byte("group"), Leaf: newPeerLeaf("ama")}))
+	peer := mustSucceed(mls.CreateGroup(testConfig, mls.CreateOptions{
+		Suite: outerSuite, GroupID: []byte("group"), Leaf: newPeerLeaf("ama"),
+	}))
 	public := publishGroup(testConfig, peer)
 	join := mustSucceed(phone.keyring.CommitExternally(phone.reserveGeneration(), public))
 	peer = processAsPeer(t, peer, join.Message)

@@ -35,7 +35,9 @@ func ParseInnerGroup(data []byte) (*InnerGroup, error) {
 	return decode("inner group", data, func(d *wire.Decoder) *InnerGroup {
 		d.ReadFormatVersion(formatVersion)
 		tree := readEmbedded(d, func(snapshot []byte) (*mls.Tree, error) { return mls.LoadTree(innerConfig, snapshot) })
-		return &InnerGroup{readEmbedded(d, func(state []byte) (*mls.Group, error) { return mls.LoadGroup(innerConfig, state, tree) })}
+		return &InnerGroup{
+			readEmbedded(d, func(state []byte) (*mls.Group, error) { return mls.LoadGroup(innerConfig, state, tree) }),
+		}
 	})
 }
 

@@ -209,9 +209,11 @@ func (t *Transfer) readApplicationMaterial(d *wire.Decoder) *Transfer {
 	}
 	for _, group := range t.Groups {
 		if group.ApplicationData = d.CopyVector(); group.secrets != nil {
-			group.secrets.OwnIndex, group.secrets.SignatureKey, group.secrets.EncryptionKey = readLeafIndex(d), d.CopyVector(), d.CopyVector()
+			group.secrets.OwnIndex = readLeafIndex(d)
+			group.secrets.SignatureKey, group.secrets.EncryptionKey = d.CopyVector(), d.CopyVector()
 			group.Context = readEmbedded(d, mls.ParseGroupContext)
-			d.Require(d.Err() != nil || string(group.Context.GroupID) == string(group.GroupID), "group_id differs from that of its GroupContext")
+			d.Require(d.Err() != nil || string(group.Context.GroupID) == string(group.GroupID),
+				"group_id differs from that of its GroupContext")
 		}
 	}
 	return t

@@ -75,7 +75,9 @@ func appendSenderRatchet(ratchet mls.RatchetState, dst []byte) []byte {
 func readSenderRatchet(d *wire.Decoder) mls.RatchetState {
 	leaf, ratchetType := readLeafIndex(d), d.ReadUint8()
 	d.Require(ratchetType == ratchetApplication || ratchetType == ratchetHandshake, "secret tree has a ratchet of type %d", ratchetType)
-	ratchet := mls.RatchetState{Leaf: leaf, Handshake: ratchetType == ratchetHandshake, Generation: d.ReadUint32(), NextSecret: d.CopyVector()}
+	ratchet := mls.RatchetState{
+		Leaf: leaf, Handshake: ratchetType == ratchetHandshake, Generation: d.ReadUint32(), NextSecret: d.CopyVector(),
+	}
 	d.ReadList(func() {
 		ratchet.Retained = append(ratchet.Retained, mls.RetainedKey{Generation: d.ReadUint32(), Key: d.CopyVector(), Nonce: d.CopyVector()})
 	})

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,8 @@ const (
 	sampleInterval = 2 * time.Second
 	// encryptionBytes is about what MLS adds to a plaintext.
 	encryptionBytes = 160
+	// localGCPercent makes collections rare. Each one saturates the generator's cores, which delays every system's messages.
+	localGCPercent = 800
 )
 
 // generator runs whole organizations, so it sees every delivery of its messages and times them on one clock.
@@ -98,6 +102,10 @@ func (g *generator) connectDevices(ctx context.Context, target system) error {
 		return err
 	}
 	log.Printf("connected %d devices in %.1f s", len(g.devices), time.Since(start).Seconds())
+	if g.generatorCount == 1 {
+		debug.SetGCPercent(localGCPercent)
+		runtime.GC()
+	}
 	return nil
 }
 

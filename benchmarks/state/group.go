@@ -64,12 +64,9 @@ func (g *storedGroup) submitCommit(ctx context.Context, options mls.CommitOption
 	if err != nil {
 		return err
 	}
-	commit := &korvelv1.CommitRequest{Commit: result.Message.Marshal(), CompactGroupInfo: result.GroupInfo.MarshalCompact(), AfterSequence: g.getHead()}
-	if result.Welcome != nil {
-		commit.Welcome = (&mls.Message{Welcome: result.Welcome}).Marshal()
-	}
+	request := client.BuildCommitRequest(result, g.getHead())
 	g.state, g.epoch = result.Group, g.epoch+1
-	return g.appendRecord(ctx, &korvelv1.Request{Body: &korvelv1.Request_Commit{Commit: commit}}, commit.Commit)
+	return g.appendRecord(ctx, request, request.GetCommit().Commit)
 }
 
 func (g *storedGroup) updateLeaf(ctx context.Context) error {
@@ -95,7 +92,8 @@ func (g *storedGroup) fetchRecords(ctx context.Context) error {
 	}
 	fetched, expected := response.GetFetch(), g.checksums[fetch.AfterSequence-1:]
 	if fetched.GetHeadSequence() != g.getHead() || len(fetched.Records) != len(expected) {
-		return fmt.Errorf("group %x has head %d and returned %d records, expected %d and %d", g.id, fetched.GetHeadSequence(), len(fetched.GetRecords()), g.getHead(), len(expected))
+		return fmt.Errorf("group %x has head %d and returned %d records, expected %d and %d",
+			g.id, fetched.GetHeadSequence(), len(fetched.GetRecords()), g.getHead(), len(expected))
 	}
 	for index, record := range fetched.Records {
 		if crc32.ChecksumIEEE(record.Body) != expected[index] {

@@ -13,8 +13,6 @@ import (
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/workload"
 	"korvel.example/korvel/mls"
-	"korvel.example/korvel/mls/ciphersuite"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -87,7 +85,8 @@ func (p *population) addOrganization(ctx context.Context, shape workload.Populat
 	layout.BuildGroups(planned)
 	keyPackages, groups := make([]*mls.KeyPackage, shape.UserCount), make([]*storedGroup, len(planned.Groups))
 	if err := p.visitIndexes(ownerCount, len(keyPackages), func(o *owner, index int) (err error) {
-		keyPackages[index], err = o.enrolMember(ctx)
+		// The owner's next call replaces this session, so the number of sessions does not grow with the state.
+		keyPackages[index], err = o.connection.EnrolMember(ctx, o.sessionID+ownerCount)
 		return err
 	}); err != nil {
 		return err
@@ -107,23 +106,6 @@ func (p *population) addOrganization(ctx context.Context, shape workload.Populat
 	}
 	p.groups, p.committableGroups = append(p.groups, groups...), append(p.committableGroups, groups[:min(len(groups), committableGroupCount)]...)
 	return err
-}
-
-// enrolMember creates an account and returns its last-resort KeyPackage. The owner's next call
-// replaces the account's session, so the number of sessions does not grow with the state.
-func (o *owner) enrolMember(ctx context.Context) (*mls.KeyPackage, error) {
-	sessionID := o.sessionID + ownerCount
-	leaf, err := o.connection.EnrolUser(ctx, sessionID)
-	if err != nil {
-		return nil, err
-	}
-	keyPackage, _, err := mls.NewKeyPackage(ciphersuite.Default(), mls.KeyPackageOptions{Leaf: leaf, LastResort: true})
-	if err != nil {
-		return nil, err
-	}
-	upload := &korvelv1.UploadKeyPackagesRequest{KeyPackages: [][]byte{keyPackage.Marshal()}}
-	_, err = o.connection.CallService(ctx, sessionID, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: upload}})
-	return keyPackage, err
 }
 
 // addMessages draws groups at random, so that a group's records lie apart on disk as real ones do.

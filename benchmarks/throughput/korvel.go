@@ -40,6 +40,7 @@ func (s *korvelSystem) connectCluster(ctx context.Context) (err error) {
 		NodeCount: s.nodeCount, Executable: s.executable, Environment: []string{fmt.Sprint("GOMAXPROCS=", s.coresPerNode)},
 		Configure: func(config *node.Config) {
 			config.Cluster.GroupShards, config.Storage.SegmentAge.Duration = s.shardCount, s.segmentAge
+			config.Service.Retention.Duration = s.retention
 		},
 	})
 	if err != nil {
@@ -130,7 +131,8 @@ func (s *korvelSystem) verifyMessages(ctx context.Context, acknowledged []messag
 				return err
 			}
 			if fetched := response.GetFetch(); fetched.GetHeadSequence() != head || len(fetched.GetRecords()) == 0 {
-				return fmt.Errorf("group %d has head %d and returned %d records, expected head %d", index, fetched.GetHeadSequence(), len(fetched.GetRecords()), head)
+				return fmt.Errorf("group %d has head %d and returned %d records, expected head %d",
+					index, fetched.GetHeadSequence(), len(fetched.GetRecords()), head)
 			}
 			for _, record := range response.GetFetch().Records {
 				m := acknowledged[expected[0]]

@@ -26,14 +26,14 @@ import (
 const defaultNodeCount = 3
 
 type options struct {
-	rates                                                []float64
-	system, executable, profilePath                      string
-	groupCount, shardCount, connectionCount, maxInFlight int
-	messageBytes, coresPerNode, nodeCount                int
-	zipfExponent                                         float64
-	warmup, duration, segmentAge, rebuildDelay           time.Duration
-	clientProfilePath                                    string
-	startTime                                            time.Time
+	rates                                                 []float64
+	system, executable, profilePath                       string
+	groupCount, shardCount, connectionCount, maxInFlight  int
+	messageBytes, coresPerNode, nodeCount                 int
+	zipfExponent                                          float64
+	warmup, duration, segmentAge, retention, rebuildDelay time.Duration
+	clientProfilePath                                     string
+	startTime                                             time.Time
 }
 
 // system is a cluster under test with its client connections.
@@ -62,6 +62,8 @@ func main() {
 	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "unmeasured load before each phase")
 	flag.DurationVar(&o.duration, "duration", 20*time.Second, "measured time of each phase")
 	flag.DurationVar(&o.segmentAge, "segment-age", 0, "storage.segment_age of the local Korvel nodes; 0 is the default")
+	flag.DurationVar(&o.retention, "retention", 0,
+		"if set, service.retention of the local Korvel nodes, which must outlast the check; then report disk usage as the messages expire")
 	flag.DurationVar(&o.rebuildDelay, "rebuild-after", 0, "if set, erase a local Korvel node after this idle time and time its rebuild")
 	flag.StringVar(&o.executable, "korvel", "", "korvel binary to measure instead of this checkout")
 	flag.StringVar(&o.profilePath, "cpuprofile", "", "file for a CPU profile of the first Korvel node in the last phase")
@@ -93,14 +95,16 @@ func (o *options) parseRates(text string) error {
 
 func runBenchmark(ctx context.Context, o *options) (err error) {
 	start := map[string]func(context.Context, *options, *generator) (system, error){"korvel": startKorvel, "nats": startNATS}[o.system]
-	if start == nil || o.messageBytes < client.MinMessageBytes || min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode, o.nodeCount) < 1 {
+	if start == nil || o.messageBytes < client.MinMessageBytes ||
+		min(o.groupCount, o.connectionCount, o.maxInFlight, o.coresPerNode, o.nodeCount) < 1 {
 		return errors.New("-system must be korvel or nats, -bytes at least 128, and each count positive")
 	}
 	if o.clientProfilePath != "" && (o.system != "korvel" || o.executable != "" || o.profilePath != "" || o.shardCount != 0) {
 		return errors.New("-profile excludes -system nats, -korvel, -cpuprofile and -shards")
 	}
-	if o.rebuildDelay > 0 && (o.system != "korvel" || o.clientProfilePath != "" || o.nodeCount < defaultNodeCount) {
-		return errors.New("-rebuild-after needs at least 3 local Korvel nodes")
+	if max(o.rebuildDelay, o.retention) > 0 &&
+		(o.system != "korvel" || o.clientProfilePath != "" || o.nodeCount < defaultNodeCount) {
+		return errors.New("-rebuild-after and -retention need at least 3 local Korvel nodes")
 	}
 	outerContext := ctx // outlives the connections, which a rebuild breaks
 	ctx, fail := context.WithCancelCause(ctx)
@@ -120,8 +124,12 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	if err := runPhases(ctx, load, target); err != nil {
 		return err
 	}
-	if err := target.verifyMessages(ctx, load.messages); err != nil || o.rebuildDelay <= 0 {
-		return err
+	expiryTime := time.Now().Add(o.retention)
+	if err = target.verifyMessages(ctx, load.messages); err == nil && o.rebuildDelay > 0 {
+		err = target.(*korvelSystem).measureRebuild(outerContext)
 	}
-	return target.(*korvelSystem).measureRebuild(outerContext)
+	if err == nil && o.retention > 0 {
+		err = target.(*korvelSystem).measureExpiry(outerContext, expiryTime)
+	}
+	return err
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -17,8 +15,7 @@ import (
 
 // rebuildReport describes the rebuild of one node from an empty disk. The sizes are from before it.
 type rebuildReport struct {
-	StateBytes     int64   `json:"state_bytes"`
-	SegmentBytes   int64   `json:"segment_bytes"`
+	diskUsage
 	VotingSeconds  float64 `json:"voting_seconds"`
 	HealthySeconds float64 `json:"healthy_seconds"`
 }
@@ -26,25 +23,12 @@ type rebuildReport struct {
 // lacksVoterPattern matches the wait reason of a shard in which some node does not vote yet.
 var lacksVoterPattern = regexp.MustCompile("without a replica|moving replicas|membership change")
 
-func measureDirectory(directory string) (byteCount int64) {
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil { // the node may delete a file meanwhile
-			byteCount += info.Size()
-		}
-		return nil
-	})
-	return byteCount
-}
-
 // measureRebuild erases the last node's disk after an idle period, and prints a rebuildReport.
 func (s *korvelSystem) measureRebuild(ctx context.Context) error {
 	shard.SleepContext(ctx, s.rebuildDelay)
 	nodes := s.cluster.Nodes()
 	erased := nodes[len(nodes)-1]
-	report := rebuildReport{
-		StateBytes:   measureDirectory(filepath.Join(erased.DataDirectory, "state")),
-		SegmentBytes: measureDirectory(filepath.Join(erased.DataDirectory, "segments")),
-	}
+	report := rebuildReport{diskUsage: measureDiskUsage(erased)}
 	if err := errors.Join(erased.Kill(), erased.EraseDisk(), erased.Restart()); err != nil {
 		return err
 	}

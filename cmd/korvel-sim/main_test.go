@@ -52,8 +52,10 @@ func readReport(t *testing.T, arguments ...string) (r report.Report) {
 func runForReport(t *testing.T, arguments ...string) report.Report {
 	t.Helper()
 	r := readReport(t, arguments...)
-	if v := r.Revocations[0]; v.DoneMs == nil || v.GroupCount < 5 || v.VerifiedGroupCount != v.GroupCount || r.Population.UserCount != 16 {
-		t.Errorf("revocation = %+v, population = %+v; expected at least 5 groups, all verified, and 16 users", v, r.Population)
+	if v := r.Revocations[0]; v.DoneMs == nil || v.UsableMs == nil || v.GroupCount < 5 ||
+		v.VerifiedGroupCount != v.GroupCount || r.Population.UserCount != 16 {
+		t.Errorf("revocation = %+v, population = %+v; expected at least 5 groups, all usable and verified, and 16 users",
+			v, r.Population)
 	}
 	if p := r.Probe; p.FailureCount > 0 || p.AckMs.SampleCount != 16 || p.DeliveryMs.SampleCount != 16 {
 		t.Errorf("probe = %+v, expected 16 acknowledgements, 16 deliveries and no failure", p)
@@ -67,6 +69,7 @@ func runForReport(t *testing.T, arguments ...string) report.Report {
 }
 
 func TestRunAndCheckGiveTheSameReport(t *testing.T) {
+	t.Parallel()
 	historyPath := filepath.Join(t.TempDir(), "history")
 	expected := runForReport(t, "run", tinyWorkload, "--history", historyPath)
 	if actual := runForReport(t, "check", historyPath); !reflect.DeepEqual(actual, expected) {
@@ -95,6 +98,7 @@ func runWorkers(t *testing.T, cluster *localcluster.Cluster, directory string, l
 }
 
 func TestWorkersShareAnExternalCluster(t *testing.T) {
+	t.Parallel()
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -116,12 +120,14 @@ func TestWorkersShareAnExternalCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	r := readReport(t, "summarize", filepath.Join(directory, "3.measurements"), "--faults", faultsPath)
-	if r.Probe.Latencies != checked.Probe.Latencies || len(r.Faults) != 1 || r.Probe.OutsideFaults.AckMs.SampleCount > 0 || len(r.Checked) > 0 {
+	if r.Probe.Latencies != checked.Probe.Latencies || len(r.Faults) != 1 ||
+		r.Probe.OutsideFaults.AckMs.SampleCount > 0 || len(r.Checked) > 0 {
 		t.Errorf("summarize = %+v, expected the probe's latencies, all within one fault, and no check", r)
 	}
 }
 
 func TestRunRefusesInconsistentFlags(t *testing.T) {
+	t.Parallel()
 	for flags, expected := range map[string]string{
 		"--worker-index=1":       "less than --worker-count",
 		"--worker-count=2":       "needs --profile",

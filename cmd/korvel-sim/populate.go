@@ -5,6 +5,7 @@ import (
 	"log"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/node"
@@ -40,7 +41,7 @@ func newPopulateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = derived.PopulateNode(command.Context(), config, func(id shard.ID, byteCount int) {
+		err = derived.PopulateNode(command.Context(), config, vfs.Default, func(id shard.ID, byteCount int) {
 			process := resourceusage.ReadSample()
 			output.Printf("%6.1fs %5.0f CPU-s %5d MB resident  wrote %s, %d MB",
 				time.Since(start).Seconds(), process.ProcessSeconds, process.ResidentBytes/1e6, id, byteCount/1e6)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestSavedPopulationIsReusable(t *testing.T) {
+	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "population")
 	if err := runCommand(t.Context(), "run", tinyWorkload, "--save-population", directory); err != nil {
 		t.Fatal(err)
@@ -27,19 +28,26 @@ func TestSavedPopulationIsReusable(t *testing.T) {
 }
 
 func TestDerivedPopulationRunsOnALocalCluster(t *testing.T) {
+	t.Parallel()
 	runForReport(t, "run", tinyWorkload, "--derive-population")
 }
 
 func TestWorkersDeriveThePopulationOfAnExternalCluster(t *testing.T) {
-	populateNode := func(configPath string) error {
-		return runCommand(t.Context(), "populate", tinyWorkload, "--config", configPath)
+	t.Parallel()
+	populateNode := func(node *localcluster.Node) error {
+		return runCommand(t.Context(), "populate", tinyWorkload, "--config", node.ConfigPath)
 	}
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{NodeCount: 4, PrepareNode: populateNode})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{NodeCount: 4, GatewayCount: 1, PrepareNode: populateNode})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
-	if err := populateNode(cluster.Nodes()[0].ConfigPath); err == nil || !strings.Contains(err.Error(), "is not empty") {
+	gatewayProfile := cluster.Profile()
+	gatewayProfile.Addresses = gatewayProfile.Addresses[4:]
+	if err := gatewayProfile.Save(cluster.ProfilePath()); err != nil {
+		t.Fatal(err)
+	}
+	if err := populateNode(cluster.Nodes()[0]); err == nil || !strings.Contains(err.Error(), "is not empty") {
 		t.Errorf("populating a used node: error = %v, expected a refusal", err)
 	}
 	flags := []string{"--derive-population", "--secrets", string(cluster.SecretsDirectory())}
@@ -51,11 +59,13 @@ func TestWorkersDeriveThePopulationOfAnExternalCluster(t *testing.T) {
 	directory := t.TempDir()
 	runWorkers(t, cluster, directory, func(path string) []string { return append([]string{"--history", path + ".history"}, flags...) })
 	historyPaths, _ := filepath.Glob(filepath.Join(directory, "*.history"))
-	runForReport(t, append([]string{"check"}, historyPaths...)...)
+	r := runForReport(t, append([]string{"check"}, historyPaths...)...)
+	checkServerRoles(t, r.Server, 4, 1)
 }
 
 // An offline owner connects to send probes, and then learns of its removals from other groups.
 func TestDerivedOfflineOwnerFollowsAllItsGroups(t *testing.T) {
+	t.Parallel()
 	path := writeTinyVariant(t, "online_fraction = 0.6", "online_fraction = 0.15", "groups_per_user = 3", "groups_per_user = 8",
 		"groups = 5", "groups = 25", "commits_per_second = 4", "commits_per_second = 10", "remove = 1", "remove = 20")
 	runForReport(t, "run", path, "--derive-population", "--seed=4")
@@ -63,6 +73,7 @@ func TestDerivedOfflineOwnerFollowsAllItsGroups(t *testing.T) {
 
 // Only a derived group has other members than its creator in epoch 0.
 func TestMalformedCommitInEpochZeroIsRepairedByOneMember(t *testing.T) {
+	t.Parallel()
 	r := readReport(t, "run", "testdata/first-commit-malformed.toml", "--derive-population")
 	// Each resync reads a GroupInfo, and about 25 members are online.
 	if count := r.Traffic.RequestCounts["GetGroupInfo"]; count >= 20 {

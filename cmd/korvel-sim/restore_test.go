@@ -8,6 +8,7 @@ import (
 )
 
 func TestRestoreOfARevocationIsChecked(t *testing.T) {
+	t.Parallel()
 	r := readReport(t, "run", writeTinyVariant(t, `duration = "2s"`, `duration = "6s"`, `at = "400ms"`, `at = "2s"`,
 		`"kill"`, `"restore"`, `"account_leader"`, "\"all\"\nbackup_age = \"2s\""))
 	if row := r.Revocations[0]; len(r.Faults) != 1 || r.Checked["P9"] == 0 || row.VerifiedGroupCount != row.GroupCount {
@@ -18,6 +19,7 @@ func TestRestoreOfARevocationIsChecked(t *testing.T) {
 
 // The run has no restore, so its stolen device is never tried after the one that the file describes.
 func TestCheckAppliesP9ToAnExternalRestore(t *testing.T) {
+	t.Parallel()
 	historyPath, faultsPath := filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "faults.json")
 	readReport(t, "run", tinyWorkload, "--history", historyPath)
 	for faults, expected := range map[string]string{

@@ -22,6 +22,7 @@ func writeTinyVariant(t *testing.T, replacements ...string) string {
 }
 
 func TestUserWithoutSurvivingDeviceIsSealedAndEvicted(t *testing.T) {
+	t.Parallel()
 	r := readReport(t, "run", writeTinyVariant(t,
 		"devices = 3", "devices = 1", `"sibling"`, `"admin"`, `["cold", "restored"]`, `"online"`,
 		"missed_commits = 10", "", "stale_key_package_adds = 4", ""))
@@ -31,6 +32,7 @@ func TestUserWithoutSurvivingDeviceIsSealedAndEvicted(t *testing.T) {
 }
 
 func TestEachStolenDeviceHasAVerifiedRow(t *testing.T) {
+	t.Parallel()
 	path := writeTinyVariant(t, "devices = 3", "devices = 4\nstolen_devices = 2\nsibling_cryptography = \"portable\"")
 	rows := runForReport(t, "run", path).Revocations
 	if len(rows) != 2 {
@@ -43,8 +45,34 @@ func TestEachStolenDeviceHasAVerifiedRow(t *testing.T) {
 }
 
 func TestThiefsMembershipChangesAreUndone(t *testing.T) {
+	t.Parallel()
 	r := runForReport(t, "run", writeTinyVariant(t, `["send", "commit"]`, `["send", "change_members"]`))
 	if count := r.Revocations[0].GroupCount; count < 6 {
 		t.Errorf("the user ends in %d groups, expected the 5 planned ones and the one that the thief left", count)
+	}
+}
+
+func TestEmptiedGroupsAreRestored(t *testing.T) {
+	t.Parallel()
+	r := runForReport(t, "run", writeTinyVariant(t, `"commit"]`, `"commit", "empty_groups"]`))
+	if count := r.Revocations[0].VerifiedGroupCount; count < 6 {
+		t.Errorf("%d groups are verified, expected the 5 planned ones and the one that the thief emptied", count)
+	}
+}
+
+func TestRevocationIsVerifiedAfterTheThiefReplacesLeaves(t *testing.T) {
+	t.Parallel()
+	r := runForReport(t, "run", writeTinyVariant(t, `"commit"]`, `"replace_leaves"]`), "--derive-population")
+	if count := r.Population.ReplacedLeafCount; count < 7+4 {
+		t.Errorf("%d leaves were replaced, expected the 7 of the hot group and at least 1 in each of 4 others", count)
+	}
+}
+
+func TestSecondTheftOfAnEvictedUserIsVerified(t *testing.T) {
+	t.Parallel()
+	rows := readReport(t, "run", "testdata/second-theft.toml").Revocations
+	if len(rows) != 2 || rows[1].ReportedSeconds < rows[0].ReportedSeconds+13 ||
+		rows[1].VerifiedGroupCount != 3 || rows[1].UsableMs == nil {
+		t.Errorf("revocations = %+v, expected a second one at least 13 s later, with 3 verified and usable groups", rows)
 	}
 }

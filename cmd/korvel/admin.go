@@ -83,7 +83,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 no
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return adminError{err, adminExitInvalid} })
 	s.addClientFlags(command)
 	command.AddCommand(s.newLoginCommand(), s.newUsersCommand(), s.newDevicesCommand(), s.newRevokeCommand(), s.newStatusCommand(),
-		s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
+		s.newApproveRecoveryCommand(), s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
 	command.AddCommand(s.newChangeCommands()...)
 	return command
 }
@@ -98,7 +98,9 @@ func checkAdminArguments(check cobra.PositionalArgs) cobra.PositionalArgs {
 }
 
 // newSubcommand returns a command that signs in and connects before it calls run.
-func (s *adminSession) newSubcommand(use, short string, check cobra.PositionalArgs, run func(ctx context.Context, arguments []string) error) *cobra.Command {
+func (s *adminSession) newSubcommand(
+	use, short string, check cobra.PositionalArgs, run func(ctx context.Context, arguments []string) error,
+) *cobra.Command {
 	return &cobra.Command{Use: use, Short: short, Args: checkAdminArguments(check), RunE: func(command *cobra.Command, arguments []string) error {
 		cluster, err := s.loadProfile(command)
 		if err != nil {
@@ -141,7 +143,10 @@ func dialAdmin(cluster profile.Profile) (*grpc.ClientConn, error) {
 }
 
 // retryAdminCall repeats a call whose node is down or silent, and gives its error an exit code.
-func retryAdminCall(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+func retryAdminCall(
+	ctx context.Context, method string, request, reply any, connection *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
 	for attempt := 1; ; attempt++ {
 		attemptContext, cancel := context.WithTimeout(ctx, adminCallTimeout)
 		err := invoke(attemptContext, method, request, reply, connection, options...)

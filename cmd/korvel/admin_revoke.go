@@ -42,7 +42,8 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 		}
 		return err
 	}
-	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}", "Revoke devices, by name or ID, and wait until they are locked out", parseTargets,
+	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}",
+		"Revoke devices, by name or ID, and wait until they are locked out", parseTargets,
 		func(ctx context.Context, _ []string) error {
 			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
 				return s.revokeTarget(ctx, target, isPreferred)
@@ -96,7 +97,8 @@ func (s *adminSession) findRevokedKey(ctx context.Context, user, selector string
 func (s *adminSession) newStatusCommand() *cobra.Command {
 	var watch bool
 	var timeout time.Duration
-	command := s.newSubcommand("status USER [DEVICE]", "Show a user's revocations, with each pending group and its reason", cobra.RangeArgs(1, 2),
+	command := s.newSubcommand("status USER [DEVICE]",
+		"Show a user's revocations, with each pending group and its reason", cobra.RangeArgs(1, 2),
 		func(ctx context.Context, arguments []string) error {
 			targets, err := s.listRevocations(ctx, arguments[0], arguments[1:])
 			if err != nil {
@@ -112,7 +114,9 @@ func (s *adminSession) newStatusCommand() *cobra.Command {
 }
 
 // listRevocations returns the revocations of user, or only that of selectors[0] if there is one.
-func (s *adminSession) listRevocations(ctx context.Context, user string, selectors []string) (targets []*revocationTarget, err error) {
+func (s *adminSession) listRevocations(
+	ctx context.Context, user string, selectors []string,
+) (targets []*revocationTarget, err error) {
 	summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: user})
 	var selectedKey []byte
 	if err == nil && len(selectors) > 0 {
@@ -162,7 +166,9 @@ func selectWaitingTargets(targets []*revocationTarget, goal revocationGoal) (wai
 }
 
 // followTargets polls until every target has reached goal or timeout elapses, and prints the results.
-func (s *adminSession) followTargets(ctx context.Context, targets []*revocationTarget, goal revocationGoal, timeout time.Duration) error {
+func (s *adminSession) followTargets(
+	ctx context.Context, targets []*revocationTarget, goal revocationGoal, timeout time.Duration,
+) error {
 	// After an interrupt, the command still prints the current state.
 	callContext := context.WithoutCancel(ctx)
 	pollTargets := func(isSkipped revocationGoal, isFinal bool) {
@@ -174,7 +180,8 @@ func (s *adminSession) followTargets(ctx context.Context, targets []*revocationT
 		})
 	}
 	previousProgress := ""
-	for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline) && len(selectWaitingTargets(targets, goal)) > 0; {
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline) &&
+		len(selectWaitingTargets(targets, goal)) > 0; {
 		if progress := summarizeTargets(targets); progress != previousProgress {
 			previousProgress = progress
 			fmt.Fprintln(s.errorOutput, progress)

@@ -50,7 +50,8 @@ func parseHeader(fields []string) (revocationColumns, bool) {
 
 // parseRow returns nil if a value is missing or lies beyond the columns.
 func (c revocationColumns) parseRow(fields []string) *revocationTarget {
-	if len(fields) <= max(c.user, c.device) || fields[c.user] == "" || fields[c.device] == "" || strings.Join(fields[min(c.count, len(fields)):], "") != "" {
+	if len(fields) <= max(c.user, c.device) || fields[c.user] == "" || fields[c.device] == "" ||
+		strings.Join(fields[min(c.count, len(fields)):], "") != "" {
 		return nil
 	}
 	return &revocationTarget{user: fields[c.user], selector: fields[c.device]}
@@ -62,7 +63,8 @@ func readRevocationFile(path string) ([]*revocationTarget, error) {
 		return nil, err
 	}
 	defer file.Close()
-	targets, err := parseRevocationList(transform.NewReader(http.MaxBytesReader(nil, file, maxRevocationFileBytes), unicode.BOMOverride(transform.Nop)))
+	limited := http.MaxBytesReader(nil, file, maxRevocationFileBytes)
+	targets, err := parseRevocationList(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
 	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case isTooLarge:
 		return nil, fmt.Errorf("%s exceeds %d bytes", path, maxRevocationFileBytes)
@@ -166,7 +168,8 @@ func selectDeviceKey(devices []*korvelv1.Device, selector string, isPreferred de
 	var descriptions []string
 	hasIDMatch := false
 	for _, device := range devices {
-		hasPrefix := len(selector) >= minDeviceIDPrefixLength && strings.HasPrefix(hex.EncodeToString(device.Key), strings.ToLower(selector))
+		hasPrefix := len(selector) >= minDeviceIDPrefixLength &&
+			strings.HasPrefix(hex.EncodeToString(device.Key), strings.ToLower(selector))
 		if hasPrefix && len(selector) == hex.EncodedLen(len(device.Key)) {
 			return device.Key, nil
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,6 +17,7 @@ import (
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/release"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -51,7 +53,8 @@ func (h adminHarness) runAdmin(expectedExitCode int, expectedPattern string, arg
 	err := root.ExecuteContext(h.ctx)
 	h.Logf("korvel admin %q: %v\n%s", arguments, err, &output)
 	if getAdminExitCode(err) != expectedExitCode || !regexp.MustCompile(expectedPattern).MatchString(output.String()) {
-		h.Fatalf("exit code is %d, expected %d and output that matches %q", getAdminExitCode(err), expectedExitCode, expectedPattern)
+		h.Fatalf("exit code is %d, expected %d and output that matches %q",
+			getAdminExitCode(err), expectedExitCode, expectedPattern)
 	}
 	return output.String()
 }
@@ -89,7 +92,7 @@ func TestAdminCommands(t *testing.T) {
 	t.Setenv(adminTokenVariable, "expired")
 	h.runAdmin(adminExitDenied, "^$", "users")
 	t.Setenv(adminTokenVariable, h.runAdmin(0, `^\S+\n$`, "login"))
-	h.runAdmin(0, "shards are healthy", "health")
+	h.runAdmin(0, "(?s)"+release.Version+".*shards are healthy", "health")
 	h.runAdmin(0, "^ama\nkofi\n$", "users")
 	h.runAdmin(0, `"phone\\u202e" +active`, "devices", "kofi")
 	h.runAdmin(0, `"key":"`+kofi.ID().String(), "devices", "kofi", "--json")
@@ -125,19 +128,28 @@ func (h adminHarness) checkTheftCommands(colleague *fixture.Device) {
 	h.requireNoError(err)
 	group, err := stolen.CreateGroupWith(h.ctx, colleague.User(), "ama")
 	h.requireNoError(err)
+	position, err := stolen.Send(h.ctx, group, []byte("wire the money"))
+	h.requireNoError(err)
 	path := writeRevocationFile(h.T, "user;device\r\nesi;laptop\r\n")
 	h.runAdmin(0, `locked out .* 2\n`, "revoke", "--file", path)
 	h.runAdmin(adminExitIncomplete, "awaiting recovery", "status", "esi")
 
+	h.runAdmin(0, fmt.Sprintf("%s +%d\n\n.*sent: 1", group, position.Sequence), "messages", "esi", "laptop", "--since", "1h")
 	listed := h.runAdmin(0, "can still read: 2", "changes", "esi", "laptop", "--since", "1h")
 	changeID := regexp.MustCompile(`(\w+) .* ama +undoable`).FindStringSubmatch(listed)[1]
 	h.runAdmin(adminExitInvalid, "^$", "undo", "esi", "laptop", "--all")
 	h.runAdmin(adminExitInvalid, "^$", "changes", "esi", "laptop", "--since", "2999-01-01")
 	h.runAdmin(adminExitNotFound, "^$", "undo", "esi", "laptop", changeID, "absent")
 	h.runAdmin(0, "(?s)ama +undone.*can still read: 1", "undo", "esi", "laptop", changeID)
-	h.runAdmin(0, "additions undone: 1 in group "+group.String(), "audit", "esi")
+	h.runAdmin(0, "additions undone: 1 in group "+group.String()+` \(ama\) +laptop \w+`, "audit")
 
-	replacement, err := h.StartDevice(h.ctx, deviceengine.Recover, h.BuildConfig("esi", "laptop"))
+	h.runAdmin(0, "A recovery needs approval until", "devices", "esi")
+	recoverAccount := fixture.RecoverWithApprover(func(_, code string) error {
+		h.runAdmin(adminExitInvalid, "^$", "approve-recovery", "ama", code)
+		h.runAdmin(0, "Approved", "approve-recovery", "ESI", strings.ToLower(code))
+		return nil
+	})
+	replacement, err := h.StartDevice(h.ctx, recoverAccount, h.BuildConfig("esi", "laptop"))
 	h.requireNoError(err)
 	h.runAdmin(0, "Nothing is left", "undo", "esi", "laptop", "--all", "--since", "2020-01-01 09:30")
 	h.runAdmin(adminExitInvalid, "failed", "revoke", "--file", path)
@@ -178,7 +190,9 @@ func TestUnknownSubcommandFails(t *testing.T) {
 
 func TestDeviceSelectorMustBeUnambiguous(t *testing.T) {
 	devices := []*korvelv1.Device{
-		{Key: []byte("jjjjj"), Name: "laptop", State: korvelv1.Device_REVOKED}, {Key: []byte("kkkkk"), Name: "Laptop"}, {Key: []byte("lllll"), Name: "6b6b6b6b6b"},
+		{Key: []byte("jjjjj"), Name: "laptop", State: korvelv1.Device_REVOKED},
+		{Key: []byte("kkkkk"), Name: "Laptop"},
+		{Key: []byte("lllll"), Name: "6b6b6b6b6b"},
 		{Key: []byte("mmmmm"), Name: "phone"}, {Key: []byte("nnnnn"), Name: "phone"},
 	}
 	for selector, expected := range map[string]int{"laptop": 0, "phone": adminExitInvalid, "6b": adminExitNotFound, "6B6B6B6B": 0, "6b6b6b6b6b": 0} {

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/ledger"
+	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/restore"
 )
 
@@ -43,7 +46,7 @@ func (o *membershipOptions) newBackupResumeCommand() *cobra.Command {
 			options.Policy = restore.RevokeAllDevices
 		}
 		for _, directory := range *directories {
-			store, err := ledger.OpenStoreForReading(directory)
+			store, err := ledger.OpenStoreForReading(vfs.Default, directory)
 			if err != nil {
 				return err
 			}
@@ -67,16 +70,15 @@ func (o *membershipOptions) newBackupLedgerCommand() *cobra.Command {
 	}
 	follows := command.Flags().Bool("follow", false, "keep copying new entries until interrupted")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		store, err := ledger.OpenStore(arguments[0], 0)
+		store, err := ledger.OpenStore(vfs.Default, arguments[0], 0, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 		if err != nil {
 			return err
 		}
 		ctx := command.Context()
+		if *follows {
+			return errors.Join(o.followLedgers(ctx, command.ErrOrStderr(), store), store.Close())
+		}
 		err = o.runWithClient(ctx, func(client *cluster.Node) error {
-			if *follows {
-				followLedgers(ctx, command.ErrOrStderr(), client, store)
-				return nil
-			}
 			if err := restore.CopyLedgers(ctx, client, store); err != nil {
 				return err
 			}
@@ -89,16 +91,20 @@ func (o *membershipOptions) newBackupLedgerCommand() *cobra.Command {
 }
 
 // followLedgers prints a line whenever the copy becomes current or stops being so.
-func followLedgers(ctx context.Context, output io.Writer, client *cluster.Node, store *ledger.Store) {
+func (o *membershipOptions) followLedgers(ctx context.Context, output io.Writer, store *ledger.Store) error {
+	if _, err := node.LoadConfig(o.configPath); err != nil {
+		return err
+	}
 	wasCurrent, isFirst := false, true
-	restore.FollowLedgers(ctx, client, store, func(err error) {
+	restore.FollowLedgers(ctx, o.runWithClient, store, func(err error) {
 		now := time.Now().Format(time.RFC3339)
 		if err == nil && !wasCurrent {
 			fmt.Fprintf(output, "%s the copy is current\n", now)
 		} else if err != nil && (wasCurrent || isFirst) {
 			failures := strings.Split(err.Error(), "\n")
-			fmt.Fprintf(output, "%s the copy is not current for %d shards, such as %s\n", now, len(failures), failures[0])
+			fmt.Fprintf(output, "%s the copy is not current: %s (failure 1 of %d)\n", now, failures[0], len(failures))
 		}
 		wasCurrent, isFirst = err == nil, false
 	})
+	return nil
 }

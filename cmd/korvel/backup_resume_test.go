@@ -43,6 +43,7 @@ func TestResumeOnNewMachinesNeedsTheOperatorsDecision(t *testing.T) {
 	requireOutput("group-15: the ledger may be incomplete: no copy was found\nNo shard was opened", "resume")
 	requireOutput("open the ledgers in", "resume", "--ledger", t.TempDir())
 	requireOutput("a majority of the copies on nodes [1] was not found", "resume", "--ledger", directory)
+	requireOutput(" ledgers, last current at 2", "resume", "--ledger", directory)
 	requireOutput("revoked after the newest copy GETS ITS ACCESS BACK", "resume", "--ledger", directory)
 	requireOutput("All shards are serving\n<nil>", "resume", "--ledger", directory, "--trust-ledger")
 }

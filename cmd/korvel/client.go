@@ -21,7 +21,8 @@ type clientSession struct {
 
 func (s *clientSession) addClientFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
-	flags.StringVar(&s.profilePath, "profile", os.Getenv(profile.EnvironmentVariable), "client profile of the cluster (default: $"+profile.EnvironmentVariable+")")
+	flags.StringVar(&s.profilePath, "profile", os.Getenv(profile.EnvironmentVariable),
+		"client profile of the cluster (default: $"+profile.EnvironmentVariable+")")
 	flags.BoolVar(&s.useJSON, "json", false, "print one JSON object per line")
 }
 
@@ -29,14 +30,17 @@ func (s *clientSession) addClientFlags(command *cobra.Command) {
 func (s *clientSession) loadProfile(command *cobra.Command) (profile.Profile, error) {
 	s.output, s.errorOutput = command.OutOrStdout(), command.ErrOrStderr()
 	if s.profilePath == "" {
-		return profile.Profile{}, fmt.Errorf("set --profile or %s to the cluster's %s", profile.EnvironmentVariable, profile.FileName)
+		return profile.Profile{}, fmt.Errorf("set --profile or %s to the cluster's %s",
+			profile.EnvironmentVariable, profile.FileName)
 	}
 	return profile.Load(s.profilePath)
 }
 
 // newProfileSignIn returns the sign-in function of a cluster. It prints the URL to open on prompt.
 // Only the development issuer is told the user.
-func newProfileSignIn(cluster profile.Profile, user string, prompt io.Writer) func(ctx context.Context, nonce string) (string, error) {
+func newProfileSignIn(
+	cluster profile.Profile, user string, prompt io.Writer,
+) func(ctx context.Context, nonce string) (string, error) {
 	if cluster.IsDevelopment {
 		return func(ctx context.Context, nonce string) (string, error) {
 			return signin.FetchDevelopmentToken(ctx, cluster.IssuerURL, user, nonce)

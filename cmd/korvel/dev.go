@@ -41,8 +41,10 @@ func newDevCommand() *cobra.Command {
 
 func printClusterAddresses(output io.Writer, cluster *localcluster.Cluster) {
 	for _, node := range cluster.Nodes() {
-		fmt.Fprintf(output, "node %d: clients %s, console https://%s, metrics http://%s/metrics\n", node.ID, node.ClientAddress, node.WebAddress, node.OperationsAddress)
+		fmt.Fprintf(output, "node %d: clients %s, console https://%s, metrics http://%s/metrics\n",
+			node.ID, node.ClientAddress, node.WebAddress, node.OperationsAddress)
 	}
-	fmt.Fprintf(output, "sign-in issuer: %s (checks no password)\ndata and logs: %s\nclient profile: %s\n", cluster.IssuerURL(), cluster.Directory(), cluster.ProfilePath())
+	fmt.Fprintf(output, "sign-in issuer: %s (checks no password)\ndata and logs: %s\nclient profile: %s\n",
+		cluster.IssuerURL(), cluster.Directory(), cluster.ProfilePath())
 	fmt.Fprintln(output, "The cluster is ready. Press Ctrl-C to stop it.")
 }

@@ -40,6 +40,7 @@ func newDevIssuerCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:7999", "loopback address")
-	command.Flags().StringVar(&keyPath, "key-file", "development-issuer.key", "file whose content determines the signing key; created if absent")
+	command.Flags().StringVar(&keyPath, "key-file", "development-issuer.key",
+		"file whose content determines the signing key; created if absent")
 	return command
 }

@@ -49,7 +49,8 @@ func newDeviceCommand() *cobra.Command {
 	flags := command.PersistentFlags()
 	flags.StringVar(&s.storePath, "store", os.Getenv(storeVariable), "the device's SQLite file (default: $"+storeVariable+")")
 	flags.StringVar(&s.keyPath, "key-file", os.Getenv(keyFileVariable),
-		"file with the store's key, created if absent (default: $"+keyFileVariable+", or korvel/store.key in the user's configuration directory)")
+		"file with the store's key, created if absent (default: $"+keyFileVariable+
+			", or korvel/store.key in the user's configuration directory)")
 	flags.DurationVar(&s.timeout, "timeout", 5*time.Minute, "time limit of every command except listen")
 	command.AddCommand(s.newAccountCommands()...)
 	command.AddCommand(s.newGroupCommands()...)

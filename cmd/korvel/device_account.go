@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,18 +10,25 @@ import (
 	"golang.org/x/time/rate"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/store"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func (s *deviceSession) newAccountCommands() []*cobra.Command {
 	return []*cobra.Command{
 		s.newCommand("enrol USER NAME", "Create an account with this device as its first", cobra.ExactArgs(2), s.startWith(device.Enrol)),
-		s.newCommand("link USER NAME", "Print a link code and wait until a sibling approves it", cobra.ExactArgs(2), s.startWith(s.linkDevice)),
+		s.newCommand("link USER NAME", "Print a link code and wait until a sibling approves it",
+			cobra.ExactArgs(2), s.startWith(s.linkDevice)),
 		s.newCommand("recover USER NAME", "Revoke every earlier device and rejoin all groups", cobra.ExactArgs(2), s.recoverAccount),
 		s.newCommand("approve CODE", "Add the device that shows CODE", cobra.ExactArgs(1), s.withDevice(s.approveLink)),
+		s.newCommand("approve-recovery CODE", "Let the device that shows CODE recover the account, which revokes this one",
+			cobra.ExactArgs(1), s.withDevice(s.approveRecovery)),
+		s.newCommand("erase", "Delete the keys and messages of this revoked device", cobra.NoArgs, s.eraseStore),
 		s.newCommand("list", "List the account's devices", cobra.NoArgs, s.withDevice(s.listDevices)),
-		s.newCommand("revoke DEVICE", "Revoke a device, by name or ID, and refresh every group", cobra.ExactArgs(1), s.withTarget(isUnrevoked, s.revokeDevice)),
-		s.newCommand("status DEVICE", "Show a revocation and its pending groups", cobra.ExactArgs(1), s.withTarget(isRevoked, s.showRevocation)),
+		s.newCommand("revoke DEVICE", "Revoke a device, by name or ID, and refresh every group",
+			cobra.ExactArgs(1), s.withTarget(isUnrevoked, s.revokeDevice)),
+		s.newCommand("status DEVICE", "Show a revocation and its pending groups", cobra.ExactArgs(1),
+			s.withTarget(isRevoked, s.showRevocation)),
 		s.newCommand("sync", "Catch up, finish pending revocations and print the state digest", cobra.NoArgs, s.withDevice(s.syncDevice)),
 	}
 }
@@ -72,10 +80,34 @@ func (s *deviceSession) linkDevice(ctx context.Context, config device.Config) (*
 }
 
 func (s *deviceSession) recoverAccount(ctx context.Context, arguments []string) error {
+	s.config.ShowRecoveryCode = func(code string) {
+		fmt.Fprintln(s.errorOutput, "A device of this account was reported as lost, so the recovery waits for approval.\n"+
+			`Give this code to the help desk, or to "korvel device approve-recovery" on one of your devices:`)
+		_ = s.printRecord("code", code) // The error of Recover names the code too.
+	}
 	if err := s.startWith(device.Recover)(ctx, arguments); err != nil {
 		return err
 	}
 	return s.finishRevocations(ctx)
+}
+
+func (s *deviceSession) approveRecovery(ctx context.Context, arguments []string) error {
+	return s.device.ApproveRecovery(ctx, arguments[0])
+}
+
+// eraseStore refuses an active device, which would stay in the account without its keys.
+func (s *deviceSession) eraseStore(ctx context.Context, _ []string) error {
+	err := s.withDevice(func(ctx context.Context, _ []string) error { return s.device.SyncAccount(ctx) })(ctx, nil)
+	switch {
+	case err == nil:
+		id := s.device.ID()
+		return fmt.Errorf("the device is active; first run: korvel device revoke %s", abbreviateDeviceKey(id[:]))
+	case !errors.Is(err, device.ErrRevoked) && !errors.Is(err, device.ErrDeactivated) && !errors.Is(err, device.ErrNotEnrolled):
+		return err
+	case s.device != nil:
+		return s.device.Erase()
+	}
+	return store.Erase(s.config.Store)
 }
 
 func (s *deviceSession) approveLink(ctx context.Context, arguments []string) error {
@@ -114,7 +146,7 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 		})
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("the device is revoked, but some groups may still be pending: %w", err)
 	}
 	return s.showRevocation(ctx, target)
 }

@@ -5,8 +5,16 @@ import (
 	"errors"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/device"
+)
+
+const (
+	// maxConcurrentMemberQueries overlaps the round trips of Device.ListMembers.
+	maxConcurrentMemberQueries = 256
+	// maxEventBatchSize is the number of printed events that share the disk synchronization of one Acknowledge.
+	maxEventBatchSize = 256
 )
 
 type groupAction func(ctx context.Context, group device.GroupID, arguments []string) error
@@ -92,13 +100,23 @@ func (s *deviceSession) listGroups(ctx context.Context, _ []string) error {
 	if err := s.device.Sync(ctx); err != nil {
 		return err
 	}
-	for _, group := range s.device.ListGroups() {
-		state, stateError := s.device.GetGroup(group)
-		members, membersError := s.device.ListMembers(group)
-		if err := errors.Join(stateError, membersError); err != nil {
-			return err
-		}
-		if err := s.printRecord("group", group, "epoch", state.Epoch, "members", members); err != nil {
+	groups := s.device.ListGroups()
+	records := make([][]any, len(groups))
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentMemberQueries)
+	for index, group := range groups {
+		queries.Go(func() error {
+			state, stateError := s.device.GetGroup(group)
+			members, membersError := s.device.ListMembers(group)
+			records[index] = []any{"group", group, "epoch", state.Epoch, "members", members}
+			return errors.Join(stateError, membersError)
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return err
+	}
+	for _, fields := range records {
+		if err := s.printRecord(fields...); err != nil {
 			return err
 		}
 	}
@@ -117,29 +135,51 @@ func (s *deviceSession) printUnreadEvents(ctx context.Context, _ []string) error
 
 func (s *deviceSession) printEvents(ctx context.Context, _ []string) error {
 	for {
-		event, err := s.device.Receive(ctx)
-		if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		printed, err := s.printEventBatch(ctx)
+		if len(printed) > 0 {
+			if err := s.device.Acknowledge(printed...); err != nil {
+				return err
+			}
+		}
+		if errors.Is(ctx.Err(), context.Canceled) && errors.Is(err, context.Cause(ctx)) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		fields := []any{"group", event.Group, "sequence", event.Sequence, "kind", event.Kind.String(), "sender", event.Sender}
-		switch event.Kind {
-		case device.EventMessage:
-			fields = append(fields, "text", string(event.Plaintext))
-		case device.EventGap:
-			fields = append(fields, "last_sequence", event.LastSequence)
-		case device.EventMembersChanged:
-			fields = append(fields, "changes", event.Changes)
-		}
-		if !event.Time.IsZero() {
-			fields = append(fields, "time", formatUnixMilliseconds(event.Time.UnixMilli()))
-		}
-		if err := s.printRecord(fields...); err != nil {
-			return err
-		}
-		if err := s.device.Acknowledge(event); err != nil {
-			return err
-		}
 	}
+}
+
+// printEventBatch waits for one event, and prints it with those that are already stored.
+func (s *deviceSession) printEventBatch(ctx context.Context) (printed []device.Event, _ error) {
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	for waitContext := ctx; len(printed) < maxEventBatchSize; waitContext = cancelled {
+		event, err := s.device.Receive(waitContext)
+		if len(printed) > 0 && errors.Is(err, context.Cause(cancelled)) {
+			break
+		} else if err == nil {
+			err = s.printEvent(event)
+		}
+		if err != nil {
+			return printed, err
+		}
+		printed = append(printed, event)
+	}
+	return printed, nil
+}
+
+func (s *deviceSession) printEvent(event device.Event) error {
+	fields := []any{"group", event.Group, "sequence", event.Sequence, "kind", event.Kind.String(), "sender", event.Sender}
+	switch event.Kind {
+	case device.EventMessage:
+		fields = append(fields, "text", string(event.Plaintext))
+	case device.EventGap:
+		fields = append(fields, "last_sequence", event.LastSequence)
+	case device.EventMembersChanged:
+		fields = append(fields, "changes", event.Changes)
+	}
+	if !event.Time.IsZero() {
+		fields = append(fields, "time", formatUnixMilliseconds(event.Time.UnixMilli()))
+	}
+	return s.printRecord(fields...)
 }

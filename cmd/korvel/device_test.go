@@ -47,18 +47,23 @@ func TestDeviceCommands(t *testing.T) {
 	runCommand("ama", "enrol", "ama", "desktop")
 	group := runCommand("ama", "create", "kofi")
 
-	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(executeCommand(writer, "phone", "link", "kofi", "phone", "--json")) }()
-	var link struct{ Code string }
-	if err := json.NewDecoder(reader).Decode(&link); err != nil {
-		t.Fatal(err)
+	// runWithApproval runs a command that prints a code, and passes that to approvalCommand of approver.
+	runWithApproval := func(approver, approvalCommand, name, command string) (output, approvalOutput string) {
+		t.Helper()
+		reader, writer := io.Pipe()
+		go func() { writer.CloseWithError(executeCommand(writer, name, command, "kofi", name, "--json")) }()
+		var request struct{ Code string }
+		if err := json.NewDecoder(reader).Decode(&request); err != nil {
+			t.Fatal(err)
+		}
+		approvalOutput = runCommand(approver, approvalCommand, request.Code)
+		remainder, err := io.ReadAll(reader)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(remainder), approvalOutput
 	}
-	phoneID := runCommand("laptop", "approve", link.Code)
-	linkOutput, err := io.ReadAll(reader)
-	if err != nil {
-		t.Fatal(err)
-	}
-	requireSubstring(string(linkOutput), phoneID)
+	requireSubstring(runWithApproval("laptop", "approve", "phone", "link"))
 
 	position := runCommand("ama", "send", group, "clear \x1b[2J", "--idempotency-key", "first")
 	requireSubstring(runCommand("phone", "receive"), `"clear \x1b[2J"`)
@@ -70,11 +75,13 @@ func TestDeviceCommands(t *testing.T) {
 	runCommand("mallory", "enrol", "mallory", "desktop")
 	runCommand("esi", "enrol", "esi", "desktop")
 	runCommand("ama", "add", group, "esi")
+	runCommand("laptop", "send", group, "wire the money")
 	runCommand("laptop", "add", group, "mallory")
 	runCommand("laptop", "remove", group, "esi")
 	requireSubstring(runCommand("phone", "revoke", "laptop", "--json"), `"done":true`)
 	requireSubstring(runCommand("phone", "status", "laptop"), "membership changes  2")
 	requireSubstring(runCommand("phone", "status", "laptop"), "\nsealed              true")
+	requireSubstring(runCommand("phone", "messages", "laptop", "--since", "1h", "--json"), `"group_id":"`+group)
 	changeID := strings.Fields(strings.Split(runCommand("phone", "changes", "laptop"), "\n")[1])[0]
 	requireSubstring(runCommand("phone", "undo", "laptop", changeID), "mallory  undone")
 	requireSubstring(runCommand("phone", "undo", "laptop", "--all", "--since", "1h"), group+` must add "esi" again`)
@@ -84,7 +91,16 @@ func TestDeviceCommands(t *testing.T) {
 		t.Fatalf("the revoked laptop's send returned %v", err)
 	}
 
-	runCommand("replacement", "recover", "kofi", "replacement")
+	if err := executeCommand(io.Discard, "phone", "erase"); err == nil {
+		t.Fatal("the store of an active device was erased")
+	}
+	runWithApproval("phone", "approve-recovery", "replacement", "recover")
+	for _, name := range []string{"laptop", "phone"} {
+		runCommand(name, "erase")
+		if err := executeCommand(io.Discard, name, "list"); !errors.Is(err, device.ErrNotEnrolled) {
+			t.Fatalf("list on the erased %s returned %v, expected ErrNotEnrolled", name, err)
+		}
+	}
 	runCommand("replacement", "send", group, "recovered")
 	requireSubstring(runCommand("ama", "receive", "--json"), `"text":"recovered"`)
 	runCommand("ama", "remove", group, "kofi")

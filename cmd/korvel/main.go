@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/release"
 )
 
 // exitCodeError is an error that chooses the exit code of the process.
@@ -45,9 +45,7 @@ func newRootCommand() *cobra.Command {
 		Short:         "A replicated MLS delivery service with fast device revocation",
 		SilenceUsage:  true,
 		SilenceErrors: true,
-	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		root.Version = info.Main.Version
+		Version:       release.Version,
 	}
 	root.AddCommand(
 		newNodeCommand(),

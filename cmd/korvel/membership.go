@@ -39,7 +39,8 @@ func newMembershipCommand() *cobra.Command {
 		options.newStatusCommand(),
 		options.newEditCommand("drain", "Move all replicas off a node", (*cluster.Node).DrainNode),
 		options.newEditCommand("resume", "Let a drained node hold replicas again", (*cluster.Node).ResumeNode),
-		options.newEditCommand("remove", "Rebuild a stopped node's replicas elsewhere and delete it from the cluster", (*cluster.Node).RemoveNode),
+		options.newEditCommand("remove", "Rebuild a stopped node's replicas elsewhere and delete it from the cluster",
+			(*cluster.Node).RemoveNode),
 		options.newRecoverCommand(),
 	)
 	return command
@@ -50,7 +51,9 @@ func (o *membershipOptions) runWithClient(ctx context.Context, run func(*cluster
 }
 
 func (o *membershipOptions) newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show nodes and waiting shards; exit with 1 if any shard is unhealthy", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "status", Short: "Show nodes and waiting shards; exit with 1 if any shard is unhealthy", Args: cobra.NoArgs,
+	}
 	useJSON := command.Flags().Bool("json", false, "print all nodes and shards as JSON")
 	command.RunE = func(*cobra.Command, []string) error {
 		return o.runWithClient(command.Context(), func(client *cluster.Node) (err error) {
@@ -71,13 +74,14 @@ func (o *membershipOptions) newStatusCommand() *cobra.Command {
 
 func printMembershipStatus(output io.Writer, status cluster.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS")
+	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tVERSION")
 	for _, member := range status.Nodes {
 		state := string(member.Liveness)
 		if member.Draining {
 			state += ", draining"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\n", member.ID, member.Address, member.Zone, state, member.ReplicaCount, member.LeaderCount)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n",
+			member.ID, member.Address, member.Zone, state, member.ReplicaCount, member.LeaderCount, member.Version)
 	}
 	waiting := slices.DeleteFunc(slices.Clone(status.Shards), func(s cluster.ShardStatus) bool { return s.WaitReason == "" })
 	fmt.Fprintf(table, "\n%d of %d shards are healthy\n", len(status.Shards)-len(waiting), len(status.Shards))
@@ -93,7 +97,9 @@ func printMembershipStatus(output io.Writer, status cluster.Status) error {
 	return table.Flush()
 }
 
-func (o *membershipOptions) newEditCommand(name, description string, edit func(*cluster.Node, context.Context, shard.NodeID) error) *cobra.Command {
+func (o *membershipOptions) newEditCommand(
+	name, description string, edit func(*cluster.Node, context.Context, shard.NodeID) error,
+) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " NODE_ID", Short: description, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -101,7 +107,9 @@ func (o *membershipOptions) newEditCommand(name, description string, edit func(*
 			if err != nil {
 				return fmt.Errorf("NODE_ID is %q, expected a positive integer", arguments[0])
 			}
-			return o.runWithClient(command.Context(), func(client *cluster.Node) error { return edit(client, command.Context(), shard.NodeID(id)) })
+			return o.runWithClient(command.Context(), func(client *cluster.Node) error {
+				return edit(client, command.Context(), shard.NodeID(id))
+			})
 		},
 	}
 }
@@ -132,7 +140,8 @@ func recoverShards(ctx context.Context, output io.Writer, client *cluster.Node, 
 			return err
 		}
 		ids = append(ids, shards[index].ID)
-		fmt.Fprintf(output, "%s: the source is node %d (disk %s); any entry after index %d is lost\n", name, source.ID.NodeID(), source.Trust, source.Tail.Index)
+		fmt.Fprintf(output, "%s: the source is node %d (disk %s); any entry after index %d is lost\n",
+			name, source.ID.NodeID(), source.Trust, source.Tail.Index)
 	}
 	fmt.Fprintln(output, unsafeRecoveryWarning)
 	if !isAccepted {

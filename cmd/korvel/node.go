@@ -7,6 +7,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
+	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/node"
 )
 
@@ -28,7 +29,7 @@ func newNodeCommand() *cobra.Command {
 			if printConfig {
 				return printNodeConfig(command.OutOrStdout(), config)
 			}
-			return node.Run(command.Context(), config)
+			return node.Run(command.Context(), config, env.System)
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "/etc/korvel/node.toml", "configuration `file`")

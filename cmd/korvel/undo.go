@@ -20,9 +20,10 @@ type changeClient interface {
 	ListChanges(context.Context) ([]*korvelv1.MembershipChange, error)
 	UndoChanges(context.Context, []*korvelv1.MembershipChange) ([]*korvelv1.MembershipChange, error)
 	UndoAllChanges(context.Context) ([]*korvelv1.MembershipChange, error)
+	ListSentMessages(context.Context) ([]*korvelv1.SentMessage, error)
 }
 
-// changeCommands builds the commands changes and undo, of korvel admin or of korvel device.
+// changeCommands builds the commands changes, undo and messages, of korvel admin or of korvel device.
 type changeCommands struct {
 	*clientSession
 	// targetNames are the leading arguments, which openClient resolves.
@@ -80,9 +81,11 @@ func (c *changeCommands) buildCommands() []*cobra.Command {
 	list := c.newCommand("changes "+target, "List a revoked device's membership changes",
 		cobra.ExactArgs(len(c.targetNames)), c.listChanges)
 	undo := c.newCommand("undo "+target+" {CHANGE... | --all --since TIME}",
-		"Remove users who entered groups through a revoked device", c.checkUndoArguments, c.undoChanges)
+		"Remove the users whom a revoked device added, and restore the groups that it emptied", c.checkUndoArguments, c.undoChanges)
 	undo.Flags().BoolVar(&c.selectsAll, "all", false, "undo every change from --since on")
-	commands := []*cobra.Command{list, undo}
+	messages := c.newCommand("messages "+target, "List the positions of the messages that a revoked device sent",
+		cobra.ExactArgs(len(c.targetNames)), c.listSentMessages)
+	commands := []*cobra.Command{list, undo, messages}
 	for _, command := range commands {
 		command.Flags().Func("since", "the `TIME` of the theft, such as "+timeExamples, func(text string) (err error) {
 			c.since, err = parsePastTime(text, time.Now())
@@ -161,7 +164,7 @@ func (c *changeCommands) printChanges(changes []*korvelv1.MembershipChange, err 
 		return err
 	}
 	rows, advice := [][]any{{"CHANGE", "TIME", "GROUP", "BY", "ACTION", "USER", "STATE"}}, [][]any{nil}
-	undoableCount := 0
+	additionCount, removalCount := 0, 0
 	for _, change := range changes {
 		actor := "the device"
 		if change.Actor != "" {
@@ -171,15 +174,23 @@ func (c *changeCommands) printChanges(changes []*korvelv1.MembershipChange, err 
 			hex.EncodeToString(change.Id), formatUnixMilliseconds(change.UnixMs), hex.EncodeToString(change.GroupId),
 			actor, formatEnumValue(change.Kind), change.User, formatEnumValue(change.State),
 		})
-		if format, found := adviceFormats[change.State]; found {
+		switch format, hasAdvice := adviceFormats[change.State]; {
+		case hasAdvice:
 			advice = append(advice, []any{fmt.Sprintf(format, change.GroupId, change.User)})
-		} else if change.State == korvelv1.MembershipChange_UNDOABLE {
-			undoableCount++
+		case change.State != korvelv1.MembershipChange_UNDOABLE:
+		case change.Kind == korvelv1.MembershipChange_ADDED:
+			additionCount++
+		default:
+			removalCount++
 		}
 	}
-	if undoableCount > 0 {
-		advice = append(advice, []any{fmt.Sprintf(`Added users who can still read: %d. The command "undo" removes them.`, undoableCount)})
-	} else if len(advice) == 1 {
+	if additionCount > 0 {
+		advice = append(advice, []any{fmt.Sprintf(`Added users who can still read: %d. The command "undo" removes them.`, additionCount)})
+	}
+	if removalCount > 0 {
+		advice = append(advice, []any{fmt.Sprintf(`Users of emptied groups: %d. The command "undo" lets them rejoin.`, removalCount)})
+	}
+	if len(advice) == 1 {
 		advice = append(advice, []any{"Nothing is left to undo."})
 	}
 	return c.printResult(&korvelv1.ListMembershipChangesResponse{Changes: changes}, append(rows, advice...))
@@ -188,8 +199,8 @@ func (c *changeCommands) printChanges(changes []*korvelv1.MembershipChange, err 
 // adviceFormats take a group ID and a user.
 var adviceFormats = map[korvelv1.MembershipChange_State]string{
 	korvelv1.MembershipChange_NEEDS_ADD:           "A member of group %x must add %q again.",
-	korvelv1.MembershipChange_GROUP_EMPTY:         "Group %x has no member who could add %q again. Create a new group.",
-	korvelv1.MembershipChange_NEEDS_ADMINISTRATOR: "You are no longer in group %x. Ask the help desk to remove %q.",
+	korvelv1.MembershipChange_GROUP_EMPTY:         "Group %x has no member who could add %q again. Give the time of the theft with --since.",
+	korvelv1.MembershipChange_NEEDS_ADMINISTRATOR: "You are no longer in group %x. Ask the help desk to undo the change of %q.",
 }
 
 // describeChangeCount takes a status that was requested with count_changes.

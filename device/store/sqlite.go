@@ -9,12 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/crypto/chacha20poly1305"
 	"modernc.org/sqlite"
 	sqlite3 "modernc.org/sqlite/lib"
@@ -40,7 +41,7 @@ var (
 // encrypted. A replaced or deleted value leaves the files about a second later, and at Close.
 type SQLite struct {
 	aead      cipher.AEAD
-	lock      *sql.DB
+	lock      *flock.Flock
 	database  *sql.DB
 	writes    chan pendingWrite
 	closing   chan struct{}
@@ -58,56 +59,50 @@ func OpenSQLite(path string, key []byte) (*SQLite, error) {
 		return nil, fmt.Errorf("store: key has %d bytes, expected %d", len(key), KeyBytes)
 	}
 	s := &SQLite{aead: aead, writes: make(chan pendingWrite), closing: make(chan struct{})}
-	if s.lock, err = acquireLock(path + "-lock"); err != nil {
+	resolvedPath, err := resolveFile(path)
+	if err == nil {
+		s.lock, err = acquireLock(resolvedPath)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", path, err)
 	}
-	// On Apple systems fsync leaves data in the drive's cache, and fullfsync flushes it. Others ignore it.
-	// Each write empties the page caches of the other connections, so more than 256 KiB only costs memory.
-	s.database, err = openDatabase(path, "busy_timeout(10000)", "journal_mode(WAL)", "synchronous(FULL)",
-		"fullfsync(ON)", "secure_delete(ON)", "cache_size(-256)")
+	err = s.openDatabase(resolvedPath, "NORMAL", min(runtime.GOMAXPROCS(0), 4)+1)
+	if lacksSharedMemory(err) {
+		// A device with a full disk must still report a theft. One exclusive connection needs no -shm file.
+		err = s.openDatabase(resolvedPath, "EXCLUSIVE", 1)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.lock.Close())
-	}
-	if err := s.initialize(); err != nil {
-		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.Close())
 	}
 	s.writer.Go(s.runWriter)
 	return s, nil
 }
 
-func openDatabase(path string, pragmas ...string) (*sql.DB, error) {
-	// SQLite would create the file world-readable. O_EXCL avoids closing a descriptor of an
-	// existing file, which would release this process's POSIX locks on it.
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
-	if err == nil {
-		err = file.Close()
-	}
-	if err != nil && !errors.Is(err, os.ErrExist) {
-		return nil, err
-	}
-	return sql.Open("sqlite", "file:"+url.PathEscape(path)+"?"+url.Values{"_pragma": pragmas}.Encode())
+func lacksSharedMemory(err error) bool {
+	cause, ok := errors.AsType[*sqlite.Error](err)
+	return ok && (cause.Code() == sqlite3.SQLITE_IOERR_SHMOPEN || cause.Code() == sqlite3.SQLITE_IOERR_SHMSIZE)
 }
 
-// acquireLock uses an exclusively locked database as a portable lock file.
-func acquireLock(path string) (*sql.DB, error) {
-	lock, err := openDatabase(path, "locking_mode(EXCLUSIVE)", "journal_mode(OFF)", "synchronous(OFF)")
-	if err != nil {
-		return nil, err
+func (s *SQLite) openDatabase(path, lockingMode string, connectionCount int) (err error) {
+	// On Apple systems fsync leaves data in the drive's cache, and fullfsync flushes it. Others ignore it.
+	// Each write empties the page caches of the other connections, so more than 256 KiB only costs memory.
+	// The driver sorts separate pragmas, and locking_mode must precede the first read.
+	pragmas := "locking_mode(" + lockingMode + `); PRAGMA journal_mode(WAL); PRAGMA synchronous(FULL);
+		PRAGMA fullfsync(ON); PRAGMA secure_delete(ON); PRAGMA cache_size(-256)`
+	query := url.Values{"_pragma": {"busy_timeout(10000)", pragmas}}
+	if s.database, err = sql.Open("sqlite", "file:"+url.PathEscape(path)+"?"+query.Encode()); err != nil {
+		return err
 	}
-	if _, err = lock.Exec("BEGIN EXCLUSIVE; COMMIT"); err == nil {
-		return lock, nil
+	s.database.SetMaxOpenConns(connectionCount)
+	s.database.SetMaxIdleConns(connectionCount)
+	if err := s.initialize(); err != nil {
+		return errors.Join(err, s.database.Close())
 	}
-	if cause, ok := errors.AsType[*sqlite.Error](err); ok && cause.Code() == sqlite3.SQLITE_BUSY {
-		err = ErrInUse
-	}
-	return nil, errors.Join(err, lock.Close())
+	return nil
 }
 
 // initialize creates the schema of a new file, and checks the format version and the key.
 func (s *SQLite) initialize() error {
-	connectionCount := min(runtime.GOMAXPROCS(0), 4) + 1
-	s.database.SetMaxOpenConns(connectionCount)
-	s.database.SetMaxIdleConns(connectionCount)
 	var version int
 	err := s.database.QueryRow("PRAGMA user_version").Scan(&version)
 	switch {
@@ -210,6 +205,22 @@ func (s *SQLite) readEntries(prefix string) ([]Change, error) {
 		entries = append(entries, entry)
 	}
 	return entries, rows.Err()
+}
+
+// Erase implements Eraser. When it returns, the files hold no key or value.
+func (s *SQLite) Erase() error {
+	if _, err := s.database.Exec("DELETE FROM entries; VACUUM"); err != nil {
+		return fmt.Errorf("store: erase: %w", err)
+	}
+	for {
+		isEmpty, err := s.truncateLog()
+		if err != nil {
+			return fmt.Errorf("store: erase the write-ahead log: %w", err)
+		} else if isEmpty {
+			return nil
+		}
+		time.Sleep(time.Millisecond) // The writer's own checkpoint is running.
+	}
 }
 
 // Close implements Store. Closing the last connection makes SQLite delete the write-ahead log.

@@ -27,6 +27,27 @@ type ValueAppender interface {
 	AppendValue(destination []byte, key string) ([]byte, error)
 }
 
+// Eraser is an optional interface of a Store that can delete all entries without reading them.
+type Eraser interface {
+	Erase() error
+}
+
+// Erase deletes every entry of s, which no device may have open. s can then hold a new device.
+func Erase(s Store) error {
+	if eraser, isEraser := s.(Eraser); isEraser {
+		return eraser.Erase()
+	}
+	var deletions []Change
+	err := s.Scan("", func(key string, _ []byte) error {
+		deletions = append(deletions, Change{Key: key})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.Write(deletions)
+}
+
 // Copy writes every entry of source to destination in one transaction.
 func Copy(destination, source Store) error {
 	var changes []Change

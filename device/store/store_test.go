@@ -110,11 +110,20 @@ func TestFilesHoldNoPlaintextAndNoDeletedValue(t *testing.T) {
 		t.Fatal("expected the ciphertext, and only the ciphertext, on disk")
 	}
 	requireNoError(t, file.Write([]Change{{Key: "key"}}))
-	for !file.truncateLog() {
-		t.Log("the background checkpoint is running")
+	for isEmpty := false; !isEmpty; {
+		var err error
+		isEmpty, err = file.truncateLog()
+		requireNoError(t, err)
 	}
 	if isOnDisk(sealed) {
 		t.Fatal("the deleted ciphertext is still on disk")
+	}
+
+	requireNoError(t, file.Write([]Change{{"group ID", secret}}))
+	requireNoError(t, file.getStatement.QueryRow([]byte("group ID")).Scan(&sealed))
+	requireNoError(t, Erase(file))
+	if isOnDisk(sealed) || isOnDisk([]byte("group ID")) || len(listEntries(t, file, "")) > 0 {
+		t.Fatal("the erased entry is still on disk")
 	}
 }
 

@@ -65,8 +65,12 @@ type Client struct {
 	stopped       chan struct{}
 	sessionOpened chan struct{}
 	// preferredAddress is a copy of the dialer's. sessionCount is the length of sessions.
-	preferredAddress atomic.Pointer[string]
-	sessionCount     atomic.Int32
+	preferredAddress  atomic.Pointer[string]
+	sessionCount      atomic.Int32
+	urgentCallCount   atomic.Int32
+	urgentCallStarted chan struct{}
+	// isBackground is written under mutex.
+	isBackground atomic.Bool
 
 	mutex         sync.RWMutex
 	current       *connection
@@ -84,11 +88,12 @@ func Dial(config Config) *Client {
 		config.TLS.ClientSessionCache = tls.NewLRUClientSessionCache(maxResumableNodes)
 	}
 	c := &Client{
-		config:        config,
-		stopped:       make(chan struct{}),
-		sessionOpened: make(chan struct{}, 1),
-		changed:       make(chan struct{}),
-		sessions:      map[uint32]*Session{},
+		config:            config,
+		stopped:           make(chan struct{}),
+		sessionOpened:     make(chan struct{}, 1),
+		urgentCallStarted: make(chan struct{}, 1),
+		changed:           make(chan struct{}),
+		sessions:          map[uint32]*Session{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	if len(config.Addresses) == 0 {
@@ -113,6 +118,18 @@ func (c *Client) Reconnect() {
 	}
 }
 
+// SetBackground says whether nobody is looking at the devices of c, as when their window is hidden. In the background
+// messages arrive in batches, up to 10 s late, and a silent node is noticed after up to 20 s. That saves wake-ups here
+// and CPU on the node. Responses, commits, invitations and account updates are not delayed.
+func (c *Client) SetBackground(isBackground bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isBackground.Store(isBackground)
+	if c.current != nil {
+		c.current.setBackground(isBackground)
+	}
+}
+
 // waitForSession keeps an unused Client from reconnecting, because a node ends a connection that
 // opens no session.
 func (c *Client) waitForSession() {
@@ -129,6 +146,7 @@ func (c *Client) setConnection(conn *connection, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if conn != nil {
+		conn.setBackground(c.isBackground.Load())
 		for _, session := range c.sessions {
 			session.authenticate(conn, 0)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
@@ -34,10 +33,14 @@ type connection struct {
 	// suspected is signalled when health.isSuspect is set.
 	suspected chan struct{}
 	homes     chan []string
+	// moveRequested is signalled by a node that is slow but still serves.
+	moveRequested chan struct{}
+	// isOptional means that the client had a working connection when it dialled this one.
+	isOptional bool
 
-	// minUnavailableUptime is the uptime before which refusals do not end the connection.
-	minUnavailableUptime time.Duration
-	// minIsolatedUptime is the same for an Isolation.
+	// isUrgent is Client.isUrgent.
+	isUrgent func() bool
+	// minIsolatedUptime is the uptime before which an Isolation does not end the connection.
 	minIsolatedUptime time.Duration
 	// fragments is the start of a ServerFrame. It belongs to the goroutine that receives.
 	fragments []byte
@@ -48,23 +51,28 @@ type connection struct {
 	isWriting bool
 	// acknowledgement is the next frame's acknowledged_offset.
 	acknowledgement *uint64
+	// The next frame carries isBackground unless isBackgroundSent is set.
+	isBackground, isBackgroundSent bool
 }
 
 func newConnection(ctx context.Context) *connection {
-	c := &connection{suspected: make(chan struct{}, 1), homes: make(chan []string, 1), queue: newSendQueue()}
+	c := &connection{
+		suspected: make(chan struct{}, 1), moveRequested: make(chan struct{}, 1), homes: make(chan []string, 1),
+		queue: newSendQueue(),
+	}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	return c
 }
 
 // open connects to the next of nodes and reads its Hello within timeout.
-func (c *connection) open(config Config, nodes *dialer, timeout time.Duration) error {
+func (c *connection) open(client *Client, nodes *dialer, timeout time.Duration) error {
 	timer := time.AfterFunc(timeout, func() { c.cancel(errReadTimeout) })
 	defer timer.Stop()
 	isSilent, err := true, error(nil)
 	for skippedCount := 0; isSilent; skippedCount++ {
 		// After a timeout, the cause may be the client's link or the nodes' queues of handshakes.
 		maySkip := timeout == minReadTimeout && skippedCount < min(maxSkippedNodes, len(nodes.addresses)-1)
-		isSilent, err = c.connectToNextNode(config, nodes, maySkip)
+		isSilent, err = c.connectToNextNode(client, nodes, maySkip)
 	}
 	if err != nil {
 		c.cancel(err)
@@ -73,7 +81,7 @@ func (c *connection) open(config Config, nodes *dialer, timeout time.Duration) e
 }
 
 // connectToNextNode may skip a node that accepts the connection and is silent at any step of the handshake.
-func (c *connection) connectToNextNode(config Config, nodes *dialer, maySkip bool) (isSilent bool, _ error) {
+func (c *connection) connectToNextNode(client *Client, nodes *dialer, maySkip bool) (isSilent bool, _ error) {
 	dialed := nodes.dialNextNode(c.ctx)
 	if c.address = dialed.address; dialed.err != nil {
 		return false, dialed.err
@@ -81,7 +89,7 @@ func (c *connection) connectToNextNode(config Config, nodes *dialer, maySkip boo
 	context.AfterFunc(c.ctx, func() { _ = dialed.socket.Close() })
 	connectTime := traffic.ReadClock()
 	result := make(chan error, 1)
-	go func() { result <- c.openStream(config, monitoredSocket{dialed.socket, &c.health}) }()
+	go func() { result <- c.openStream(client, &monitoredSocket{Conn: dialed.socket, health: &c.health}) }()
 	for maySkip {
 		deadline := connectTime + firstByteTimeout
 		if readTime := c.health.getLastReadTime(); readTime >= connectTime {
@@ -101,12 +109,15 @@ func (c *connection) connectToNextNode(config Config, nodes *dialer, maySkip boo
 	return false, <-result
 }
 
-func (c *connection) openStream(config Config, socket net.Conn) (err error) {
-	open := config.OpenStream
+func (c *connection) openStream(client *Client, socket *monitoredSocket) (err error) {
+	open := client.config.OpenStream
 	if open == nil {
 		open = openWebSocket
 	}
-	if c.stream, err = open(c.ctx, socket, c.address, config.TLS); err != nil {
+	c.stream, err = open(c.ctx, socket, c.address, client.buildTLSConfig(c.isOptional))
+	if refusal := socket.refusal.Load(); refusal != nil {
+		return refusal
+	} else if err != nil {
 		return err
 	}
 	frame, err := c.receiveFrame()
@@ -117,13 +128,15 @@ func (c *connection) openStream(config Config, socket net.Conn) (err error) {
 		return errors.New("the first server frame has no Hello")
 	}
 	c.queue.acceptsFragments = c.hello.AcceptsFragments
-	c.acknowledgement = new(uint64)
+	c.acknowledgement, c.isBackground = new(uint64), client.isBackground.Load()
 	return nil
 }
 
 func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	frame, err := c.stream.Recv()
-	if err == nil && frame.Isolation != nil && c.getUptime() >= c.minIsolatedUptime {
+	if err == nil && frame.Isolation.GetIsServing() {
+		sendSignal(c.moveRequested)
+	} else if err == nil && frame.Isolation != nil && c.getUptime() >= c.minIsolatedUptime {
 		return nil, errNodeIsolated
 	}
 	if err == nil && frame.Fragment != nil {
@@ -173,8 +186,8 @@ func (c *connection) deliverResponses(frame *korvelv1.ServerFrame) {
 	if frame.ProbeOffset != 0 {
 		c.acknowledgement = new(frame.ProbeOffset)
 	}
-	if len(frame.GroupUpdates)+len(frame.AccountUpdates) > 0 {
-		c.health.recordPush()
+	if frame.PingDelayMs != 0 {
+		c.health.setIdlePingDelay(time.Duration(frame.PingDelayMs) * time.Millisecond)
 	}
 	c.startWriter()
 }
@@ -194,7 +207,9 @@ func (c *connection) enqueueLocked(request queuedRequest) <-chan *korvelv1.Respo
 	return c.queue.addRequest(request)
 }
 
-func (c *connection) canSend() bool { return c.acknowledgement != nil || c.queue.canSend() }
+func (c *connection) canSend() bool {
+	return c.acknowledgement != nil || !c.isBackgroundSent || c.queue.canSend()
+}
 
 func (c *connection) startWriter() {
 	if !c.isWriting && c.canSend() {
@@ -264,8 +279,12 @@ func (c *connection) takeFrame() *korvelv1.ClientFrame {
 	requests, fragment := c.queue.takeFrame()
 	acknowledgement := c.acknowledgement
 	c.acknowledgement = nil
+	var isBackground *bool
+	if !c.isBackgroundSent {
+		isBackground, c.isBackgroundSent = new(c.isBackground), true
+	}
 	c.mutex.Unlock()
 	frame := buildFrame(requests)
-	frame.Fragment, frame.AcknowledgedOffset = fragment, acknowledgement
+	frame.Fragment, frame.AcknowledgedOffset, frame.IsBackground = fragment, acknowledgement, isBackground
 	return frame
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,13 +16,17 @@ import (
 const (
 	defaultRebalancePeriod = 2 * time.Minute
 	// The other nodes are short of capacity until a client returns, so its period starts at minReturnPeriod.
-	// It grows by an eighth with each attempt, and fourfold if the node refuses a completed handshake again.
-	// The first refusal resets it, because a node that has just returned needs a moment to reach its peers.
+	// It grows by an eighth with each attempt, and doubles after a refusal, which has cost a busy node a connection.
 	minReturnPeriod = 3 * time.Second
 	// A client stays on another node for at least this fraction of the period.
 	minRebalanceDivisor = 8
 	// A connection that ends after minStableUptime starts a new series of failures.
 	minStableUptime = time.Second
+	// Once all its nodes have failed, a client makes two dials and then waits for this fraction of the outage so far,
+	// within these bounds. During an urgent call it waits for at most maxUrgentRedialDelay.
+	redialDivisor                  = 8
+	minRedialDelay, maxRedialDelay = 40 * time.Millisecond, 4 * time.Second
+	maxUrgentRedialDelay           = 250 * time.Millisecond
 )
 
 var errConnectionUnused = errors.New("the client uses another connection")
@@ -31,10 +38,11 @@ type connector struct {
 	readers sync.WaitGroup
 
 	readTimeout                 time.Duration
-	minUnavailableUptime        time.Duration
 	failureCount, isolatedCount int
 	returnPeriod                time.Duration
-	wasReturnRefused            bool
+	// outageStartTime is that of the first of failureCount failures.
+	outageStartTime time.Time
+	restart         restartDetector
 }
 
 func newConnector(client *Client) *connector {
@@ -48,21 +56,65 @@ func (c *connector) maintainConnection() {
 	defer close(c.client.stopped)
 	defer c.readers.Wait()
 	for ; c.client.ctx.Err() == nil; c.client.waitForSession() {
-		conn := c.newConnection()
-		if c.openConnection(conn, c.nodes) {
+		conn, isOpen := c.connectWhenAdmitted(func() bool { return true })
+		if isOpen {
 			conn = c.useConnection(conn)
 		}
 		if conn.getUptime() >= minStableUptime {
 			c.nodes.resumeAfter(conn.address)
 		}
 		c.recordFailure(conn)
+		c.restart.recordFailure(conn, c.nodes, time.Since(c.outageStartTime))
 		c.client.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, context.Cause(conn.ctx)))
-		if c.failureCount >= len(c.nodes.addresses) {
-			waitBeforeRetry(c.client.ctx, nil, c.failureCount/len(c.nodes.addresses))
+		isRoundComplete := conn.address != c.nodes.preferredAddress || len(c.nodes.addresses) == 1
+		if c.failureCount >= len(c.nodes.addresses) && isRoundComplete || c.awaitsPreferredNode() {
+			delay := min(max(time.Since(c.outageStartTime)/redialDivisor, minRedialDelay), maxRedialDelay)
+			c.waitBeforeDial(delay - backoff.DrawJitter(delay/2))
+			c.nodes.resumeAfter(conn.address) // After an outage of all nodes, the client needs no second move.
 		}
-		// Homes that are busy with the other clients of a lost zone get two rounds, unless they cannot be dialled.
+		// Any other node must first read the user's groups, so the homes get two rounds unless they cannot be dialled.
 		if c.failureCount > 2*len(c.nodes.addresses) || c.nodes.failedDialCount > len(c.nodes.addresses) {
 			c.nodes.includeOtherNodes()
+		}
+	}
+}
+
+// waitBeforeDial ends early during an urgent call, for which the nodes reserve capacity.
+func (c *connector) waitBeforeDial(delay time.Duration) {
+	for startTime := time.Now(); ; {
+		if c.client.urgentCallCount.Load() > 0 {
+			delay = min(delay, maxUrgentRedialDelay)
+		}
+		select {
+		case <-c.client.urgentCallStarted:
+		case <-backoff.StartTimer(delay - time.Since(startTime)):
+			return
+		case <-c.client.ctx.Done():
+			return
+		}
+	}
+}
+
+// connectWhenAdmitted dials the next node, and again at each time that a busy node names, while isNeeded returns
+// true. Such a refusal is no failure. After two by one node, it continues with the next home.
+func (c *connector) connectWhenAdmitted(isNeeded func() bool) (_ *connection, isOpen bool) {
+	for refusalCount := 1; ; refusalCount++ {
+		conn := c.newConnection()
+		if c.openConnection(conn, c.selectDialer()) {
+			return conn, true
+		}
+		refusal, isRefusal := errors.AsType[*connectionRefusal](context.Cause(conn.ctx))
+		if !isRefusal || refusal.retryDelay == 0 {
+			return conn, false
+		}
+		c.waitBeforeDial(refusal.retryDelay)
+		if !isNeeded() {
+			return conn, false
+		}
+		if refusalCount%2 == 1 {
+			c.nodes.resumeAt(conn.address)
+		} else {
+			c.nodes.skipToHome()
 		}
 	}
 }
@@ -70,14 +122,14 @@ func (c *connector) maintainConnection() {
 func (c *connector) newConnection() *connection {
 	conn := newConnection(c.client.ctx)
 	conn.minIsolatedUptime = computeMinIsolatedUptime(c.isolatedCount, len(c.nodes.addresses)+len(c.nodes.otherAddresses))
-	conn.minUnavailableUptime = c.minUnavailableUptime
+	conn.isUrgent = c.client.isUrgent
 	return conn
 }
 
 // openConnection connects conn to the next of nodes and starts serving it. If it returns false, conn has ended.
 func (c *connector) openConnection(conn *connection, nodes *dialer) bool {
 	readTimeout := c.readTimeout
-	if conn.open(c.client.config, nodes, readTimeout) != nil {
+	if conn.open(c.client, nodes, readTimeout) != nil {
 		return false
 	}
 	conn.startHealthChecks(readTimeout)
@@ -106,6 +158,8 @@ func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
 			return nil
 		case <-conn.suspected:
 			successor = c.replaceSilentNode(conn)
+		case <-conn.moveRequested:
+			successor = c.leaveSlowNode(conn)
 		case homes := <-conn.homes:
 			if c.client.countSessions() == 1 && c.adoptHomes(homes, conn) {
 				redirection, rebalance = c.scheduleRedirection(conn), nil
@@ -116,7 +170,7 @@ func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
 				rebalance = c.scheduleRebalance(conn)
 			}
 		case <-rebalance:
-			successor, rebalance = c.returnToPreferredNode(conn), c.scheduleRebalance(conn)
+			successor, rebalance = c.moveToNode(conn, c.nodes.preferredAddress), c.scheduleRebalance(conn)
 		}
 	}
 	return successor
@@ -129,17 +183,29 @@ func (c *connector) replaceSilentNode(conn *connection) *connection {
 		return nil
 	}
 	c.nodes.resumeAfter(conn.address)
+	isNeeded := func() bool { return conn.health.isSuspect.Load() || conn.ctx.Err() != nil }
 	for range len(c.nodes.addresses) - 1 {
-		successor := c.newConnection()
-		isOpen := c.openConnection(successor, c.nodes)
-		isSuspect, hasEnded := conn.health.isSuspect.Load(), conn.ctx.Err() != nil
-		if isOpen && (isSuspect || hasEnded) {
+		successor, isOpen := c.connectWhenAdmitted(isNeeded)
+		if isOpen && isNeeded() {
 			conn.cancel(errReadTimeout)
 			c.recordFailure(conn)
 			return successor
 		}
-		if successor.cancel(errConnectionUnused); !isSuspect || hasEnded {
+		successor.cancel(errConnectionUnused)
+		if !conn.health.isSuspect.Load() || conn.ctx.Err() != nil {
 			break
+		}
+	}
+	return nil
+}
+
+// leaveSlowNode tries up to maxSkippedNodes others. It returns nil if none has capacity.
+func (c *connector) leaveSlowNode(conn *connection) *connection {
+	others := slices.DeleteFunc(slices.Clone(c.nodes.addresses), func(address string) bool { return address == conn.address })
+	rand.Shuffle(len(others), reflect.Swapper(others))
+	for _, address := range others[:min(len(others), maxSkippedNodes)] {
+		if successor := c.moveToNode(conn, address); successor != nil {
+			return successor
 		}
 	}
 	return nil
@@ -148,7 +214,7 @@ func (c *connector) replaceSilentNode(conn *connection) *connection {
 // scheduleRebalance returns nil if conn is to the preferred node.
 func (c *connector) scheduleRebalance(conn *connection) <-chan time.Time {
 	if conn.address == c.nodes.preferredAddress {
-		c.returnPeriod, c.wasReturnRefused = minReturnPeriod, false
+		c.returnPeriod = minReturnPeriod
 		return nil
 	}
 	period := c.client.config.RebalancePeriod
@@ -160,22 +226,22 @@ func (c *connector) scheduleRebalance(conn *connection) <-chan time.Time {
 	return time.After(period - backoff.DrawJitter(period-period/minRebalanceDivisor))
 }
 
-// returnToPreferredNode returns nil, and leaves conn as it is, unless the preferred node
+// moveToNode returns nil, and leaves conn as it is, unless the node at address has spare capacity and
 // authenticates a session, for which it needs a lease and a shard's leader.
-func (c *connector) returnToPreferredNode(conn *connection) *connection {
+func (c *connector) moveToNode(conn *connection, address string) *connection {
 	session := c.client.getAnySession()
 	if session == nil {
 		return nil
 	}
 	successor := c.newConnection()
+	successor.isOptional = true
 	ctx, cancel := context.WithTimeout(conn.ctx, 2*c.readTimeout)
 	defer cancel()
 	keepSuccessor := context.AfterFunc(ctx, func() { successor.cancel(errConnectionUnused) })
-	if !c.openConnection(successor, c.nodes.selectPreferredNode()) {
-		if errors.Is(context.Cause(successor.ctx), errNodeIsolated) {
-			if c.returnPeriod *= 4; !c.wasReturnRefused {
-				c.returnPeriod, c.wasReturnRefused = minReturnPeriod, true
-			}
+	if !c.openConnection(successor, c.nodes.selectNode(address)) {
+		_, isRefusal := errors.AsType[*connectionRefusal](context.Cause(successor.ctx))
+		if isRefusal && address == c.nodes.preferredAddress {
+			c.returnPeriod *= 2
 		}
 		return nil
 	}
@@ -194,7 +260,10 @@ func (c *connector) recordFailure(conn *connection) {
 		c.failureCount, c.isolatedCount = 0, 0
 	}
 	if uptime > 2*maxReadTimeout {
-		c.readTimeout, c.minUnavailableUptime = minReadTimeout, 0
+		c.readTimeout = minReadTimeout
+	}
+	if c.failureCount == 0 {
+		c.outageStartTime = time.Now()
 	}
 	c.failureCount++
 	switch err := context.Cause(conn.ctx); {
@@ -203,8 +272,5 @@ func (c *connector) recordFailure(conn *connection) {
 		c.readTimeout = min(c.readTimeout*3/2, maxReadTimeout)
 	case errors.Is(err, errNodeIsolated):
 		c.isolatedCount++
-	case errors.Is(err, errNodeUnavailable):
-		// If every node refuses, reconnecting only adds to their load.
-		c.minUnavailableUptime = min(2*(c.minUnavailableUptime+unavailableTimeout), maxReadTimeout)
 	}
 }

@@ -63,7 +63,8 @@ func TestClientReturnsToRecoveredNodeAndFailsNoCall(t *testing.T) {
 	}
 	client := Dial(config)
 	defer client.Close()
-	session := client.OpenSession("kofi", testKey, Handler{Connected: func(*korvelv1.Hello, *korvelv1.AuthenticateResponse) { connected <- struct{}{} }})
+	session := client.OpenSession("kofi", testKey,
+		Handler{Connected: func(*korvelv1.Hello, *korvelv1.AuthenticateResponse) { connected <- struct{}{} }})
 	<-connected
 	for expectedCount := range int32(2) {
 		if _, err := session.CallOnce(t.Context(), sendRequest); err != nil || preferredSendCount.Load() != expectedCount {
@@ -88,7 +89,8 @@ func TestClientDoesNotReturnToNodeThatCannotServe(t *testing.T) {
 			}
 			client := Dial(config)
 			defer client.Close()
-			session := client.OpenSession("kofi", testKey, Handler{Connected: func(*korvelv1.Hello, *korvelv1.AuthenticateResponse) { connectionCount.Add(1) }})
+			session := client.OpenSession("kofi", testKey,
+				Handler{Connected: func(*korvelv1.Hello, *korvelv1.AuthenticateResponse) { connectionCount.Add(1) }})
 			for range 3 {
 				<-closed
 				if _, err := session.CallOnce(t.Context(), sendRequest); err != nil || connectionCount.Load() > 1 {
@@ -96,6 +98,39 @@ func TestClientDoesNotReturnToNodeThatCannotServe(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestClientLeavesSlowNodeOnlyForOneThatServes(t *testing.T) {
+	slow := fakeNode{handleSend: acceptSend, isolation: &korvelv1.Isolation{IsServing: true}}
+	for expectedIndex, other := range []fakeNode{{isUnavailable: true}, {handleSend: acceptSend}} {
+		config, closed := startNodePair(t, slow, other), make(chan struct{}, 1)
+		sessionOpened, sendAddresses := make(chan struct{}), make(chan string, 1)
+		config.RebalancePeriod = time.Hour
+		var dialCount atomic.Int32
+		config.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			<-sessionOpened
+			if dialCount.Add(1) > 2 {
+				return nil, errors.New("injected failure")
+			}
+			return dialIntercepted(ctx, address, func() {}, func() { sendSignal(closed) })
+		}
+		config.Observe = func(attempt Attempt) {
+			if attempt.Request.GetSend() != nil {
+				sendAddresses <- attempt.Address
+			}
+		}
+		client := Dial(config)
+		t.Cleanup(client.Close)
+		session := client.OpenSession("kofi", testKey, Handler{})
+		close(sessionOpened)
+		<-closed
+		if _, err := session.CallOnce(t.Context(), sendRequest); err != nil {
+			t.Fatal(err)
+		}
+		if address, expected := <-sendAddresses, config.Addresses[expectedIndex]; address != expected {
+			t.Errorf("the call went to %s, expected %s", address, expected)
+		}
 	}
 }
 

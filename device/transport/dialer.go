@@ -2,14 +2,19 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
+
+	"korvel.example/korvel/internal/backoff"
 )
 
 // hedgeDelay is how long a TCP dial runs before the next address is dialled too.
 const hedgeDelay = 300 * time.Millisecond
+
+var errNodesRestarting = errors.New("the node is reachable again, and the client waits for its preferred node")
 
 // dialer cycles through the nodes in an order of its own, so the clients of a lost node spread over
 // all the others.
@@ -17,11 +22,14 @@ type dialer struct {
 	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// addresses are only the user's homes while otherAddresses has the remaining nodes.
 	addresses, otherAddresses []string
+	homes                     []string
 	nextIndex                 int
 	// failedDialCount counts the TCP dials since the last that succeeded.
 	failedDialCount int
 	// preferredAddress is the first that is dialled.
 	preferredAddress string
+	// expectsRestart makes a dial that reaches another node than the preferred one fail with errNodesRestarting.
+	expectsRestart bool
 }
 
 type dialResult struct {
@@ -43,10 +51,13 @@ func newDialer(config Config) *dialer {
 	return d
 }
 
-// selectPreferredNode returns a dialer of the preferred address alone.
-func (d *dialer) selectPreferredNode() *dialer {
-	return newDialer(Config{Addresses: []string{d.preferredAddress}, DialContext: d.dialContext})
+// selectNode returns a dialer of address alone.
+func (d *dialer) selectNode(address string) *dialer {
+	return newDialer(Config{Addresses: []string{address}, DialContext: d.dialContext})
 }
+
+// resumeAt makes the next dial start with address.
+func (d *dialer) resumeAt(address string) { d.nextIndex = slices.Index(d.addresses, address) }
 
 // resumeAfter makes the next dial start with the preferred address, unless that is failedAddress. The
 // other addresses keep their order, so each is reached however many fail.
@@ -65,10 +76,11 @@ func (d *dialer) dialNextNode(ctx context.Context) dialResult {
 	defer cancel()
 	results := make(chan dialResult, len(d.addresses))
 	startedCount, pendingCount := 0, 0
-	for hedge := time.After(0); ; {
+	for hedge := backoff.StartTimer(0); ; {
 		select {
 		case <-hedge:
 			d.startDial(ctx, results)
+			hedge = nil
 			if startedCount, pendingCount = startedCount+1, pendingCount+1; startedCount < len(d.addresses) {
 				hedge = time.After(hedgeDelay)
 			}
@@ -80,6 +92,10 @@ func (d *dialer) dialNextNode(ctx context.Context) dialResult {
 					d.failedDialCount = 0
 				}
 				go closeLateSockets(results, pendingCount)
+				if result.err == nil && d.expectsRestart && result.address != d.preferredAddress {
+					_ = result.socket.Close()
+					result.err = errNodesRestarting
+				}
 				return result
 			}
 		}

@@ -76,7 +76,7 @@ func TestNodeThatAcceptsAndStaysSilentIsSkipped(t *testing.T) {
 	config.PreferredAddress = silent.Addr().String()
 	config.Addresses = append(config.Addresses, config.PreferredAddress)
 	conn := newConnection(t.Context())
-	err = conn.open(config, newDialer(config), minReadTimeout)
+	err = conn.open(&Client{config: config}, newDialer(config), minReadTimeout)
 	if conn.address == config.PreferredAddress {
 		t.Fatalf("the client waited for the silent node; error %v", err)
 	}
@@ -96,7 +96,7 @@ func TestNodeThatBecomesSilentDuringTheHandshakeIsSkipped(t *testing.T) {
 		}, func() { close(closed) })
 	}
 	conn := newConnection(t.Context())
-	if err := conn.open(config, newDialer(config), minReadTimeout); conn.address == config.PreferredAddress {
+	if err := conn.open(&Client{config: config}, newDialer(config), minReadTimeout); conn.address == config.PreferredAddress {
 		t.Fatalf("the client waited for the silent node; error %v", err)
 	}
 }

@@ -15,20 +15,16 @@ const (
 	// A silent node is pinged after a delay that doubles with each ping, so neither an overloaded node nor
 	// millions of quiet devices cause many. While a response is due, it lies between the busy bounds.
 	minBusyPingDelay, maxBusyPingDelay = 300 * time.Millisecond, 2 * time.Second
-	// Otherwise it loses one part in idlePingDecayDivisor with each push, and so settles at a
-	// few times the usual gap between pushes. The maximum leaves an idle sibling 35 s for its refresh (P3).
-	minIdlePingDelay, maxIdlePingDelay = 1250 * time.Millisecond, 20 * time.Second
-	// maxActivePingDelay bounds the delay for activeDuration after a push.
-	maxActivePingDelay   = 9 * time.Second
-	activeDuration       = time.Minute
-	idlePingDecayDivisor = 32
+	// Otherwise the node sets the delay in each frame, and sends a heartbeat before it ends.
+	initialIdlePingDelay, maxIdlePingDelay = 2500 * time.Millisecond, korvelv1.MaxPingDelay
 	// The read timeout is how long a ping or a dial may go unanswered.
 	minReadTimeout = 2 * time.Second
 	maxReadTimeout = 15 * time.Second
 	// A node is suspect once a ping is unanswered for the read timeout divided by suspectDivisor. A
 	// long upload ahead of the ping is no cause, because a node reports its progress.
 	suspectDivisor = 3
-	// unavailableTimeout is how long a node may refuse requests while it serves none.
+	// unavailableTimeout is how long a node may refuse requests while it serves none, during a revocation. Other
+	// clients wait for maxReadTimeout: if all nodes refuse, reconnecting only adds to their load.
 	unavailableTimeout = 2 * time.Second
 	// maxIsolatedCount is how many isolated nodes in a row a client leaves.
 	maxIsolatedCount = 5
@@ -65,7 +61,6 @@ type health struct {
 	// The connection's mutex guards the remaining fields.
 	timer     *time.Timer
 	checkTime time.Duration
-	pushTime  time.Duration
 	// pingTime is that of the latest ping.
 	pingTime time.Duration
 	// requestTime is that of the first request since the node was last heard.
@@ -87,7 +82,7 @@ func (c *connection) recordResponse(response *korvelv1.Response) {
 		now, first := traffic.ReadClock(), time.Duration(h.firstRefusalTime.Load())
 		if first == 0 {
 			h.firstRefusalTime.Store(int64(now))
-		} else if now-first >= unavailableTimeout && c.getUptime() >= c.minUnavailableUptime {
+		} else if now-first >= maxReadTimeout || now-first >= unavailableTimeout && c.isUrgent() {
 			c.cancel(errNodeUnavailable)
 		}
 	case korvelv1.Error_OVERLOADED:
@@ -103,13 +98,23 @@ func (c *connection) recordResponse(response *korvelv1.Response) {
 // monitoredSocket counts any received byte as liveness, so a large frame on a slow link is no failure.
 type monitoredSocket struct {
 	net.Conn
-	health *health
+	health  *health
+	hasRead bool
+	// refusal is set if the first bytes were one.
+	refusal atomic.Pointer[connectionRefusal]
 }
 
-func (s monitoredSocket) Read(buffer []byte) (int, error) {
+func (s *monitoredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	if count > 0 {
-		s.health.recordRead()
+	if count == 0 {
+		return 0, err
+	}
+	s.health.recordRead()
+	if !s.hasRead {
+		s.hasRead = true
+		if retryDelay, isRefusal := korvelv1.DecodeConnectionRefusal(buffer[:count]); isRefusal {
+			s.refusal.Store(&connectionRefusal{retryDelay})
+		}
 	}
 	return count, err
 }
@@ -121,7 +126,7 @@ func (c *connection) startHealthChecks(readTimeout time.Duration) {
 	defer c.mutex.Unlock()
 	h := &c.health
 	h.startTime, h.readTimeout = traffic.ReadClock(), readTimeout
-	h.busyPingDelay, h.idlePingDelay = minBusyPingDelay, 2*minIdlePingDelay
+	h.busyPingDelay, h.idlePingDelay = minBusyPingDelay, initialIdlePingDelay
 	h.checkTime, h.timer = h.startTime+h.idlePingDelay, time.AfterFunc(h.idlePingDelay, c.checkHealth)
 }
 
@@ -141,13 +146,26 @@ func (c *connection) expectResponse() {
 	}
 }
 
-// recordPush is called with the connection's mutex held.
-func (h *health) recordPush() {
-	h.idlePingDelay = min(max(h.idlePingDelay-h.idlePingDelay/idlePingDecayDivisor, minIdlePingDelay), maxActivePingDelay)
-	h.pushTime = h.getLastReadTime()
-	if h.checkTime > h.pushTime+h.idlePingDelay {
-		h.scheduleCheck(h.pushTime, h.pushTime+h.idlePingDelay)
+// setIdlePingDelay is called with the connection's mutex held.
+func (h *health) setIdlePingDelay(delay time.Duration) {
+	h.idlePingDelay = min(max(delay, minBusyPingDelay), maxIdlePingDelay)
+	if checkTime := h.getLastReadTime() + h.idlePingDelay; checkTime < h.checkTime {
+		h.scheduleCheck(traffic.ReadClock(), checkTime)
 	}
+}
+
+// setBackground tells the node of a change. A client that returns to the foreground expects the node's answer at once.
+func (c *connection) setBackground(isBackground bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isBackground == isBackground {
+		return
+	}
+	c.isBackground, c.isBackgroundSent = isBackground, false
+	if !isBackground {
+		c.health.setIdlePingDelay(minBusyPingDelay)
+	}
+	c.startWriter()
 }
 
 func (c *connection) checkHealth() {
@@ -170,8 +188,6 @@ func (c *connection) pingIfSilent(now time.Duration) {
 	silenceStart, delay, maxDelay := h.getLastReadTime(), &h.idlePingDelay, maxIdlePingDelay
 	if len(c.queue.pending) > 0 {
 		silenceStart, delay, maxDelay = max(silenceStart, h.requestTime), &h.busyPingDelay, maxBusyPingDelay
-	} else if now-h.pushTime < activeDuration {
-		maxDelay = maxActivePingDelay
 	}
 	if now < silenceStart+*delay {
 		h.scheduleCheck(now, silenceStart+*delay)

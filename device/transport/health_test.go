@@ -2,8 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,22 +47,46 @@ func (s *echoStream) Send(frame *korvelv1.ClientFrame) error {
 	return nil
 }
 
-func TestPingsAreRareAtAnyRateOfPushes(t *testing.T) {
-	for pushRate, maxPingRate := range map[float64]float64{0.001: 0.055, 0.34: 0.04, 2.8: 0.1} {
-		synctest.Test(t, func(t *testing.T) {
-			stream, random, start := startEchoStream(t), rand.New(rand.NewPCG(1, 2)), time.Now()
-			for time.Since(start) < time.Hour {
-				time.Sleep(time.Duration(random.ExpFloat64() / pushRate * float64(time.Second)))
-				stream.receiveData()
-				stream.conn.deliverResponses(&korvelv1.ServerFrame{GroupUpdates: []*korvelv1.GroupUpdate{{}}})
-			}
-			pingRate := float64(stream.requestCount.Load()) / time.Since(start).Seconds()
-			t.Logf("%.3f pings a second at %g pushes a second", pingRate, pushRate)
-			if err := stream.conn.ctx.Err(); err != nil || pingRate > maxPingRate {
-				t.Errorf("expected at most %g pings a second; error %v", maxPingRate, err)
-			}
-		})
-	}
+func (s *echoStream) receiveHeartbeat(pingDelay time.Duration) {
+	s.receiveData()
+	s.conn.deliverResponses(&korvelv1.ServerFrame{PingDelayMs: uint32(pingDelay.Milliseconds())})
+}
+
+func TestClientPingsOnlyWhenAHeartbeatIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream, random := startEchoStream(t), rand.New(rand.NewPCG(1, 2))
+		for range 1000 {
+			delay := time.Duration(1+random.IntN(20)) * time.Second
+			stream.receiveHeartbeat(delay)
+			time.Sleep(delay - time.Millisecond)
+		}
+		if count := stream.requestCount.Load(); count != 0 {
+			t.Errorf("the client sent %d pings, expected none", count)
+		}
+		stream.receiveHeartbeat(time.Second)
+		stream.isSilent.Store(true)
+		start := time.Now()
+		<-stream.conn.suspected
+		if delay, expected := time.Since(start), time.Second+minReadTimeout/suspectDivisor; delay != expected {
+			t.Errorf("the node was suspect after %v, expected %v", delay, expected)
+		}
+	})
+}
+
+func TestReturnToTheForegroundChecksTheNodeAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := startEchoStream(t)
+		stream.conn.setBackground(true)
+		stream.receiveHeartbeat(maxIdlePingDelay)
+		stream.isSilent.Store(true)
+		time.Sleep(time.Second)
+		start := time.Now()
+		stream.conn.setBackground(false)
+		<-stream.conn.suspected
+		if delay := time.Since(start); delay > time.Second {
+			t.Errorf("the node was suspect after %v, expected at most 1s", delay)
+		}
+	})
 }
 
 func TestSilentNodeBecomesSuspectAndTimesOut(t *testing.T) {
@@ -79,5 +106,39 @@ func TestSilentNodeBecomesSuspectAndTimesOut(t *testing.T) {
 				t.Errorf("the node was suspect after %v, expected at most %v; cause %v", delay, maxDelay, cause)
 			}
 		})
+	}
+}
+
+// backgroundStream reports each ClientFrame.is_background.
+type backgroundStream struct {
+	Stream
+	values chan<- bool
+}
+
+func (s backgroundStream) Send(frame *korvelv1.ClientFrame) error {
+	if frame.IsBackground != nil {
+		s.values <- *frame.IsBackground
+	}
+	return s.Stream.Send(frame)
+}
+
+func TestBackgroundStateReachesEachConnection(t *testing.T) {
+	config, values := startFakeNode(t, fakeNode{}), make(chan bool, 100)
+	config.OpenStream = func(ctx context.Context, raw net.Conn, address string, tlsConfig *tls.Config) (Stream, error) {
+		stream, err := OpenGRPCStream(ctx, raw, address, tlsConfig)
+		return backgroundStream{stream, values}, err
+	}
+	client := Dial(config)
+	defer client.Close()
+	client.OpenSession("kofi", ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Handler{})
+	if <-values {
+		t.Error("a new client is in the background")
+	}
+	client.SetBackground(true)
+	for !<-values {
+	}
+	client.Reconnect()
+	if !<-values {
+		t.Error("the next connection is in the foreground")
 	}
 }

@@ -34,10 +34,21 @@ func (d *dialer) includeOtherNodes() {
 	d.addresses, d.otherAddresses = slices.Insert(d.addresses, d.nextIndex, d.otherAddresses...), nil
 }
 
+// skipToHome makes the next dial start with a home, if d has dialled other nodes since it was told of one.
+func (d *dialer) skipToHome() {
+	for offset := range d.addresses {
+		if index := (d.nextIndex + offset) % len(d.addresses); slices.Contains(d.homes, d.addresses[index]) {
+			d.nextIndex = index
+			return
+		}
+	}
+}
+
 // adoptHomes makes d dial only the known ones of homes, because any other node must first read all groups of the
 // user. It reports whether the preferred address changed.
 func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bool) {
 	d.includeOtherNodes()
+	d.homes = nil
 	if currentAddress != d.preferredAddress { // The first is near a node that only a failure led to.
 		homes = slices.Clone(homes)
 		rand.Shuffle(len(homes), reflect.Swapper(homes))
@@ -50,6 +61,7 @@ func (d *dialer) adoptHomes(homes []string, currentAddress string) (isChanged bo
 	}
 	isOther := func(address string) bool { return address != d.preferredAddress && !slices.Contains(homes, address) }
 	if kept := slices.DeleteFunc(slices.Clone(d.addresses), isOther); len(kept) > 1 {
+		d.homes = slices.Clone(kept)
 		d.addresses, d.otherAddresses = kept, slices.DeleteFunc(d.addresses, func(address string) bool { return !isOther(address) })
 	}
 	d.nextIndex = (slices.Index(d.addresses, currentAddress) + 1) % len(d.addresses)
@@ -81,7 +93,7 @@ func (c *connector) followRedirection(conn *connection) (successor *connection, 
 	case conn.hasPendingRequests():
 		return nil, c.scheduleRedirection(conn)
 	}
-	return c.returnToPreferredNode(conn), nil
+	return c.moveToNode(conn, c.nodes.preferredAddress), nil
 }
 
 // endPushes keeps the node of a replaced connection from spending its link on pushes that are ignored.

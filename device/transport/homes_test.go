@@ -24,4 +24,8 @@ func TestDialerPrefersOnlyKnownHomes(t *testing.T) {
 	if next := d.addresses[d.nextIndex]; len(d.addresses) != 6 || next == "c" || next == "e" {
 		t.Errorf("the next of %v is %q, expected six addresses and no home", d.addresses, next)
 	}
+	d.skipToHome()
+	if next := d.addresses[d.nextIndex]; next != "c" && next != "e" {
+		t.Errorf("the address after a busy node is %q, expected a home", next)
+	}
 }

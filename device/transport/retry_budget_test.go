@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestRetriesAreLimitedUntilOneSucceeds(t *testing.T) {
@@ -62,4 +64,20 @@ func TestOverloadLeavesOneToken(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOldUploadsOfALostConnectionAreRepeatedOneAtATime(t *testing.T) {
+	for callAge, expected := range map[time.Duration]time.Duration{0: 0, 2 * maxRetryTokenInterval: retryTokenInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			session, conn, start := &Session{ctx: t.Context()}, newConnection(t.Context()), time.Now()
+			conn.cancel(errReadTimeout)
+			refusal := &korvelv1.Error{Code: korvelv1.Error_OUTCOME_UNKNOWN}
+			for range 2 {
+				session.waitUntilRetry(t.Context(), conn, sendRequest, refusal, 0, callAge)
+			}
+			if elapsed := time.Since(start).Round(time.Millisecond); elapsed != expected {
+				t.Errorf("two retries of calls that are %v old took %v, expected %v", callAge, elapsed, expected)
+			}
+		})
+	}
 }

@@ -27,9 +27,10 @@ type queuedRequest struct {
 // isUpload reports whether the request carries data that no revocation waits for.
 func (r queuedRequest) isUpload() bool {
 	switch r.Body.(type) {
-	case *korvelv1.Request_Send, *korvelv1.Request_InnerMessage, *korvelv1.Request_UploadKeyPackages,
-		*korvelv1.Request_CreateGroup, *korvelv1.Request_DepositEscrow:
+	case *korvelv1.Request_Send, *korvelv1.Request_InnerMessage, *korvelv1.Request_CreateGroup, *korvelv1.Request_DepositEscrow:
 		return true
+	case *korvelv1.Request_UploadKeyPackages:
+		return r.GetUploadKeyPackages().GetReplacement() == nil
 	case *korvelv1.Request_Commit:
 		return r.handleDequeue == nil // a refresh limits its own backlog
 	case *korvelv1.Request_InnerCommit:

@@ -51,7 +51,8 @@ func TestLargeUploadIsSentInAcknowledgedFragments(t *testing.T) {
 			requests, fragment := queue.takeFrame()
 			probes, encoded = append(probes, requests...), append(encoded[:fragment.Offset], fragment.Data...)
 		}
-		if len(probes) == 0 && len(queue.uploads) > 0 || roundCount == 0 && len(encoded) > int(traffic.KindDeviceLink.GetPolicy().Window.InitialSize) {
+		if len(probes) == 0 && len(queue.uploads) > 0 ||
+			roundCount == 0 && len(encoded) > int(traffic.KindDeviceLink.GetPolicy().Window.InitialSize) {
 			t.Fatalf("round %d ended after %d bytes and %d probes", roundCount, len(encoded), len(probes))
 		}
 		cancel()

@@ -22,10 +22,14 @@ type Handler struct {
 	AccountUpdate func(*korvelv1.AccountUpdate)
 	// Ended reports that the service has refused the session permanently.
 	Ended func(error)
+	// HasPendingRevocation is called for each dial. If it returns true, a busy node admits the Client first.
+	HasPendingRevocation func() bool
 	// AcceptsAbridgedCommits is AuthenticateRequest.accepts_abridged_commits.
 	AcceptsAbridgedCommits bool
 	// HandlesDeposits is AuthenticateRequest.handles_deposits.
 	HandlesDeposits bool
+	// GetHistory returns AuthenticateRequest.account_sequence and history_receipts. It must not use the Client.
+	GetHistory func() (accountSequence uint64, receipts []*korvelv1.HistoryReceipt)
 }
 
 // Session is one device's authenticated use of a Client. It is safe for concurrent use.
@@ -120,7 +124,7 @@ func (s *Session) reauthenticate(expected *connection, attemptCount int) {
 }
 
 func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
-	return &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
+	request := &korvelv1.Request{SessionId: s.id, Body: &korvelv1.Request_Authenticate{
 		Authenticate: &korvelv1.AuthenticateRequest{
 			User:                   s.user,
 			DeviceKey:              s.getPublicKey(),
@@ -130,6 +134,10 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 			AcceptsAbridgedCommits: s.handler.AcceptsAbridgedCommits,
 		},
 	}}
+	if input := request.GetAuthenticate(); s.handler.GetHistory != nil {
+		input.AccountSequence, input.HistoryReceipts = s.handler.GetHistory()
+	}
+	return request
 }
 
 // authenticate queues an authentication on conn and handles its response in the background.
@@ -238,8 +246,12 @@ func (s *Session) waitForConnection(ctx context.Context) (*connection, error) {
 
 // Call sends request, and repeats it after retryable errors until ctx or the session ends. A refusal
 // is a *korvelv1.Error. If Call stops while a transmission may have been applied, the error's code
-// is OUTCOME_UNKNOWN.
+// is OUTCOME_UNKNOWN. It does not wait for the byte quota, which can take hours.
 func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	if isUrgentCall(ctx, request) {
+		s.client.beginUrgentCall()
+		defer s.client.endUrgentCall()
+	}
 	var lastRefusal error
 	for attemptCount, callTime := 0, getStartTime(ctx); ; attemptCount++ {
 		isUnknown := korvelv1.GetErrorCode(lastRefusal) == korvelv1.Error_OUTCOME_UNKNOWN
@@ -257,32 +269,34 @@ func (s *Session) Call(ctx context.Context, request *korvelv1.Request) (*korvelv
 		switch {
 		case refusal == nil:
 			return response, nil
-		case isUnknown && isSessionRefusal(refusal.Code):
+		case isUnknown && (isSessionRefusal(refusal.Code) || refusal.IsByteQuota):
 			// This refusal says nothing about the earlier transmission.
 			return nil, errors.Join(lastRefusal, refusal)
-		case !refusal.Code.IsRetryable():
+		case !refusal.Code.IsRetryable() || refusal.IsByteQuota:
 			return nil, refusal
 		case !isUnknown:
 			lastRefusal = refusal
 		}
-		s.waitUntilRetry(ctx, conn, request, refusal, attemptCount)
+		s.waitUntilRetry(ctx, conn, request, refusal, attemptCount, time.Since(callTime))
 	}
 }
 
 // waitUntilRetry delays the repetition of a request that was sent on conn.
 func (s *Session) waitUntilRetry(
 	ctx context.Context, conn *connection, request *korvelv1.Request, refusal *korvelv1.Error, attemptCount int,
+	callAge time.Duration,
 ) {
 	options, isUpload := getCallOptions(ctx), queuedRequest{Request: request}.isUpload()
 	// The delay of a refusal and the budget are meant for ordinary traffic.
 	needsToken := !options.hasPriority && options.handleDequeue == nil
+	// An old call has waited behind a backlog, which all sessions of a lost node would upload again at once.
+	if needsToken && isUpload && (refusal.Code == korvelv1.Error_OVERLOADED || callAge > maxRetryTokenInterval) {
+		s.retries.discardTokens()
+	}
 	switch {
 	case conn.ctx.Err() != nil:
 		needsToken = needsToken && isUpload
 	case needsToken:
-		if isUpload && refusal.Code == korvelv1.Error_OVERLOADED {
-			s.retries.discardTokens()
-		}
 		waitBeforeRetry(ctx, refusal, attemptCount)
 	default:
 		waitBeforeRetry(ctx, nil, attemptCount)

@@ -86,7 +86,10 @@ func startFakeNode(t *testing.T, node fakeNode) Config {
 	korvelgrpc.RegisterDeliveryServer(server, node)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	return Config{Addresses: []string{listener.Addr().String()}, TLS: certificates.Client().Transport.(*http.Transport).TLSClientConfig, OpenStream: OpenGRPCStream}
+	return Config{
+		Addresses: []string{listener.Addr().String()},
+		TLS:       certificates.Client().Transport.(*http.Transport).TLSClientConfig, OpenStream: OpenGRPCStream,
+	}
 }
 
 var (
@@ -185,6 +188,22 @@ func TestOnlyAShardsAnswerCountsAsService(t *testing.T) {
 		if isServed := conn.health.firstRefusalTime.Load() == 0; isServed != expected {
 			t.Errorf("response {%v}: isServed is %t", response, isServed)
 		}
+	}
+}
+
+func TestOnlyARevocationLeavesAnUnavailableNodeEarly(t *testing.T) {
+	refusal := &korvelv1.Response{Body: &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE}}}
+	for isUrgent, expected := range map[bool]time.Duration{true: unavailableTimeout, false: maxReadTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, start := newConnection(t.Context()), time.Now()
+			conn.isUrgent = func() bool { return isUrgent }
+			for conn.recordResponse(refusal); conn.ctx.Err() == nil; conn.recordResponse(refusal) {
+				time.Sleep(time.Second)
+			}
+			if elapsed := time.Since(start); elapsed != expected {
+				t.Errorf("with isUrgent %t, the connection ended after %v, expected %v", isUrgent, elapsed, expected)
+			}
+		})
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// readBufferBytes is small because TLS already buffers each record, and a larger read bypasses this buffer.
+const readBufferBytes = 256
+
 var (
 	writeBufferPool sync.Pool
 	readBufferPool  = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -22,6 +25,7 @@ var (
 func openWebSocket(ctx context.Context, raw net.Conn, address string, config *tls.Config) (Stream, error) {
 	dialer := websocket.Dialer{
 		TLSClientConfig: config, WriteBufferSize: 2 * targetFrameBytes, WriteBufferPool: &writeBufferPool,
+		ReadBufferSize: readBufferBytes,
 		NetDialContext: func(context.Context, string, string) (net.Conn, error) { return raw, nil },
 	}
 	socket, _, err := dialer.DialContext(ctx, "wss://"+address+korvelv1.WebSocketPath, nil)

@@ -80,7 +80,7 @@ func (s *browserSocket) addListener() {
 }
 
 func openWebSocket(_ context.Context, raw net.Conn, _ string, _ *tls.Config) (Stream, error) {
-	monitored := raw.(monitoredSocket)
+	monitored := raw.(*monitoredSocket)
 	s, isBrowserSocket := monitored.Conn.(*browserSocket)
 	if !isBrowserSocket {
 		return nil, errors.New("transport: Config.DialContext must be nil in a browser")

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // Limits of the fields of requests.
@@ -115,17 +116,20 @@ func checkSuite(suite *ciphersuite.Suite) error {
 
 // AdmitUpload verifies the KeyPackages of user.
 func (a *Admitter) AdmitUpload(user string, request *korvelv1.UploadKeyPackagesRequest, now time.Time) (*accountpb.Upload, error) {
-	if len(request.KeyPackages) == 0 {
+	if request.Replacement != nil {
+		return a.admitReplacement(user, request, now)
+	} else if len(request.KeyPackages) == 0 {
 		return nil, newInvalidError("key_packages is empty")
 	}
-	err := cmp.Or(checkSize("key_packages", len(request.KeyPackages), korvelv1.MaxKeyPackagesPerUpload), checkSize("upload", len(request.Upload), maxUploadBytes))
+	err := cmp.Or(checkSize("key_packages", len(request.KeyPackages), korvelv1.MaxKeyPackagesPerUpload),
+		checkSize("upload", len(request.Upload), maxUploadBytes))
 	if err != nil {
 		return nil, err
 	}
 	upload := &accountpb.Upload{Upload: request.Upload, RevocationCount: math.MaxUint64}
 	seenRefs, hasLastResort := map[string]bool{}, false
 	for index, data := range request.KeyPackages {
-		entry, revocationCount, err := a.admitKeyPackage(user, data, now)
+		entry, revocationCount, err := a.admitKeyPackage(user, data, false, now)
 		if err != nil {
 			return nil, err
 		}
@@ -138,7 +142,9 @@ func (a *Admitter) AdmitUpload(user string, request *korvelv1.UploadKeyPackagesR
 	return upload, nil
 }
 
-func (a *Admitter) admitKeyPackage(user string, data []byte, now time.Time) (entry *accountpb.Upload_Entry, revocationCount uint64, err error) {
+func (a *Admitter) admitKeyPackage(
+	user string, data []byte, isReplacement bool, now time.Time,
+) (entry *accountpb.Upload_Entry, revocationCount uint64, err error) {
 	keyPackage, err := parseKeyPackage(&mls.Config{Now: func() time.Time { return now }}, data)
 	if err != nil {
 		return nil, 0, err
@@ -150,11 +156,14 @@ func (a *Admitter) admitKeyPackage(user string, data []byte, now time.Time) (ent
 		return nil, 0, newInvalidError("key_package: %v", err)
 	case issued.User != user:
 		return nil, 0, newInvalidError("key_package has the credential of user %q, expected %q", issued.User, user)
+	case virtualclient.IsReplacement(keyPackage) != isReplacement:
+		return nil, 0, newInvalidError("key_package is marked as a replacement: %t, expected %t", !isReplacement, isReplacement)
 	case leaf.Lifetime.NotAfter > uint64(now.Add(maxKeyPackageLifetime).Unix()):
 		return nil, 0, newInvalidError("key_package has not_after %d, more than %s from now", leaf.Lifetime.NotAfter, maxKeyPackageLifetime)
 	}
 	row := &accountpb.KeyPackageRow{
-		KeyPackage: data, LastResort: keyPackage.IsLastResort(), ExpiryUnixMs: int64(leaf.Lifetime.NotAfter+1) * 1000, CredentialEpoch: issued.Epoch,
+		KeyPackage: data, LastResort: keyPackage.IsLastResort(), ExpiryUnixMs: int64(leaf.Lifetime.NotAfter+1) * 1000,
+		CredentialEpoch: issued.Epoch,
 	}
 	return &accountpb.Upload_Entry{Ref: keyPackage.Ref(), Row: row}, issued.RevocationCount, nil
 }

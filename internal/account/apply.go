@@ -39,6 +39,8 @@ type Change struct {
 	IsVisible bool
 	// HasRevocation is true if the command revoked a device.
 	HasRevocation bool
+	// HasReplacement is true if the command uploaded a Replacement.
+	HasReplacement bool
 	// HasNewDevice is true if the command activated a device.
 	HasNewDevice bool
 }
@@ -58,6 +60,11 @@ type transaction struct {
 	rollbackStart *uint64
 	// isReplay is set for a command from the ledger.
 	isReplay bool
+	// auditEntries are those that the command has appended.
+	auditEntries []*korvelv1.AuditEntry
+	// formatVersion and linksPerDay are the command's.
+	formatVersion uint32
+	linksPerDay   uint64
 }
 
 // editor modifies one account within a transaction.
@@ -79,6 +86,7 @@ func Apply(store shard.Store, command *accountpb.Command) *Result {
 }
 
 func (t *transaction) applyCommand(command *accountpb.Command) {
+	t.formatVersion, t.linksPerDay = command.FormatVersion, command.DefaultQuota.GetLinksPerDay()
 	t.result.Err = t.checkSignIn(command)
 	if t.result.Err == nil {
 		t.result.Err = t.executeCommand(command)
@@ -91,6 +99,7 @@ func (t *transaction) applyCommand(command *accountpb.Command) {
 	}
 	t.recordInLedger(command)
 	t.saveRows()
+	t.recordAuditInLedger(command)
 }
 
 // ApplyEncoded is Apply for an encoded command.
@@ -110,6 +119,10 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.editAccount(t.caller.User).appendInnerMessage(body.InnerMessage.Message)
 	case *accountpb.Command_Revoke:
 		return t.editAccount(t.caller.User).revokeDevice(body.Revoke)
+	case *accountpb.Command_ApproveRecovery:
+		return t.editAccount(t.caller.User).approveRecovery(body.ApproveRecovery)
+	case *accountpb.Command_SaveProviderKeys:
+		t.saveProviderKeys(body.SaveProviderKeys)
 	case *accountpb.Command_Deactivate:
 		return t.editAccount(t.caller.User).deactivateAccount()
 	case *accountpb.Command_ReserveGenerations:
@@ -149,7 +162,7 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 	case *accountpb.Command_IndexAccounts:
 		t.indexAccounts()
 	case *accountpb.Command_ExpireRows:
-		t.expireRows()
+		t.expireRows(body.ExpireRows)
 	default:
 		return korvelv1.Errorf(korvelv1.Error_INTERNAL, "account command has no body")
 	}
@@ -166,7 +179,9 @@ func (t *transaction) editAccount(user string) *editor {
 		account = &accountpb.Account{}
 	}
 	e := &editor{transaction: t, Account: account, user: user, wasPending: IsPending(account)}
-	e.change = Change{User: user, Account: account, PreviousSequence: account.HeadSequence, PreviousMembershipVersion: account.MembershipVersion}
+	e.change = Change{
+		User: user, Account: account, PreviousSequence: account.HeadSequence, PreviousMembershipVersion: account.MembershipVersion,
+	}
 	t.editors[user], t.editorsOrder = e, append(t.editorsOrder, e)
 	return e
 }

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"slices"
 
 	"korvel.example/korvel/internal/account/accountpb"
@@ -9,15 +10,32 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// maxUsersPerAuditEntry keeps the largest page of the log below the message limit of a gRPC client.
+const maxUsersPerAuditEntry = 10
+
 func (e *editor) appendAuditEntry(action korvelv1.AuditEntry_Action, deviceKey []byte) {
 	e.storeAuditEntry(&korvelv1.AuditEntry{Action: action, DeviceKey: deviceKey})
 }
 
 func (e *editor) recordUndo(command *accountpb.RecordUndo) {
-	e.storeAuditEntry(&korvelv1.AuditEntry{
-		Action: korvelv1.AuditEntry_ADDITIONS_UNDONE, DeviceKey: command.DeviceKey,
-		GroupId: command.GroupId, RemovedUserCount: command.RemovedUserCount,
-	})
+	if command.RemovedUserCount > 0 {
+		e.storeAuditEntry(&korvelv1.AuditEntry{
+			Action: korvelv1.AuditEntry_ADDITIONS_UNDONE, DeviceKey: command.DeviceKey,
+			GroupId: command.GroupId, RemovedUserCount: command.RemovedUserCount,
+		})
+	}
+	for users := range slices.Chunk(command.RemovedUsers, maxUsersPerAuditEntry) {
+		e.storeAuditEntry(&korvelv1.AuditEntry{
+			Action: korvelv1.AuditEntry_ADDITIONS_UNDONE, DeviceKey: command.DeviceKey,
+			GroupId: command.GroupId, RemovedUserCount: uint32(len(users)), AffectedUsers: users,
+		})
+	}
+	for users := range slices.Chunk(command.ReinstatedUsers, maxUsersPerAuditEntry) {
+		e.storeAuditEntry(&korvelv1.AuditEntry{
+			Action: korvelv1.AuditEntry_REMOVALS_UNDONE, DeviceKey: command.DeviceKey,
+			GroupId: command.GroupId, ReinstatedUserCount: uint32(len(users)), AffectedUsers: users,
+		})
+	}
 }
 
 // storeAuditEntry completes entry and stores it for good. Its cursor is the time, the shard's entry count
@@ -29,6 +47,40 @@ func (e *editor) storeAuditEntry(entry *korvelv1.AuditEntry) {
 	entry.ActorDeviceKey, entry.Administrator = e.caller.GetDeviceKey(), e.caller.GetAdministrator()
 	userDigest := computeDigest([]byte(e.user))[:8]
 	entry.Cursor = slices.Concat(encodeUint64(uint64(e.unixMs)), encodeUint64(state.AuditCount), userDigest)
+	e.auditEntries = append(e.auditEntries, entry)
+	e.writeAuditEntry(entry)
+}
+
+// replayAuditEntry stores an entry from the ledger with its original time and cursor.
+func (e *editor) replayAuditEntry(entry *korvelv1.AuditEntry) {
+	if entry.Action == korvelv1.AuditEntry_REVOCATION_ACKNOWLEDGED {
+		if repeated := e.findAcknowledgement(entry.DeviceKey); repeated != nil { // beginIncarnation has appended it.
+			e.store.Delete(buildAuditKey(GetOrganization(e.Account), repeated.Cursor))
+			e.deleteRow(tableUserAudit, repeated.Cursor)
+		}
+	}
+	e.editShardState().AuditCount++
+	e.writeAuditEntry(entry)
+}
+
+// recordAcknowledgement appends no second entry when a restore makes the gateways confirm a revocation again.
+func (e *editor) recordAcknowledgement(deviceKey []byte) {
+	if e.getRollbackStart() == 0 || e.findAcknowledgement(deviceKey) == nil {
+		e.appendAuditEntry(korvelv1.AuditEntry_REVOCATION_ACKNOWLEDGED, deviceKey)
+	}
+}
+
+func (e *editor) findAcknowledgement(deviceKey []byte) (found *korvelv1.AuditEntry) {
+	scanRows(e.store, tableUserAudit.buildUserKey(e.user, nil), nil, func(entry *korvelv1.AuditEntry) bool {
+		if entry.Action == korvelv1.AuditEntry_REVOCATION_ACKNOWLEDGED && bytes.Equal(entry.DeviceKey, deviceKey) {
+			found = entry
+		}
+		return found == nil
+	})
+	return found
+}
+
+func (e *editor) writeAuditEntry(entry *korvelv1.AuditEntry) {
 	e.store.Set(buildAuditKey(GetOrganization(e.Account), entry.Cursor), encodeRow(entry))
 	e.setRow(tableUserAudit, entry.Cursor, entry)
 }
@@ -57,5 +109,19 @@ func ReadAuditLog(reader shard.Reader, query *servicepb.AuditQuery) (entries []*
 		entries = append(entries, decodeRow[korvelv1.AuditEntry](value))
 		return len(entries) != int(request.Limit)
 	})
+	fillAuditNames(reader, entries)
 	return entries
+}
+
+func fillAuditNames(reader shard.Reader, entries []*korvelv1.AuditEntry) {
+	holders := map[string]*servicepb.DirectoryEntry{}
+	for _, entry := range entries {
+		if holders[entry.User] == nil {
+			holders[entry.User] = GetDirectoryEntry(reader, entry.User)
+		}
+		holder := holders[entry.User]
+		entry.UserName, entry.IsNameReassigned = holder.GetBinding().GetName(), holder.GetIsNameReassigned()
+		entry.DeviceName = getDevice(reader, entry.User, entry.DeviceKey).GetDevice().GetName()
+		entry.ActorDeviceName = getDevice(reader, entry.User, entry.ActorDeviceKey).GetDevice().GetName()
+	}
 }

@@ -19,13 +19,25 @@ func ComputeSubjectDigest(issuerURL, subject string) []byte {
 	return computeDigest([]byte(issuerURL + "\x00" + subject))[:subjectDigestBytes]
 }
 
+// ListSubjectDigests returns the digests that identify the user of signIn. An account that is bound by sub
+// thereby moves to the provider's subject_claim at its next sign-in, whatever its name.
+func ListSubjectDigests(signIn *servicepb.VerifiedSignIn) [][]byte {
+	if len(signIn.StandardSubjectDigest) == 0 {
+		return [][]byte{signIn.Binding.SubjectDigest}
+	}
+	return [][]byte{signIn.Binding.SubjectDigest, signIn.StandardSubjectDigest}
+}
+
 func isBoundTo(entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn) bool {
-	return bytes.Equal(entry.Binding.SubjectDigest, signIn.Binding.SubjectDigest)
+	return containsKey(ListSubjectDigests(signIn), entry.Binding.SubjectDigest)
 }
 
 // awaitsBinding reports whether entry has a spelling of the name in signIn, and no binding that the
 // provider of signIn still accepts.
 func awaitsBinding(entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn) bool {
+	if scope := entry.Binding.ScopeDigest; len(scope) > 0 && bytes.Equal(scope, signIn.Binding.ScopeDigest) {
+		return false // The subject has survived whatever raised the version.
+	}
 	isOwnProvider := entry.Organization == signIn.Organization
 	if entry.Binding.Version == 0 {
 		isOwnProvider = signIn.IsFromFirstProvider
@@ -44,7 +56,8 @@ func IsOwner(entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn, 
 	if entry == nil {
 		return false
 	}
-	return isBoundTo(entry, signIn) || awaitsBinding(entry, signIn) && (hasActiveDevice || entry.Binding.Name == signIn.Binding.Name)
+	return isBoundTo(entry, signIn) ||
+		awaitsBinding(entry, signIn) && (hasActiveDevice || entry.Binding.Name == signIn.Binding.Name)
 }
 
 // NewOtherUserError refuses signIn for the account of user.

@@ -2,7 +2,9 @@ package account
 
 import (
 	"testing"
+	"time"
 
+	"korvel.example/korvel/internal/account/accountpb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -45,4 +47,23 @@ func TestLastResortSurvivesWallClockJump(t *testing.T) {
 	f.requireCode(f.claimKeyPackage("1"), korvelv1.Error_NO_KEY_PACKAGE)
 	f.advanceDays(-400)
 	f.requireClaim("1", lastResortRef)
+}
+
+func TestRowsExpireOnlyByTheRetentionClock(t *testing.T) {
+	for _, offsetDays := range []int64{-8, 8} {
+		f := newFixture(t)
+		f.advanceDays(100)
+		clockMs := f.unixMs
+		countLinkRequests := func(elapsed time.Duration) int {
+			command := &accountpb.ExpireRows{RetentionClockMs: clockMs + elapsed.Milliseconds()}
+			f.requireSuccess(f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_ExpireRows{ExpireRows: command}}))
+			return len(f.getAccount().LinkingKeys)
+		}
+		countLinkRequests(0)
+		f.unixMs = clockMs + offsetDays*dayMs
+		f.requireSuccess(f.requestLink("watch", 0))
+		f.unixMs = clockMs - offsetDays*dayMs
+		requireEqual(t, "the number of link requests before their expiry", countLinkRequests(linkRequestLifetime-time.Second), 1)
+		requireEqual(t, "the number after it", countLinkRequests(linkRequestLifetime+time.Second), 0)
+	}
 }

@@ -44,8 +44,13 @@ func newDeactivatedError(user string) *korvelv1.Error {
 
 // GetDeviceState returns what a gateway needs to open a session for caller.
 func GetDeviceState(reader shard.Reader, caller *servicepb.Caller) *servicepb.DeviceState {
-	state := classifyWithoutSignIn(reader, caller)
-	state.Cursor = GetShardState(reader).LeaseCursor
+	state, shardState := classifyWithoutSignIn(reader, caller), GetShardState(reader)
+	state.Cursor = shardState.LeaseCursor
+	if state.State == korvelv1.Device_ACTIVE {
+		state.RetentionClockMs = shardState.RetentionClockMs
+	} else if state.Error == nil && caller.AccountSequence != 0 {
+		state.Error = newLostDeviceError(shardState, caller)
+	}
 	if state.State == korvelv1.Device_ACTIVE && !caller.HandlesDeposits {
 		state.HandlesDeposits = getDevice(reader, caller.User, caller.DeviceKey).GetDevice().GetHandlesDeposits()
 	}
@@ -97,7 +102,8 @@ func checkCaller(reader shard.Reader, account *accountpb.Account, caller *servic
 		return state.Error
 	}
 	if state.State != korvelv1.Device_ACTIVE {
-		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "device %x is not an active device of user %q", caller.DeviceKey, caller.User)
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "device %x is not an active device of user %q",
+			caller.DeviceKey, caller.User)
 	}
 	return nil
 }
@@ -126,10 +132,12 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 	case state.State != korvelv1.Device_UNSPECIFIED:
 		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "device %x is already %s", key, state.State)
 	case e.HeadSequence > 0 && !command.Recover:
-		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "user %q already has an account: link the device or recover the account", e.user)
+		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS,
+			"user %q already has an account: link the device or recover the account", e.user)
 	}
 	count := e.RevocationCount + uint64(len(e.ActiveKeys))
-	if err := cmp.Or(e.checkSignInCount(command.SignInRevocationCount), e.checkTransition(command.Creation, count, [][]byte{key})); err != nil {
+	err := cmp.Or(e.authorizeEnrolment(command.SignInRevocationCount), e.checkTransition(command.Creation, count, [][]byte{key}))
+	if err != nil {
 		return err
 	}
 	action := korvelv1.AuditEntry_ENROLLED
@@ -138,6 +146,10 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 	}
 	if e.CredentialEpoch == 0 { // Also after a restore that lost the account's creation.
 		e.Organization = command.Organization
+	}
+	if len(e.ActiveKeys) > 0 { // A recovery reports them as lost.
+		e.holdRecovery()
+		e.spendLinkTokens(len(e.ActiveKeys))
 	}
 	e.revokeAllDevices()
 	e.activateDevice(&korvelv1.Device{
@@ -165,20 +177,23 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	case state.Error != nil:
 		return state.Error
 	case state.State == korvelv1.Device_ACTIVE && e.hasRow(tableLink, key),
-		state.State == korvelv1.Device_LINKING && bytes.Equal(getDevice(e.store, e.user, key).GetDevice().GetKeyPackage(), command.KeyPackage):
+		state.State == korvelv1.Device_LINKING &&
+			bytes.Equal(getDevice(e.store, e.user, key).GetDevice().GetKeyPackage(), command.KeyPackage):
 		return nil
 	case state.State != korvelv1.Device_UNSPECIFIED:
 		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "device %x is already %s", key, state.State)
 	case len(e.ActiveKeys)+len(e.LinkingKeys) >= korvelv1.MaxDevices:
-		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "user %q has reached the limit of %d active and linking devices", e.user, korvelv1.MaxDevices)
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE,
+			"user %q has reached the limit of %d active and linking devices", e.user, korvelv1.MaxDevices)
 	}
-	if err := e.checkSignInCount(command.SignInRevocationCount); err != nil {
+	err := cmp.Or(e.checkLinkQuota(len(e.ActiveKeys)+len(e.LinkingKeys)), e.checkSignInCount(command.SignInRevocationCount))
+	if err != nil {
 		return err
 	}
 	e.setRow(tableDevice, key, &accountpb.DeviceRow{Device: &korvelv1.Device{
 		Key: key, Name: command.DeviceName, State: korvelv1.Device_LINKING, CreatedUnixMs: e.unixMs, KeyPackage: command.KeyPackage,
 		HandlesDeposits: e.caller.HandlesDeposits,
-	}})
+	}, AcceptsEscrowKey: command.AcceptsEscrowKey})
 	e.LinkingKeys, e.isModified = append(e.LinkingKeys, key), true
 	e.scheduleExpiry(e.unixMs+linkRequestLifetime.Milliseconds(), &accountpb.Expiry{LinkingKey: key})
 	e.appendAuditEntry(korvelv1.AuditEntry_LINK_REQUESTED, key)

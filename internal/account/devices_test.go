@@ -58,7 +58,9 @@ func TestRecoveryRevokesEveryDevice(t *testing.T) {
 	requireEqual(t, "revoked devices in a grant", len(BuildLeaseGrant(f.store, &servicepb.LeaseRequest{}).Revoked), 3)
 	requireEqual(t, "linking devices", len(f.getAccount().LinkingKeys), 0)
 	requireEqual(t, "pending groups", f.getStatus("phone").PendingCount, 1)
-	f.requireCode(f.enrolDevice("newer", &accountpb.Enrol{Recover: true, Creation: f.buildTransition(4, "newer")}), korvelv1.Error_STALE_SIGN_IN)
+	f.advanceDays(7) // Until then, a recovery needs approval.
+	f.requireCode(f.enrolDevice("newer", &accountpb.Enrol{Recover: true, Creation: f.buildTransition(4, "newer")}),
+		korvelv1.Error_STALE_SIGN_IN)
 	f.requireCode(f.enrolDevice("phone", &accountpb.Enrol{Recover: true, SignInRevocationCount: 3, Creation: f.buildTransition(4, "phone")}), korvelv1.Error_DEVICE_REVOKED)
 	f.requireCode(f.requestLink("phone", 3), korvelv1.Error_DEVICE_REVOKED)
 }
@@ -88,7 +90,9 @@ func TestGenerationsAreNeverReservedTwice(t *testing.T) {
 func TestLogIsBounded(t *testing.T) {
 	f := newFixture(t)
 	appendMessage := func(message []byte) {
-		f.requireSuccess(f.applyCommand("phone", &accountpb.Command{Body: &accountpb.Command_InnerMessage{InnerMessage: &korvelv1.InnerMessageRequest{Message: message}}}))
+		f.requireSuccess(f.applyCommand("phone", &accountpb.Command{
+			Body: &accountpb.Command_InnerMessage{InnerMessage: &korvelv1.InnerMessageRequest{Message: message}},
+		}))
 	}
 	for index := range maxLogRecords + 10 {
 		appendMessage(fmt.Append(nil, index))
@@ -129,5 +133,6 @@ func TestPagedUpdatesReturnEachChangeOnce(t *testing.T) {
 		recordCount += len(update.Records)
 		hasMore, cursors.AfterSequence, cursors.AfterMembershipVersion = update.HasMore, uint64(recordCount), update.MembershipVersion
 	}
-	requireEqual(t, "records, members and tombstones", [3]int{recordCount, stateCounts[korvelv1.Membership_MEMBER], stateCounts[korvelv1.Membership_REMOVED]}, [3]int{3, 10, 10})
+	requireEqual(t, "records, members and tombstones",
+		[3]int{recordCount, stateCounts[korvelv1.Membership_MEMBER], stateCounts[korvelv1.Membership_REMOVED]}, [3]int{3, 10, 10})
 }

@@ -8,7 +8,7 @@
 //     that depends on state, so admission may read stale state.
 //  3. Resolve the intents that stay open, and apply the groups' answers as reports.
 //  4. Propose ConfirmLeases once no gateway can serve a revoked device.
-//  5. Propose ExpireRows when HasExpiredRows is true.
+//  5. Propose ExpireRows periodically, and again while HasExpiredRows is true.
 //
 // The invariants are enforced in checkTransition (I1), checkCredentialCount (I2), prepareJoins
 // (I5), settleRevocations (I6) and takeGenerations (I7).

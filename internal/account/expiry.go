@@ -2,6 +2,7 @@ package account
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"korvel.example/korvel/internal/account/accountpb"
@@ -11,28 +12,42 @@ import (
 // maxRowsPerExpiry bounds the work of one ExpireRows command.
 const maxRowsPerExpiry = 1024
 
-func buildExpiryKey(unixMs int64) []byte { return tableExpiry.buildKey(encodeUint64(uint64(unixMs))) }
+func buildExpiryKey(clockMs int64) []byte { return tableExpiry.buildKey(encodeUint64(uint64(clockMs))) }
 
-func (e *editor) scheduleExpiry(unixMs int64, expiry *accountpb.Expiry) {
-	expiry.User = e.user
-	value := encodeRow(expiry)
-	e.store.Set(append(buildExpiryKey(unixMs), computeDigest(value)[:16]...), value)
+// getRetentionClock returns the time by which rows expire. Leaders advance it by the time that they measure, so
+// no wall clock can expire a row early.
+func (t *transaction) getRetentionClock() int64 {
+	return cmp.Or(GetShardState(t.store).RetentionClockMs, t.unixMs)
 }
 
-// HasExpiredRows reports whether an ExpireRows command at unixMs would have an effect.
-func HasExpiredRows(reader shard.Reader, unixMs int64) (found bool) {
-	reader.Scan(buildExpiryKey(0), buildExpiryKey(unixMs), func(_, _ []byte) bool {
+// scheduleExpiry applies expiry once the retention clock has advanced by the time from the command until unixMs.
+func (e *editor) scheduleExpiry(unixMs int64, expiry *accountpb.Expiry) {
+	clockMs := e.getRetentionClock() + unixMs - e.unixMs
+	if len(expiry.KeyPackageRefs) > 0 && clockMs != unixMs {
+		expiry.KeyPackageUnixMs = unixMs
+	}
+	expiry.User = e.user
+	value := encodeRow(expiry)
+	e.store.Set(append(buildExpiryKey(max(clockMs, 0)), computeDigest(value)[:16]...), value)
+}
+
+// HasExpiredRows reports whether an ExpireRows command with clockMs would delete a row.
+func HasExpiredRows(reader shard.Reader, clockMs int64) (found bool) {
+	reader.Scan(buildExpiryKey(0), buildExpiryKey(clockMs), func(_, _ []byte) bool {
 		found = true
 		return false
 	})
 	return found
 }
 
-func (t *transaction) expireRows() {
+func (t *transaction) expireRows(command *accountpb.ExpireRows) {
+	if command.RetentionClockMs > GetShardState(t.store).RetentionClockMs {
+		t.editShardState().RetentionClockMs = command.RetentionClockMs
+	}
 	var keys [][]byte
 	var expiries []*accountpb.Expiry
 	rowCount := 0
-	t.store.Scan(buildExpiryKey(0), buildExpiryKey(t.unixMs), func(key, value []byte) bool {
+	t.store.Scan(buildExpiryKey(0), buildExpiryKey(cmp.Or(command.RetentionClockMs, t.unixMs)), func(key, value []byte) bool {
 		expiry := decodeRow[accountpb.Expiry](value)
 		keys, expiries = append(keys, bytes.Clone(key)), append(expiries, expiry)
 		rowCount += 1 + len(expiry.KeyPackageRefs)
@@ -48,7 +63,8 @@ func (t *transaction) expireRows() {
 		case expiry.Tombstone != nil:
 			e.deleteTombstone(expiry.Tombstone)
 		default:
-			e.deleteExpiredKeyPackages(expiry.KeyPackageRefs, int64(binary.BigEndian.Uint64(keys[index][1:])))
+			unixMs := cmp.Or(expiry.KeyPackageUnixMs, int64(binary.BigEndian.Uint64(keys[index][1:])))
+			e.deleteExpiredKeyPackages(expiry.KeyPackageRefs, unixMs)
 		}
 	}
 }

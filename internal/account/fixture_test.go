@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -42,6 +43,7 @@ func newFixture(tb testing.TB) *fixture {
 func (f *fixture) applyCommand(device string, command *accountpb.Command) *Result {
 	f.Helper()
 	command.Caller, command.UnixMs = &servicepb.Caller{User: testUser, DeviceKey: []byte(device)}, f.unixMs
+	command.FormatVersion = cmp.Or(command.FormatVersion, FormatVersion)
 	if device == "" {
 		command.Caller.Administrator = "admin"
 	}
@@ -90,7 +92,8 @@ func requireEqual[T comparable](tb testing.TB, name string, actual, expected T) 
 func (f *fixture) getAccount() *accountpb.Account { return GetAccount(f.store, testUser) }
 
 func (f *fixture) getStatus(device string) *korvelv1.RevocationStatus {
-	status, err := GetRevocation(f.store, testUser, &korvelv1.GetRevocationRequest{DeviceKey: []byte(device), ListPending: true}, Listing{IsOnline: true, Layout: testLayout})
+	status, err := GetRevocation(f.store, testUser, &korvelv1.GetRevocationRequest{DeviceKey: []byte(device), ListPending: true},
+		Listing{IsOnline: true, Layout: testLayout})
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -104,7 +107,9 @@ func (f *fixture) listIntents() []*servicepb.JoinAttempt {
 func (f *fixture) buildTransition(revocationCount uint64, leaves ...string) *accountpb.InnerTransition {
 	epoch := f.getAccount().GetCredentialEpoch() + 1
 	name := fmt.Append(nil, epoch, leaves)
-	transition := &accountpb.InnerTransition{CredentialEpoch: epoch, RevocationCount: revocationCount, EpochId: name, Credential: name, Body: name}
+	transition := &accountpb.InnerTransition{
+		CredentialEpoch: epoch, RevocationCount: revocationCount, EpochId: name, Credential: name, Body: name,
+	}
 	for _, leaf := range leaves {
 		transition.LeafKeys = append(transition.LeafKeys, []byte(leaf))
 	}
@@ -144,13 +149,17 @@ func (f *fixture) revokeDevice(device string) {
 }
 
 func (f *fixture) confirmLeases() {
-	f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: &accountpb.ConfirmLeases{Cursor: math.MaxUint64}}})
+	f.applyCommand("", &accountpb.Command{
+		Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: &accountpb.ConfirmLeases{Cursor: math.MaxUint64}},
+	})
 }
 
 func (f *fixture) uploadKeyPackages(revocationCount uint64, refs ...string) *Result {
 	upload := &accountpb.Upload{Upload: fmt.Append(nil, refs), RevocationCount: revocationCount}
 	for _, ref := range refs {
-		row := &accountpb.KeyPackageRow{KeyPackage: []byte(ref), LastResort: strings.HasPrefix(ref, lastResortRef), ExpiryUnixMs: f.unixMs + keyPackageLifetimeMs}
+		row := &accountpb.KeyPackageRow{
+			KeyPackage: []byte(ref), LastResort: strings.HasPrefix(ref, lastResortRef), ExpiryUnixMs: f.unixMs + keyPackageLifetimeMs,
+		}
 		upload.Entries = append(upload.Entries, &accountpb.Upload_Entry{Ref: []byte(ref), Row: row})
 	}
 	return f.applyCommand("phone", &accountpb.Command{Body: &accountpb.Command_Upload{Upload: upload}})
@@ -164,12 +173,16 @@ func (f *fixture) claimKeyPackage(claimID string) *Result {
 func buildGroupID(index int) []byte { return fmt.Appendf(nil, "%016d", index) }
 
 func buildJoin(groupIndex int, epoch uint64, ref string, revocationCount uint64) *servicepb.PrepareJoin {
-	attempt := &servicepb.JoinAttempt{User: testUser, GroupId: buildGroupID(groupIndex), Epoch: epoch, CommitHash: fmt.Append(nil, epoch, ref)}
+	attempt := &servicepb.JoinAttempt{
+		User: testUser, GroupId: buildGroupID(groupIndex), Epoch: epoch, CommitHash: fmt.Append(nil, epoch, ref),
+	}
 	return &servicepb.PrepareJoin{Attempt: attempt, KeyPackageRef: []byte(ref), RevocationCount: revocationCount}
 }
 
 func (f *fixture) prepareJoins(joins ...*servicepb.PrepareJoin) *Result {
-	return f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_PrepareJoin{PrepareJoin: &servicepb.PrepareJoinRequest{Joins: joins}}})
+	return f.applyCommand("", &accountpb.Command{
+		Body: &accountpb.Command_PrepareJoin{PrepareJoin: &servicepb.PrepareJoinRequest{Joins: joins}},
+	})
 }
 
 func (f *fixture) applyReports(reports ...*servicepb.MembershipReport) {
@@ -177,7 +190,9 @@ func (f *fixture) applyReports(reports ...*servicepb.MembershipReport) {
 }
 
 func buildReport(groupIndex int, state korvelv1.Membership_State, revocationCount, sequence uint64) *servicepb.MembershipReport {
-	membership := &korvelv1.Membership{GroupId: buildGroupID(groupIndex), State: state, RevocationCount: revocationCount, Sequence: sequence}
+	membership := &korvelv1.Membership{
+		GroupId: buildGroupID(groupIndex), State: state, RevocationCount: revocationCount, Sequence: sequence,
+	}
 	return &servicepb.MembershipReport{User: testUser, Membership: membership}
 }
 

@@ -2,6 +2,7 @@ package account
 
 import (
 	"bytes"
+	"crypto/ed25519"
 
 	"korvel.example/korvel/internal/account/accountpb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -19,7 +20,11 @@ const (
 // CheckReservation validates the fields of a request for generations.
 func CheckReservation(request *korvelv1.ReserveGenerationsRequest) error {
 	if request.Count == 0 || request.OperationType != operationKeyPackage && request.OperationType != operationLeafNode {
-		return newInvalidError("count is %d and operation_type is %d, expected a positive count and type 1 or 2", request.Count, request.OperationType)
+		return newInvalidError("count is %d and operation_type is %d, expected a positive count and type 1 or 2",
+			request.Count, request.OperationType)
+	}
+	if size := len(request.EscrowKey); size != 0 && size != ed25519.PublicKeySize {
+		return newInvalidError("escrow_key has %d bytes, expected 0 or %d", size, ed25519.PublicKeySize)
 	}
 	return checkSize("request", request.SizeVT(), maxSmallRequestBytes)
 }
@@ -35,9 +40,11 @@ func (e *editor) reserveGenerations(request *korvelv1.ReserveGenerationsRequest)
 		return err
 	}
 	if e.CredentialEpoch < e.MinCredentialEpoch || !e.takeGenerations(request.OperationType, request.Count) {
-		return korvelv1.Errorf(korvelv1.Error_GENERATIONS_EXHAUSTED, "all %d generations of operation_type %d are reserved: start a derivation epoch",
+		return korvelv1.Errorf(korvelv1.Error_GENERATIONS_EXHAUSTED,
+			"all %d generations of operation_type %d are reserved: start a derivation epoch",
 			virtualclient.MaxGenerations, request.OperationType)
 	}
+	e.recordEscrowKey(e.caller.DeviceKey, request.EscrowKey)
 	return nil
 }
 
@@ -63,7 +70,8 @@ func (e *editor) takeGenerations(operationType, count uint32) bool {
 	if count = min(count, virtualclient.MaxGenerations-*next); count == 0 {
 		return false
 	}
-	e.result.Generations = append(e.result.Generations, &korvelv1.GenerationRange{EpochId: e.EpochId, OperationType: operationType, First: *next, Count: count})
+	e.result.Generations = append(e.result.Generations,
+		&korvelv1.GenerationRange{EpochId: e.EpochId, OperationType: operationType, First: *next, Count: count})
 	*next += count
 	e.setRow(tableGenerations, e.caller.DeviceKey, counters)
 	return true

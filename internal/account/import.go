@@ -28,11 +28,12 @@ type Import struct {
 // ImportAccount writes a new account to a store that no replica uses yet. It appends nothing to the ledger.
 func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	caller := &servicepb.Caller{User: source.SignIn.Binding.Name, DeviceKey: source.Devices[0].Key}
-	creation, err := ReadInnerSnapshot(store, caller).buildTransition(source.InnerGroup, source.GroupInfo, source.GroupInfo)
+	snapshot := ReadInnerSnapshot(store, caller)
+	creation, err := snapshot.buildTransition(source.InnerGroup, source.GroupInfo, source.GroupInfo)
 	if err != nil {
 		return err
 	}
-	if err := a.issueCredential(caller.User, creation, source.Credential); err != nil {
+	if err := a.issueCredential(snapshot, creation, source.Credential); err != nil {
 		return err
 	}
 	t := &transaction{store: store, unixMs: source.Time.UnixMilli(), caller: caller, editors: map[string]*editor{}}
@@ -49,6 +50,7 @@ func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	for _, device := range source.Devices[1:] {
 		device.CreatedUnixMs = t.unixMs
 		e.activateDevice(device)
+		e.recordEscrowKey(device.Key, creation.EscrowKey)
 		e.appendAuditEntry(korvelv1.AuditEntry_LINKED, device.Key)
 	}
 	e.takeGenerations(operationLeafNode, source.LeafGenerationCount)

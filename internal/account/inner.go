@@ -29,6 +29,9 @@ func (e *editor) commitInner(transition *accountpb.InnerTransition) error {
 		link := transition.Link.CloneVT()
 		link.Record = record
 		e.activateDevice(row.Device)
+		if row.AcceptsEscrowKey {
+			e.recordEscrowKey(transition.AddedKey, transition.EscrowKey)
+		}
 		e.setRow(tableLink, transition.AddedKey, link)
 		e.scheduleExpiry(e.unixMs+linkWelcomeLifetime.Milliseconds(), &accountpb.Expiry{WelcomedKey: transition.AddedKey})
 		e.appendAuditEntry(korvelv1.AuditEntry_LINKED, transition.AddedKey)
@@ -40,14 +43,16 @@ func (e *editor) commitInner(transition *accountpb.InnerTransition) error {
 // releases it only through the record that this check guards.
 func (e *editor) checkTransition(transition *accountpb.InnerTransition, revocationCount uint64, deviceKeys [][]byte) error {
 	if transition.CredentialEpoch <= e.CredentialEpoch {
-		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "a concurrent commit advanced the inner group to credential epoch %d", e.CredentialEpoch)
+		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH,
+			"a concurrent commit advanced the inner group to credential epoch %d", e.CredentialEpoch)
 	}
 	if len(transition.Credential) == 0 {
 		return nil
 	}
 	isUnknown := func(key []byte) bool { return !containsKey(deviceKeys, key) }
 	if len(transition.LeafKeys) != len(deviceKeys) || slices.ContainsFunc(transition.LeafKeys, isUnknown) {
-		return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "the %d inner leaves differ from the %d unrevoked devices: remove every revoked device",
+		return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL,
+			"the %d inner leaves differ from the %d unrevoked devices: remove every revoked device",
 			len(transition.LeafKeys), len(deviceKeys))
 	}
 	// I7: certifying an epoch ID twice would restart its generation counters.
@@ -60,7 +65,8 @@ func (e *editor) checkTransition(transition *accountpb.InnerTransition, revocati
 // checkCredentialCount enforces I2.
 func checkCredentialCount(credentialCount, accountCount uint64) error {
 	if credentialCount != accountCount {
-		return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "credential has revocation count %d, expected %d", credentialCount, accountCount)
+		return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "credential has revocation count %d, expected %d",
+			credentialCount, accountCount)
 	}
 	return nil
 }
@@ -72,6 +78,7 @@ func (e *editor) applyTransition(kind korvelv1.AccountRecord_Kind, transition *a
 		e.EpochId, e.CredentialRevocationCount = transition.EpochId, transition.RevocationCount
 		e.store.Set(tableEpochID.buildUserKey(e.user, e.EpochId), nil)
 		e.reserveInitialGenerations()
+		e.recordEscrowKey(e.caller.DeviceKey, transition.EscrowKey)
 	}
 	return e.appendRecord(&korvelv1.AccountRecord{Kind: kind, Body: transition.Body, Credential: transition.Credential})
 }

@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -24,18 +25,19 @@ type InnerSnapshot struct {
 	caller  *servicepb.Caller
 	account *accountpb.Account
 	group   *accountpb.InnerGroup
-	// linkKeyPackages is indexed by the key of a linking device.
-	linkKeyPackages map[string][]byte
-	incarnation     uint64
+	// devices holds the active and the linking devices by their keys.
+	devices     map[string]*accountpb.DeviceRow
+	incarnation uint64
 }
 
 // ReadInnerSnapshot copies what admission needs, so that it can run without a lock.
 func ReadInnerSnapshot(reader shard.Reader, caller *servicepb.Caller) *InnerSnapshot {
 	snapshot := &InnerSnapshot{
-		caller, GetAccount(reader, caller.User), GetInnerGroup(reader, caller.User), map[string][]byte{}, GetShardState(reader).Incarnation,
+		caller, GetAccount(reader, caller.User), GetInnerGroup(reader, caller.User), map[string]*accountpb.DeviceRow{},
+		GetShardState(reader).Incarnation,
 	}
-	for _, key := range snapshot.account.GetLinkingKeys() {
-		snapshot.linkKeyPackages[string(key)] = getDevice(reader, caller.User, key).GetDevice().GetKeyPackage()
+	for _, key := range slices.Concat(snapshot.account.GetActiveKeys(), snapshot.account.GetLinkingKeys()) {
+		snapshot.devices[string(key)] = getDevice(reader, caller.User, key)
 	}
 	return snapshot
 }
@@ -64,7 +66,8 @@ func ExportInnerGroup(group *accountpb.InnerGroup) (*korvelv1.GetGroupInfoRespon
 
 // AdmitEnrol validates a new inner group and certifies its first derivation epoch.
 func (a *Admitter) AdmitEnrol(snapshot *InnerSnapshot, request *korvelv1.EnrolRequest) (*accountpb.Enrol, error) {
-	err := cmp.Or(checkName("device_name", request.DeviceName), checkSize("group_info and tree", len(request.GroupInfo)+len(request.Tree), 4*maxKeyPackageBytes))
+	err := cmp.Or(checkName("device_name", request.DeviceName),
+		checkSize("group_info and tree", len(request.GroupInfo)+len(request.Tree), 4*maxKeyPackageBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +89,11 @@ func (a *Admitter) AdmitEnrol(snapshot *InnerSnapshot, request *korvelv1.EnrolRe
 		creation.CredentialEpoch += recoveryEpochGap
 	}
 	creation.RevocationCount += uint64(len(snapshot.account.GetActiveKeys()))
-	command := &accountpb.Enrol{SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceName: request.DeviceName, Recover: request.Recover, Creation: creation}
-	return command, a.issueCredential(snapshot.caller.User, creation, request.Credential)
+	command := &accountpb.Enrol{
+		SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceName: request.DeviceName,
+		Recover: request.Recover, Creation: creation,
+	}
+	return command, a.issueCredential(snapshot, creation, request.Credential)
 }
 
 func parseCreation(request *korvelv1.EnrolRequest) (*mls.PublicGroup, error) {
@@ -116,13 +122,19 @@ func AdmitLinkRequest(deviceKey []byte, request *korvelv1.RequestLinkRequest) (*
 	if !bytes.Equal(keyPackage.Leaf.SignatureKey, deviceKey) {
 		return nil, newInvalidError("key_package belongs to device %x, expected %x", keyPackage.Leaf.SignatureKey, deviceKey)
 	}
-	return &accountpb.RequestLink{SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceName: request.DeviceName, KeyPackage: request.KeyPackage}, nil
+	return &accountpb.RequestLink{
+		SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceName: request.DeviceName, KeyPackage: request.KeyPackage,
+		AcceptsEscrowKey: request.AcceptsEscrowKey,
+	}, nil
 }
 
 // AdmitInnerCommit validates a commit and certifies its derivation epoch. revokedKey is the device
 // that the same command revokes, or nil.
-func (a *Admitter) AdmitInnerCommit(snapshot *InnerSnapshot, request *korvelv1.InnerCommitRequest, revokedKey []byte) (*accountpb.InnerTransition, error) {
-	err := cmp.Or(checkSize("commit", len(request.Commit), maxHandshakeBytes), checkSize("group_info", len(request.GroupInfo), maxHandshakeBytes),
+func (a *Admitter) AdmitInnerCommit(
+	snapshot *InnerSnapshot, request *korvelv1.InnerCommitRequest, revokedKey []byte,
+) (*accountpb.InnerTransition, error) {
+	err := cmp.Or(checkSize("commit", len(request.Commit), maxHandshakeBytes),
+		checkSize("group_info", len(request.GroupInfo), maxHandshakeBytes),
 		checkSize("welcome and link_data", len(request.Welcome)+len(request.LinkData), maxLinkBytes))
 	if err != nil {
 		return nil, err
@@ -150,7 +162,7 @@ func (a *Admitter) AdmitInnerCommit(snapshot *InnerSnapshot, request *korvelv1.I
 	if summary.External && len(transition.LeafKeys) > len(activeKeys) {
 		return transition, nil
 	}
-	return transition, a.issueCredential(snapshot.caller.User, transition, request.Credential)
+	return transition, a.issueCredential(snapshot, transition, request.Credential)
 }
 
 func (s *InnerSnapshot) processCommit(commit []byte) (*mls.PublicGroup, *mls.CommitSummary, error) {
@@ -167,7 +179,8 @@ func (s *InnerSnapshot) processCommit(commit []byte) (*mls.PublicGroup, *mls.Com
 		return nil, nil, newInvalidError("commit: %v", err)
 	}
 	if message.Public != nil && message.Public.Epoch != public.Epoch() {
-		return nil, nil, korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "commit has epoch %d, expected %d", message.Public.Epoch, public.Epoch())
+		return nil, nil, korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "commit has epoch %d, expected %d",
+			message.Public.Epoch, public.Epoch())
 	}
 	next, summary, err := public.ProcessCommit(message, nil)
 	if err != nil {
@@ -178,7 +191,8 @@ func (s *InnerSnapshot) processCommit(commit []byte) (*mls.PublicGroup, *mls.Com
 
 func (s *InnerSnapshot) checkSummary(summary *mls.CommitSummary, activeKeys [][]byte) error {
 	if committer := summary.CommitterLeaf.SignatureKey; !bytes.Equal(committer, s.caller.DeviceKey) {
-		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "commit is signed by device %x, expected %x", committer, s.caller.DeviceKey)
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "commit is signed by device %x, expected %x",
+			committer, s.caller.DeviceKey)
 	}
 	if startsEpoch, err := virtualclient.CheckInnerCommit(summary); err != nil {
 		return newInvalidError("commit: %v", err)
@@ -187,14 +201,17 @@ func (s *InnerSnapshot) checkSummary(summary *mls.CommitSummary, activeKeys [][]
 	}
 	for _, removal := range summary.Removed {
 		if containsKey(activeKeys, removal.Old.SignatureKey) { // I1
-			return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "commit removes device %x, which is not revoked", removal.Old.SignatureKey)
+			return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "commit removes device %x, which is not revoked",
+				removal.Old.SignatureKey)
 		}
 	}
 	return nil
 }
 
 // attachLink checks an Add against the link request, which needed a token for that key (I1).
-func (s *InnerSnapshot) attachLink(transition *accountpb.InnerTransition, summary *mls.CommitSummary, request *korvelv1.InnerCommitRequest) error {
+func (s *InnerSnapshot) attachLink(
+	transition *accountpb.InnerTransition, summary *mls.CommitSummary, request *korvelv1.InnerCommitRequest,
+) error {
 	if len(summary.Added) == 0 {
 		return nil
 	}
@@ -203,8 +220,9 @@ func (s *InnerSnapshot) attachLink(transition *accountpb.InnerTransition, summar
 		return newInvalidError("commit adds %d devices, expected at most one, by an Add proposal", len(summary.Added))
 	}
 	key := keyPackage.Leaf.SignatureKey
-	if !bytes.Equal(keyPackage.Marshal(), s.linkKeyPackages[string(key)]) {
-		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "commit adds device %x, which has no link request with that KeyPackage", key)
+	if !bytes.Equal(keyPackage.Marshal(), s.devices[string(key)].GetDevice().GetKeyPackage()) {
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"commit adds device %x, which has no link request with that KeyPackage", key)
 	}
 	if message, err := mls.ParseMessage(request.Welcome); err != nil || message.Welcome == nil {
 		return newInvalidError("welcome is not an MLSMessage with a Welcome")
@@ -212,7 +230,9 @@ func (s *InnerSnapshot) attachLink(transition *accountpb.InnerTransition, summar
 		return newInvalidError("welcome has no secrets for device %x", key)
 	}
 	exported, err := ExportInnerGroup(transition.Group)
-	transition.AddedKey, transition.Link = key, &korvelv1.GetLinkResponse{Welcome: request.Welcome, Tree: exported.GetTree(), LinkData: request.LinkData}
+	transition.AddedKey, transition.Link = key, &korvelv1.GetLinkResponse{
+		Welcome: request.Welcome, Tree: exported.GetTree(), LinkData: request.LinkData,
+	}
 	return err
 }
 
@@ -252,14 +272,19 @@ func verifyGroupInfo(public *mls.PublicGroup, groupInfo []byte) error {
 	return nil
 }
 
-func (a *Admitter) issueCredential(user string, transition *accountpb.InnerTransition, request *korvelv1.CredentialRequest) error {
+func (a *Admitter) issueCredential(
+	snapshot *InnerSnapshot, transition *accountpb.InnerTransition, request *korvelv1.CredentialRequest,
+) error {
 	issued, err := a.Issuer.Issue(credential.Credential{
-		User: user, Epoch: transition.CredentialEpoch, RevocationCount: transition.RevocationCount,
-		EpochID: request.GetEpochId(), SigningKey: request.GetSigningKey(),
+		User: snapshot.caller.User, Epoch: transition.CredentialEpoch, RevocationCount: transition.RevocationCount,
+		EpochID: request.GetEpochId(), SigningKey: request.GetSigningKey(), EscrowKey: snapshot.selectEscrowKey(transition, request),
 	})
 	if err != nil {
 		return newInvalidError("credential: %v", err)
 	}
 	transition.EpochId, transition.Credential = issued.EpochID, issued.Marshal()
+	if len(request.GetEscrowKey()) > 0 {
+		transition.EscrowKey = issued.GetEscrowKey()
+	}
 	return nil
 }

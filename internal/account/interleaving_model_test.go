@@ -49,7 +49,9 @@ func newModel(tb testing.TB) *model {
 	m.requireSuccess(m.uploadKeyPackages(0, "single", lastResortRef))
 	m.requireSuccess(m.claimKeyPackage("claim"))
 	for index := range createdGroup {
-		change := &grouppb.MemberChange{User: otherUser, State: korvelv1.Membership_MEMBER, JoinKind: korvelv1.GetJoinResponse_CREATION}
+		change := &grouppb.MemberChange{
+			User: otherUser, State: korvelv1.Membership_MEMBER, JoinKind: korvelv1.GetJoinResponse_CREATION,
+		}
 		m.applyGroupCommand(buildCommit(index, 0, []byte("creation"), change))
 	}
 	m.network = map[string]func(*model){"confirm leases": func(m *model) { m.confirmLeases() }}
@@ -113,7 +115,8 @@ func (m *model) applyGroupCommand(command *grouppb.Command) {
 	applyToGroupStore(m.groupStore, &grouppb.Command{Body: &grouppb.Command_AcknowledgeReports{AcknowledgeReports: acknowledgement}})
 	for _, report := range reports {
 		entry, attempt := report.Membership, report.ClosedAttempt
-		name := fmt.Sprintf("report %s %s at sequence %d closing %s", entry.GetGroupId(), entry.GetState(), entry.GetSequence(), attempt.GetCommitHash())
+		name := fmt.Sprintf("report %s %s at sequence %d closing %s", entry.GetGroupId(), entry.GetState(),
+			entry.GetSequence(), attempt.GetCommitHash())
 		m.network[name] = func(m *model) { m.applyReports(report) }
 	}
 }
@@ -151,7 +154,9 @@ func (m *model) admitCommit(name string, groupIndex int, keyPackageRef string, c
 
 func (m *model) resolveAttempt(attempt *servicepb.JoinAttempt) {
 	before := m.groupStore.Clone()
-	m.applyGroupCommand(&grouppb.Command{Body: &grouppb.Command_Resolve{Resolve: &grouppb.Resolve{Attempts: []*servicepb.JoinAttempt{attempt}}}})
+	m.applyGroupCommand(&grouppb.Command{
+		Body: &grouppb.Command_Resolve{Resolve: &grouppb.Resolve{Attempts: []*servicepb.JoinAttempt{attempt}}},
+	})
 	if m.disableFences {
 		m.groupStore = before
 	}

@@ -27,7 +27,8 @@ func newSealAction(skipsAbsentUser bool) action {
 			progress := &accountpb.SealProgress{RevocationCount: count}
 			for _, other := range testLayout.ListShards(id.Kind()) {
 				if other != id && requests[other] != nil {
-					progress.UnsealedShards = append(progress.UnsealedShards, &accountpb.SealProgress_Shard{Id: uint32(other), GroupCount: 1})
+					progress.UnsealedShards = append(progress.UnsealedShards,
+						&accountpb.SealProgress_Shard{Id: uint32(other), GroupCount: 1})
 				}
 			}
 			m.network[fmt.Sprintf("seal %s at count %d", id, count)] = func(m *model) {

@@ -49,9 +49,15 @@ func TestInterleavingsKeepPromises(t *testing.T) {
 		"overlapping revocations":    {addAction, revokeAction, revokeSecondAction, refreshAction, refreshAction},
 	}
 	if *exploreLargeScenarios {
-		scenarios["large: two joins"] = []action{addAction, removeAction, addLastResortAction, revokeAction, revokeSecondAction, refreshAction}
-		scenarios["large: two groups"] = []action{addAction, addElsewhereAction, removeAction, addAgainAction, revokeAction, refreshAction}
-		scenarios["large: eviction"] = []action{addAction, otherCommitAction, revokeAction, evictAction, rejoinAction, refreshAction}
+		scenarios["large: two joins"] = []action{
+			addAction, removeAction, addLastResortAction, revokeAction, revokeSecondAction, refreshAction,
+		}
+		scenarios["large: two groups"] = []action{
+			addAction, addElsewhereAction, removeAction, addAgainAction, revokeAction, refreshAction,
+		}
+		scenarios["large: eviction"] = []action{
+			addAction, otherCommitAction, revokeAction, evictAction, rejoinAction, refreshAction,
+		}
 	}
 	for name, actions := range scenarios {
 		t.Run(name, func(t *testing.T) {
@@ -134,7 +140,9 @@ func (m *model) checkStatus() {
 		for index := range modelGroupCount {
 			_, member := m.getGroupState(index)
 			isStale := member.GetState() == korvelv1.Membership_MEMBER && member.RevocationCount < status.RevocationCount
-			isListed := slices.ContainsFunc(status.Pending, func(pending *korvelv1.PendingGroup) bool { return bytes.Equal(pending.GroupId, buildGroupID(index)) })
+			isListed := slices.ContainsFunc(status.Pending, func(pending *korvelv1.PendingGroup) bool {
+				return bytes.Equal(pending.GroupId, buildGroupID(index))
+			})
 			if isStale && (status.Done || !isListed) {
 				m.reportViolation("P3: group %d has a stale leaf but the status is {%v}", index, status)
 			}

@@ -40,20 +40,27 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 	knownCount := 0
 	for _, entry := range upload.Entries {
 		if entry.Row.CredentialEpoch < e.MinCredentialEpoch {
-			return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "KeyPackage %x has a credential from before a restore", entry.Ref)
+			return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "KeyPackage %x has a credential from before a restore",
+				entry.Ref)
 		} else if e.hasRow(tableKeyPackage, entry.Ref) {
 			knownCount++
 		} else if entry.Row.ExpiryUnixMs <= e.DeletedExpiryUnixMs {
-			return korvelv1.Errorf(korvelv1.Error_EXPIRED, "KeyPackage %x expires no later than one that the service has deleted as expired", entry.Ref)
+			return korvelv1.Errorf(korvelv1.Error_EXPIRED,
+				"KeyPackage %x expires no later than one that the service has deleted as expired", entry.Ref)
 		}
 	}
 	switch poolSize := int(e.PoolEnd - e.PoolStart); {
+	case upload.Replacement != nil:
+		e.storeReplacement(upload)
+		return nil
 	case knownCount == len(upload.Entries):
 		return nil
 	case knownCount > 0:
-		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "%d of the %d KeyPackages were uploaded before", knownCount, len(upload.Entries))
+		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "%d of the %d KeyPackages were uploaded before",
+			knownCount, len(upload.Entries))
 	case poolSize+len(upload.Entries) > MaxPoolSize:
-		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "%d unclaimed and %d new KeyPackages exceed the limit of %d", poolSize, len(upload.Entries), MaxPoolSize)
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "%d unclaimed and %d new KeyPackages exceed the limit of %d",
+			poolSize, len(upload.Entries), MaxPoolSize)
 	}
 	expiry, expiryUnixMs := &accountpb.Expiry{}, int64(0)
 	for _, entry := range upload.Entries {
@@ -177,10 +184,11 @@ func (e *editor) deleteExpiredKeyPackages(refs [][]byte, expiryUnixMs int64) {
 	}
 }
 
-// voidKeyPackages deletes every package: unclaimed, claimed and last resort (P2).
+// voidKeyPackages deletes every package: unclaimed, claimed, last resort and the Replacement (P2).
 func (e *editor) voidKeyPackages() {
 	for _, t := range []table{tableKeyPackage, tablePool, tableClaim} {
 		deletePrefix(e.store, t.buildUserKey(e.user, nil))
 	}
+	e.deleteRow(tableReplacement, nil)
 	e.PoolStart, e.LastResortRef, e.LastResortExpiryUnixMs, e.DeletedExpiryUnixMs = e.PoolEnd, nil, 0, 0
 }

@@ -113,7 +113,9 @@ func BuildReceipt(reader shard.Reader, user string, sequence uint64, unixMs int6
 
 // BuildUpdate returns the changes after cursors. It stops after the element that reaches maxBytes,
 // which applies to the records and to the memberships separately.
-func BuildUpdate(reader shard.Reader, user string, cursors *korvelv1.SyncAccountRequest, maxBytes int, unixMs int64) *korvelv1.AccountUpdate {
+func BuildUpdate(
+	reader shard.Reader, user string, cursors *korvelv1.SyncAccountRequest, maxBytes int, unixMs int64,
+) *korvelv1.AccountUpdate {
 	account := GetAccount(reader, user)
 	update := BuildHead(account, unixMs)
 
@@ -145,7 +147,8 @@ func BuildUpdate(reader shard.Reader, user string, cursors *korvelv1.SyncAccount
 // BuildUpdate returns the update that c describes, or nil if that needs rows of the store.
 func (c *Change) BuildUpdate(unixMs int64) *korvelv1.AccountUpdate {
 	update := BuildHead(c.Account, unixMs)
-	if update.HeadSequence != c.PreviousSequence || update.MembershipVersion != c.PreviousMembershipVersion+uint64(len(c.Memberships)) {
+	if update.HeadSequence != c.PreviousSequence ||
+		update.MembershipVersion != c.PreviousMembershipVersion+uint64(len(c.Memberships)) {
 		return nil
 	}
 	update.AfterMembershipVersion, update.Memberships = c.PreviousMembershipVersion, c.Memberships

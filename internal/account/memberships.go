@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -21,6 +22,21 @@ func isMember(membership *korvelv1.Membership) bool {
 // isStale reports whether membership is a leaf that the given revocation must replace (I2).
 func isStale(membership *korvelv1.Membership, revocationCount uint64) bool {
 	return isMember(membership) && membership.RevocationCount < revocationCount
+}
+
+// HasRejoinsToCancel reports whether account is deactivated, and a group still lets it rejoin.
+func HasRejoinsToCancel(account *accountpb.Account) bool {
+	return account.GetDeactivated() && account.GetEvictedGroupCount() > 0
+}
+
+// ListEvictions returns the memberships of the groups that user may rejoin.
+func ListEvictions(reader shard.Reader, user string) (evictions []*korvelv1.Membership) {
+	visitMemberships(reader, user, func(membership *korvelv1.Membership) {
+		if membership.State == korvelv1.Membership_EVICTED {
+			evictions = append(evictions, membership)
+		}
+	})
+	return evictions
 }
 
 // isNewer orders two statements of one group. A removal that needs no commit keeps the sequence.

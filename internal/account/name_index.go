@@ -1,7 +1,6 @@
 package account
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -67,7 +66,7 @@ func (t *transaction) addToIndex(entry *servicepb.DirectoryEntry) {
 	}
 }
 
-// indexAccounts continues to add the accounts of format version 1 to the index.
+// indexAccounts continues to add the accounts of earlier releases to the index.
 func (t *transaction) indexAccounts() {
 	state := t.editShardState()
 	if state.IsIndexed {
@@ -85,13 +84,13 @@ func (t *transaction) indexAccounts() {
 	}
 }
 
-// appendIndexedUsers adds distinct users from the index rows with prefix, up to limit unless that is zero.
-func appendIndexedUsers(users []string, reader shard.Reader, prefix []byte, limit uint32) []string {
+// appendIndexedUsers adds distinct users from the index rows with prefix.
+func appendIndexedUsers(users []string, reader shard.Reader, prefix []byte) []string {
 	reader.Scan(prefix, shard.ComputePrefixEnd(prefix), func(_, user []byte) bool {
 		if !slices.Contains(users, string(user)) {
 			users = append(users, string(user))
 		}
-		return len(users) != int(limit)
+		return true
 	})
 	return users
 }
@@ -100,10 +99,10 @@ func appendIndexedUsers(users []string, reader shard.Reader, prefix []byte, limi
 func LookUpAccounts(reader shard.Reader, request *servicepb.LookupRequest) (*servicepb.LookupResponse, error) {
 	users, response := []string{request.User}, &servicepb.LookupResponse{}
 	if request.User == "" {
-		users = appendIndexedUsers(nil, reader, buildNamePrefix(request.Name), 0)
+		users = appendIndexedUsers(nil, reader, buildNamePrefix(request.Name))
 	}
-	if len(request.SubjectDigest) > 0 {
-		users = appendIndexedUsers(users, reader, tableSubject.buildKey(request.SubjectDigest), 0)
+	for _, digest := range request.SubjectDigests {
+		users = appendIndexedUsers(users, reader, tableSubject.buildKey(digest))
 	}
 	for _, user := range users {
 		if entry := GetDirectoryEntry(reader, user); entry != nil {
@@ -111,28 +110,4 @@ func LookUpAccounts(reader shard.Reader, request *servicepb.LookupRequest) (*ser
 		}
 	}
 	return response, nil
-}
-
-// FindUsers returns the users whose ID or name, from any word on, starts with the request's prefix. A
-// zero limit means no limit. It requires ShardState.IsIndexed.
-func FindUsers(reader shard.Reader, query *servicepb.UserQuery) (users []string) {
-	request, term := query.Request, username.BuildSearchTerm(query.Request.GetPrefix())
-	if term == "" && request.GetPrefix() != "" {
-		return nil
-	}
-	prefix := buildSearchPrefix(query.Organization, cmp.Or(term, termEnd))
-	if !request.GetPendingOnly() {
-		return appendIndexedUsers(nil, reader, prefix, request.GetLimit())
-	}
-	hasPrefix := func(key []byte) bool { return bytes.HasPrefix(key, prefix) }
-	for _, user := range ListPendingUsers(reader) {
-		if !slices.ContainsFunc(listIndexKeys(buildDirectoryEntry(user, GetAccount(reader, user))), hasPrefix) {
-			continue
-		}
-		users = append(users, user)
-		if len(users) == int(request.Limit) {
-			break
-		}
-	}
-	return users
 }

@@ -45,8 +45,18 @@ func TestVersion1AccountsAreIndexedAndFoundWithoutAFullScan(t *testing.T) {
 		}
 	}
 
+	request, seenUsers, matchCount := &korvelv1.FindUsersRequest{Prefix: "Á, n'ame", Limit: 100}, map[string]bool{}, 0
+	for range 7 {
+		for _, match := range FindUsers(store, &servicepb.UserQuery{Organization: korvelv1.DefaultOrganization, Request: request}) {
+			request.AfterCursor, seenUsers[match.User] = match.Cursor, true
+			matchCount++
+		}
+	}
+	requireEqual(t, "matches in all pages", matchCount, accountCount)
+	requireEqual(t, "distinct users in all pages", len(seenUsers), accountCount)
+
 	binding := &servicepb.Binding{SubjectDigest: ComputeSubjectDigest("issuer", "1"), Version: 1, Name: "ama.name300@acme.example"}
-	found, _ := LookUpAccounts(store, &servicepb.LookupRequest{Name: binding.Name, SubjectDigest: binding.SubjectDigest})
+	found, _ := LookUpAccounts(store, &servicepb.LookupRequest{Name: binding.Name, SubjectDigests: [][]byte{binding.SubjectDigest}})
 	_, err := SelectOwnAccount(found.Entries, &servicepb.VerifiedSignIn{Binding: binding, IsFromFirstProvider: true})
 	requireEqual(t, "code for another spelling", korvelv1.GetErrorCode(err), korvelv1.Error_ACCOUNT_DEACTIVATED)
 }

@@ -41,7 +41,8 @@ func (e *editor) isHiddenFrom(inviter *servicepb.Inviter, join *servicepb.Prepar
 func SelectNamedUser(entries []*servicepb.DirectoryEntry, name string, organizations []string) (string, error) {
 	var ranks [4][]*servicepb.DirectoryEntry
 	for _, entry := range entries {
-		isNamed := HoldsName(entry, name) || username.AreEqual(entry.User, name) || username.AreEqual(formatUniqueName(entry.User), name)
+		isNamed := HoldsName(entry, name) || username.AreEqual(entry.User, name) ||
+			username.AreEqual(formatUniqueName(entry.User), name)
 		rank := min(slices.Index(organizations, entry.Organization), 1)
 		if !isNamed || rank < 0 {
 			continue
@@ -58,6 +59,21 @@ func SelectNamedUser(entries []*servicepb.DirectoryEntry, name string, organizat
 		}
 	}
 	return "", NewNoAccountError(name)
+}
+
+// CheckNoOtherHolder refuses the ID of former if it is the name of another user of its organization. It does so even
+// if former is deactivated, because a program that has stored the ID must not act on another person.
+func CheckNoOtherHolder(entries []*servicepb.DirectoryEntry, former *servicepb.DirectoryEntry) error {
+	matches := []*servicepb.DirectoryEntry{former}
+	for _, entry := range entries {
+		if entry.User != former.User && entry.Organization == former.Organization && HoldsName(entry, former.User) {
+			matches = append(matches, entry)
+		}
+	}
+	if len(matches) == 1 {
+		return nil
+	}
+	return newAmbiguityError(former.User, matches)
 }
 
 // formatUniqueName numbers the first holder of a name too.

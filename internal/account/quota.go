@@ -2,6 +2,7 @@ package account
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"time"
 
@@ -12,14 +13,18 @@ import (
 
 // The default quotas. journal/quotas.md derives them.
 const (
-	DefaultBytesPerDay       = 256 << 20
-	DefaultMembershipsPerDay = 10_000
+	DefaultBytesPerDay        = 256 << 20
+	DefaultMembershipsPerDay  = 10_000
+	DefaultReplacementsPerDay = replacementsPerMembership * DefaultMembershipsPerDay
 )
 
 const (
 	// CreationCost is the number of memberships charged for a new group. It bounds the number of groups
 	// that a thief adds to a revocation, as the quota itself bounds their sizes.
 	CreationCost = 20
+	// replacementsPerMembership derives the quota of replaced leaves from that of memberships. A resync downloads
+	// each replaced leaf, so the quota bounds the download that a thief adds to a revocation.
+	replacementsPerMembership = 8
 	// slotLimitDivisor derives servicepb.Inviter.SlotLimit from the quota of memberships.
 	slotLimitDivisor = 10
 
@@ -74,8 +79,8 @@ func (e *editor) applyCharge(request *servicepb.ChargeRequest, defaults *service
 	if err := checkCaller(e.store, e.Account, &servicepb.Caller{User: e.user, DeviceKey: request.DeviceKey}); err != nil {
 		return err
 	}
-	if request.MembershipCount > 0 {
-		return e.chargeMemberships(request.MembershipCount, request.ChargeId, defaults)
+	if len(request.ChargeId) > 0 {
+		return e.chargeLeaves(request, defaults)
 	}
 	row, bytes, _ := e.loadQuota(defaults)
 	e.result.Charge = &servicepb.ChargeResponse{ChargedByteCount: min(request.ByteCount, bytes.countTokens())}
@@ -84,15 +89,32 @@ func (e *editor) applyCharge(request *servicepb.ChargeRequest, defaults *service
 	return nil
 }
 
-func (e *editor) chargeMemberships(count uint64, chargeID []byte, defaults *servicepb.Quota) error {
+func (e *editor) checkTokens(bucket tokenBucket, count uint64, unit string) error {
+	if available := bucket.countTokens(); count > available {
+		return korvelv1.Errorf(korvelv1.Error_QUOTA_EXCEEDED,
+			"the request needs %d %s, and user %q has %d left of a quota of %d a day", count, unit, e.user, available, bucket.limit)
+	}
+	return nil
+}
+
+// chargeLeaves charges the memberships and replacements of request, or neither. Replacements are free during a
+// recovery hold, because the owner may then have to repair or refill every group.
+func (e *editor) chargeLeaves(request *servicepb.ChargeRequest, defaults *servicepb.Quota) error {
 	row, _, memberships := e.loadQuota(defaults)
-	if !containsKey(row.RecentChargeIds, chargeID) {
-		if available := memberships.countTokens(); count > available {
-			return korvelv1.Errorf(korvelv1.Error_QUOTA_EXCEEDED,
-				"the request needs %d memberships, and user %q has %d left of a quota of %d a day",
-				count, e.user, available, memberships.limit)
+	replacementLimit := min(memberships.limit, math.MaxUint64/replacementsPerMembership) * replacementsPerMembership
+	replacements := tokenBucket{replacementLimit, memberships.unixNs, &row.ReplacementsFullUnixNs}
+	replacementCount := request.ReplacementCount
+	if e.isRecoveryHeld() {
+		replacementCount = 0
+	}
+	if chargeID := request.ChargeId; !containsKey(row.RecentChargeIds, chargeID) {
+		err := cmp.Or(e.checkTokens(memberships, request.MembershipCount, "memberships"),
+			e.checkTokens(replacements, replacementCount, "replaced leaves"))
+		if err != nil {
+			return err
 		}
-		memberships.takeTokens(count)
+		memberships.takeTokens(request.MembershipCount)
+		replacements.takeTokens(replacementCount)
 		row.RecentChargeIds = append(row.RecentChargeIds[max(0, len(row.RecentChargeIds)+1-maxRecentCharges):], chargeID)
 		e.setRow(tableQuota, nil, row)
 	}
@@ -107,7 +129,8 @@ func (t *transaction) chargeCreation(joins []*servicepb.PrepareJoin, defaults *s
 	if len(joins) != 1 || joins[0].CreatorTag == 0 || defaults == nil {
 		return nil
 	}
-	return t.editAccount(joins[0].Attempt.User).chargeMemberships(CreationCost, joins[0].Attempt.GroupId, defaults)
+	request := &servicepb.ChargeRequest{MembershipCount: CreationCost, ChargeId: joins[0].Attempt.GroupId}
+	return t.editAccount(joins[0].Attempt.User).chargeLeaves(request, defaults)
 }
 
 // refillQuotas returns what a revoked device may have spent, at most once in a quotaPeriod.
@@ -130,7 +153,7 @@ func (e *editor) setQuota(request *servicepb.SetQuotaRequest, defaults *servicep
 		row.BytesPerDay, row.BytesFullUnixNs = *request.BytesPerDay, 0
 	}
 	if request.MembershipsPerDay != nil {
-		row.MembershipsPerDay, row.MembershipsFullUnixNs = *request.MembershipsPerDay, 0
+		row.MembershipsPerDay, row.MembershipsFullUnixNs, row.ReplacementsFullUnixNs = *request.MembershipsPerDay, 0, 0
 	}
 	e.setRow(tableQuota, nil, row)
 	_, bytes, memberships := e.loadQuota(defaults)

@@ -44,6 +44,25 @@ func TestMembershipQuotaRefillsOverADay(t *testing.T) {
 	f.requireSuccess(f.chargeMemberships(1<<60, "fifth"))
 }
 
+func TestReplacedLeavesHaveAQuotaExceptAfterATheft(t *testing.T) {
+	f := newFixture(t)
+	chargeLeaves := func(membershipCount, replacementCount uint64, chargeID string) *Result {
+		return f.chargeQuota(&servicepb.ChargeRequest{
+			MembershipCount: membershipCount, ReplacementCount: replacementCount, ChargeId: []byte(chargeID),
+		})
+	}
+	f.requireCode(chargeLeaves(100, 801, "refused"), korvelv1.Error_QUOTA_EXCEEDED)
+	f.requireSuccess(chargeLeaves(0, 800, "first"))
+	f.requireSuccess(chargeLeaves(0, 800, "first"))
+	f.requireCode(chargeLeaves(0, 1, "second"), korvelv1.Error_QUOTA_EXCEEDED)
+	f.requireSuccess(chargeLeaves(100, 0, "memberships"))
+
+	f.revokeDevice("phone")
+	f.requireSuccess(chargeLeaves(0, 100_000, "repair"))
+	f.unixMs += 8 * dayMs
+	f.requireCode(chargeLeaves(0, 801, "after the hold"), korvelv1.Error_QUOTA_EXCEEDED)
+}
+
 func TestBytesAreChargedUpToTheQuota(t *testing.T) {
 	f := newFixture(t)
 	for _, expected := range []uint64{600, 400, 0} {
@@ -101,7 +120,8 @@ func TestOneInviterCannotFillAnotherUsersSlots(t *testing.T) {
 	leave.IsLeaving = true
 	f.applyReports(leave, leave)
 	f.requireSuccess(f.inviteUser("flooder", groupCount+1))
-	f.applyReports(buildReport(groupCount-1, korvelv1.Membership_REMOVED, 0, 2), buildReport(groupCount-2, korvelv1.Membership_REMOVED, 0, 2))
+	f.applyReports(buildReport(groupCount-1, korvelv1.Membership_REMOVED, 0, 2),
+		buildReport(groupCount-2, korvelv1.Membership_REMOVED, 0, 2))
 	f.requireSuccess(f.inviteUser("flooder", groupCount+2))
 	f.requireCode(f.inviteUser("flooder", groupCount+3), korvelv1.Error_QUOTA_EXCEEDED)
 	requireEqual(t, "leaving group count", f.getAccount().LeavingGroupCount, 0)

@@ -73,6 +73,17 @@ func (t *transaction) beginIncarnation(step *servicepb.RestoreStep) {
 	}
 }
 
+// newLostDeviceError refuses an enrolled device that the shard does not list as one. Only the operator's resume makes
+// that final. Without one, the nodes may be on the wrong volumes.
+func newLostDeviceError(state *accountpb.ShardState, caller *servicepb.Caller) *korvelv1.Error {
+	if state.RollbackIncarnation > korvelv1.GetIncarnation(caller.AccountSequence) {
+		return korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "a restore has lost the enrolment or link of device %x",
+			caller.DeviceKey)
+	}
+	return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE,
+		"the service has no record of device %x: its nodes may be on old or empty volumes", caller.DeviceKey)
+}
+
 // getRollbackStart returns a sequence and membership version above all that the shard has lost.
 func (t *transaction) getRollbackStart() uint64 {
 	if t.rollbackStart == nil {

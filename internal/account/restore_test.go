@@ -25,17 +25,20 @@ func (f *fixture) applyRestoreStep(kind servicepb.RestoreStep_Kind, reports ...*
 	step := &servicepb.RestoreStep{
 		Kind: kind, Incarnation: testIncarnation, Reports: reports, IsRolledBack: true, IsGroupShardRolledBack: []bool{false},
 	}
-	f.requireSuccess(ApplyEncoded(f.store, encodeRow(&accountpb.Command{Body: &accountpb.Command_Restore{Restore: step}})))
+	body := &accountpb.Command_Restore{Restore: step}
+	f.requireSuccess(Apply(f.store, &accountpb.Command{FormatVersion: FormatVersion, UnixMs: f.unixMs, Body: body}))
 }
 
 // restoreBackup returns to backup, and replays the later ledger entries except the first skippedCount.
 func (f *fixture) restoreBackup(backup *shard.MemoryStore, skippedCount int, reports ...*servicepb.MembershipReport) {
 	commands := listLedgerCommands(f.store)[len(listLedgerCommands(backup))+skippedCount:]
 	f.store = backup
+	restoredCount := len(listLedgerCommands(backup))
 	f.applyRestoreStep(servicepb.RestoreStep_BEGIN)
 	for _, command := range commands {
 		f.requireSuccess(ApplyEncoded(f.store, command))
 	}
+	requireEqual(f, "the number of ledger entries after the replay", len(listLedgerCommands(f.store)), restoredCount)
 	for range 2 { // A step may be repeated.
 		f.applyRestoreStep(servicepb.RestoreStep_APPLY_MEMBERS, reports...)
 		f.applyRestoreStep(servicepb.RestoreStep_RESTORE_ACCOUNTS)
@@ -107,4 +110,31 @@ func TestLogIsTrimmedByCountAcrossARestore(t *testing.T) {
 	}
 	requireEqual(t, "the number of records", len(listRecords()), maxLogRecords)
 	requireEqual(t, "skipped_sequence_count", f.getAccount().SkippedSequenceCount, 0)
+}
+
+func TestRestoreKeepsTheAuditLog(t *testing.T) {
+	for _, isReportInBackup := range []bool{false, true} {
+		f := newFixture(t)
+		listEntries := func() (lines string) {
+			query := &servicepb.AuditQuery{Organization: korvelv1.DefaultOrganization, Request: &korvelv1.ReadAuditLogRequest{}}
+			for _, entry := range ReadAuditLog(f.store, query) {
+				lines += fmt.Sprintln(entry.UnixMs, entry.Action, string(entry.DeviceKey), entry.Administrator)
+			}
+			return lines
+		}
+		f.joinGroup(0, "")
+		backup := f.store.Clone()
+		f.revokeDevice("laptop")
+		if isReportInBackup {
+			backup = f.store.Clone()
+		}
+		f.confirmLeases()
+		undo := &accountpb.Command_RecordUndo{RecordUndo: &accountpb.RecordUndo{DeviceKey: []byte("laptop")}}
+		f.requireSuccess(f.applyCommand("", &accountpb.Command{Body: undo}))
+		expected := listEntries()
+		f.unixMs += dayMs
+		f.restoreBackup(backup, 0)
+		f.confirmLeases()
+		requireEqual(t, "the audit log", listEntries(), expected)
+	}
 }

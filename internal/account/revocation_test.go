@@ -12,7 +12,8 @@ import (
 func (f *fixture) requireStatus(device, expected string) {
 	f.Helper()
 	status := f.getStatus(device)
-	actual := fmt.Sprintf("acknowledged=%t done=%t refreshed=%d evicted=%d", status.Acknowledged, status.Done, status.RefreshedCount, status.EvictedCount)
+	actual := fmt.Sprintf("acknowledged=%t done=%t refreshed=%d evicted=%d", status.Acknowledged,
+		status.Done, status.RefreshedCount, status.EvictedCount)
 	for _, group := range status.Pending {
 		actual += " " + group.Reason.String()
 	}
@@ -36,7 +37,9 @@ func TestStatusFollowsEachGroup(t *testing.T) {
 
 	refresh := buildReport(0, korvelv1.Membership_MEMBER, 1, 5)
 	f.applyReports(refresh, refresh, buildReport(0, korvelv1.Membership_MEMBER, 0, 1))
-	f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_RecordEviction{RecordEviction: &accountpb.RecordEviction{User: testUser, RevocationCount: 1}}})
+	f.applyCommand("", &accountpb.Command{
+		Body: &accountpb.Command_RecordEviction{RecordEviction: &accountpb.RecordEviction{User: testUser, RevocationCount: 1}},
+	})
 	f.requireStatus("laptop", "acknowledged=true done=false refreshed=1 evicted=0 EVICTION_PROPOSED")
 
 	f.revokeDevice("tablet")
@@ -57,9 +60,11 @@ func TestRevocationSurvivesLostInnerCommitAndRetries(t *testing.T) {
 
 	revoke.InnerCommit = f.buildTransition(1, "phone", "tablet")
 	f.requireSuccess(f.applyRevoke("phone", revoke))
-	requireEqual(t, "counts of account and credential", [2]uint64{f.getAccount().RevocationCount, f.getAccount().CredentialRevocationCount}, [2]uint64{1, 1})
+	requireEqual(t, "counts of account and credential",
+		[2]uint64{f.getAccount().RevocationCount, f.getAccount().CredentialRevocationCount}, [2]uint64{1, 1})
 
-	f.requireCode(f.applyRevoke("laptop", &accountpb.Revoke{DeviceKey: []byte("phone"), SignInRevocationCount: 1}), korvelv1.Error_DEVICE_REVOKED)
+	f.requireCode(f.applyRevoke("laptop", &accountpb.Revoke{DeviceKey: []byte("phone"), SignInRevocationCount: 1}),
+		korvelv1.Error_DEVICE_REVOKED)
 	f.requireCode(f.applyRevoke("phone", &accountpb.Revoke{DeviceKey: []byte("tablet")}), korvelv1.Error_STALE_SIGN_IN)
 	f.requireCode(f.applyRevoke("phone", &accountpb.Revoke{DeviceKey: []byte("unknown")}), korvelv1.Error_NOT_FOUND)
 	for range 2 {
@@ -75,7 +80,8 @@ func TestDeactivationIsPermanent(t *testing.T) {
 		f.requireSuccess(f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}}}))
 	}
 	f.requireCode(f.enrolDevice("new", &accountpb.Enrol{Recover: true, SignInRevocationCount: 3, Creation: f.buildTransition(3, "new")}), korvelv1.Error_ACCOUNT_DEACTIVATED)
-	requireEqual(t, "account_deactivated in a grant", BuildLeaseGrant(f.store, &servicepb.LeaseRequest{}).Revoked[0].AccountDeactivated, true)
+	requireEqual(t, "account_deactivated in a grant",
+		BuildLeaseGrant(f.store, &servicepb.LeaseRequest{}).Revoked[0].AccountDeactivated, true)
 	f.requireCode(f.prepareJoins(buildJoin(1, 0, "", 3)), korvelv1.Error_STALE_CREDENTIAL)
 	f.confirmLeases()
 	requireEqual(t, "pending users", len(ListPendingUsers(f.store)), 1)
@@ -88,7 +94,8 @@ func TestExpiredTombstoneIsNotResurrected(t *testing.T) {
 	f := newFixture(t)
 	f.joinGroup(0, "")
 	f.joinGroup(1, "")
-	f.applyReports(buildReport(0, korvelv1.Membership_REMOVED, 0, 2), buildReport(1, korvelv1.Membership_REMOVED, 0, 2), buildReport(1, korvelv1.Membership_MEMBER, 0, 3))
+	f.applyReports(buildReport(0, korvelv1.Membership_REMOVED, 0, 2), buildReport(1, korvelv1.Membership_REMOVED, 0, 2),
+		buildReport(1, korvelv1.Membership_MEMBER, 0, 3))
 	f.advanceDays(200)
 	f.applyReports(buildReport(0, korvelv1.Membership_MEMBER, 0, 1))
 	requireEqual(t, "index rows", f.countRows(tableMembership, tableChange), 2)
@@ -99,7 +106,8 @@ func TestLeaseGrantResetsUnknownCursor(t *testing.T) {
 	f := newFixture(t)
 	f.revokeDevice("laptop")
 	f.revokeDevice("tablet")
-	requireEqual(t, "first revoked key", string(BuildLeaseGrant(f.store, &servicepb.LeaseRequest{Cursor: 1}).Revoked[0].DeviceKey), "tablet")
+	requireEqual(t, "first revoked key",
+		string(BuildLeaseGrant(f.store, &servicepb.LeaseRequest{Cursor: 1}).Revoked[0].DeviceKey), "tablet")
 	requireEqual(t, "revocations in an initial grant", len(BuildLeaseGrant(f.store, &servicepb.LeaseRequest{IsInitial: true}).Revoked), 0)
 	requireEqual(t, "reset_sessions for a future cursor", BuildLeaseGrant(f.store, &servicepb.LeaseRequest{Cursor: 3}).ResetSessions, true)
 	f.store.Set(tableShard.buildKey(nil), encodeRow(&accountpb.ShardState{LeaseCursor: maxLeaseBacklog + 1}))
@@ -118,8 +126,12 @@ func BenchmarkStatus(b *testing.B) {
 		b.Run(fmt.Sprint("report/", groupCount), func(b *testing.B) {
 			for b.Loop() {
 				sequence++
-				reports := []*servicepb.MembershipReport{buildReport(int(sequence)%groupCount, korvelv1.Membership_MEMBER, sequence/uint64(groupCount)%2, sequence)}
-				Apply(f.store, &accountpb.Command{Body: &accountpb.Command_Reports{Reports: &servicepb.MembershipReports{Reports: reports}}})
+				reports := []*servicepb.MembershipReport{
+					buildReport(int(sequence)%groupCount, korvelv1.Membership_MEMBER, sequence/uint64(groupCount)%2, sequence),
+				}
+				Apply(f.store, &accountpb.Command{
+					Body: &accountpb.Command_Reports{Reports: &servicepb.MembershipReports{Reports: reports}},
+				})
 			}
 		})
 		b.Run(fmt.Sprint("scan/", groupCount), func(b *testing.B) {

@@ -10,23 +10,24 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-// FormatVersion is the version of the commands and rows. Those of version 1 are valid in version 2.
-const FormatVersion = 2
+// FormatVersion is the version of the commands and rows. Those of earlier versions stay valid.
+const FormatVersion = 3
 
 // table is the first byte of a key.
 type table byte
 
 // Tables whose keys buildKey builds. The comments give the rest of the key and the value.
 const (
-	tableShard       table = 'S' // ShardState
-	tableAccount     table = 'A' // user: Account
-	tablePending     table = 'P' // user with a revocation that is not done: empty
-	tableLeaseFeed   table = 'F' // lease cursor: RevokedDevice
-	tableLeaseHolder table = 'H' // gateway ID: LeaseHolder
-	tableExpiry      table = 'X' // time, digest: Expiry
-	tableShardAudit  table = 'U' // audit cursor, in the default organization: AuditEntry
-	tableName        table = 'N' // folded name, user: user
-	tableSubject     table = 'J' // subject digest, user: user
+	tableShard        table = 'S' // ShardState
+	tableAccount      table = 'A' // user: Account
+	tablePending      table = 'P' // user with a revocation that is not done: empty
+	tableLeaseFeed    table = 'F' // lease cursor: RevokedDevice
+	tableLeaseHolder  table = 'H' // gateway ID: LeaseHolder
+	tableExpiry       table = 'X' // time, digest: Expiry
+	tableShardAudit   table = 'U' // audit cursor, in the default organization: AuditEntry
+	tableName         table = 'N' // folded name, user: user
+	tableProviderKeys table = 'K' // issuer URL: ProviderKeys.encoded
+	tableSubject      table = 'J' // subject digest, user: user
 )
 
 // Tables whose keys buildUserKey builds from an organization.
@@ -49,6 +50,7 @@ const (
 	tableChange      table = 'v' // membership version: Membership
 	tableIntent      table = 'i' // group ID, epoch, commit hash: Intent
 	tableKeyPackage  table = 'k' // KeyPackageRef: KeyPackageRow
+	tableReplacement table = 'x' // Replacement
 	tablePool        table = 'p' // pool index: KeyPackageRef
 	tableClaim       table = 'c' // digest of claimer and claim ID: KeyPackageRef
 	tableQuota       table = 'q' // QuotaRow

@@ -16,15 +16,12 @@ import (
 // BuildSealRequests returns the request for each group shard that must enforce the account's revocation
 // count. By I5 they cover every group that has, or can still get, a stale leaf.
 func BuildSealRequests(reader shard.Reader, user string, layout shard.Layout) map[shard.ID]*servicepb.SealRequest {
-	account, requests := GetAccount(reader, user), map[shard.ID]*servicepb.SealRequest{}
-	count, isListed := account.GetRevocationCount(), map[string]bool{}
+	requests := sealRequests{user, GetAccount(reader, user), layout, map[shard.ID]*servicepb.SealRequest{}}
+	count, isListed := requests.account.GetRevocationCount(), map[string]bool{}
 	addGroup := func(groupID []byte) {
-		id := servicepb.LocateGroup(layout, groupID)
-		if requests[id] == nil {
-			requests[id] = &servicepb.SealRequest{User: user, RevocationCount: count, DeviceKeys: account.ActiveKeys}
-		}
 		if !isListed[string(groupID)] {
-			isListed[string(groupID)], requests[id].GroupIds = true, append(requests[id].GroupIds, groupID)
+			isListed[string(groupID)] = true
+			requests.addGroup(groupID)
 		}
 	}
 	for _, attempt := range ListIntents(reader, user, count) {
@@ -35,7 +32,36 @@ func BuildSealRequests(reader shard.Reader, user string, layout shard.Layout) ma
 			addGroup(membership.GroupId)
 		}
 	})
-	return requests
+	return requests.byShard
+}
+
+// BuildFormerSealRequests returns the requests for the groups that the user has left. They enforce nothing there, but
+// the members may have been unable to follow a commit of the revoked device (P7).
+func BuildFormerSealRequests(reader shard.Reader, user string, layout shard.Layout) map[shard.ID]*servicepb.SealRequest {
+	requests := sealRequests{user, GetAccount(reader, user), layout, map[shard.ID]*servicepb.SealRequest{}}
+	visitMemberships(reader, user, func(membership *korvelv1.Membership) {
+		if membership.State == korvelv1.Membership_REMOVED {
+			requests.addGroup(membership.GroupId)
+		}
+	})
+	return requests.byShard
+}
+
+type sealRequests struct {
+	user    string
+	account *accountpb.Account
+	layout  shard.Layout
+	byShard map[shard.ID]*servicepb.SealRequest
+}
+
+func (r sealRequests) addGroup(groupID []byte) {
+	id := servicepb.LocateGroup(r.layout, groupID)
+	if r.byShard[id] == nil {
+		r.byShard[id] = &servicepb.SealRequest{
+			User: r.user, RevocationCount: r.account.RevocationCount, DeviceKeys: r.account.ActiveKeys,
+		}
+	}
+	r.byShard[id].GroupIds = append(r.byShard[id].GroupIds, groupID)
 }
 
 // IsShardSealed reports whether the groups of one shard are known to enforce revocationCount.

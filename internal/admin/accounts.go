@@ -39,11 +39,18 @@ func (s *Server) authorizeCaller(ctx context.Context, name string, request sized
 	return caller, err
 }
 
+type prefersIDKey struct{}
+
+// preferUserIDs returns a context in which an exact user ID means its own account, whoever has that name now.
+func preferUserIDs(ctx context.Context) context.Context {
+	return context.WithValue(ctx, prefersIDKey{}, true)
+}
+
 func (s *Server) resolveUser(ctx context.Context, organization, name string) (string, error) {
 	if err := account.CheckUser(name); err != nil {
 		return "", convertServiceError(err)
 	}
-	user, err := accountservice.ResolveUser(ctx, s.config.Router, organization, name)
+	user, err := accountservice.ResolveUser(ctx, s.config.Router, organization, name, ctx.Value(prefersIDKey{}) != nil)
 	return user, convertServiceError(err)
 }
 
@@ -64,13 +71,14 @@ func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1
 	if err != nil {
 		return nil, err
 	}
-	response, err := servicepb.ServeDevice.Call(ctx, s.config.Router, s.locateAccount(caller.User), &servicepb.DeviceRequest{Caller: caller, Request: request})
+	response, err := servicepb.ServeDevice.Call(ctx, s.config.Router, s.locateAccount(caller.User),
+		&servicepb.DeviceRequest{Caller: caller, Request: request})
 	return response, checkResponse(response, err)
 }
 
 // RevokeDevice implements korvelgrpc.AdminServer.
 func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDeviceRequest) (*korvelv1.RevocationStatus, error) {
-	ctx = traffic.WithPreemption(traffic.WithClass(ctx, traffic.Revocation))
+	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	body := &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: request.DeviceKey}}
 	if _, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body}); err != nil {
 		return nil, err
@@ -78,8 +86,31 @@ func (s *Server) RevokeDevice(ctx context.Context, request *korvelv1.RevokeDevic
 	return s.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: request.User, DeviceKey: request.DeviceKey})
 }
 
+// ApproveRecovery implements korvelgrpc.AdminServer.
+func (s *Server) ApproveRecovery(
+	ctx context.Context, request *korvelv1.ApproveAccountRecoveryRequest,
+) (*korvelv1.AccountSummary, error) {
+	ctx = traffic.WithClass(ctx, traffic.Revocation)
+	if _, err := s.admitCall(ctx, request); err != nil {
+		return nil, err
+	}
+	summary, err := s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})
+	if err != nil {
+		return nil, err
+	}
+	fingerprint, err := korvelv1.ParseRecoveryCode(summary.User, request.RecoveryCode)
+	if err != nil {
+		return nil, convertServiceError(err)
+	}
+	body := &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{KeyFingerprint: fingerprint}}
+	_, err = s.callAccount(preferUserIDs(ctx), summary.User, &korvelv1.Request{Body: body})
+	return summary, err
+}
+
 // GetRevocation implements korvelgrpc.AdminServer.
-func (s *Server) GetRevocation(ctx context.Context, request *korvelv1.GetDeviceRevocationRequest) (*korvelv1.RevocationStatus, error) {
+func (s *Server) GetRevocation(
+	ctx context.Context, request *korvelv1.GetDeviceRevocationRequest,
+) (*korvelv1.RevocationStatus, error) {
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	body := &korvelv1.Request_GetRevocation{GetRevocation: &korvelv1.GetRevocationRequest{
 		DeviceKey: request.DeviceKey, ListPending: request.ListPending, CountChanges: request.CountChanges,
@@ -104,8 +135,10 @@ func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountReq
 }
 
 // DeactivateAccount implements korvelgrpc.AdminServer.
-func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.DeactivateAccountRequest) (*korvelv1.AccountSummary, error) {
-	ctx = traffic.WithPreemption(traffic.WithClass(ctx, traffic.Revocation))
+func (s *Server) DeactivateAccount(
+	ctx context.Context, request *korvelv1.DeactivateAccountRequest,
+) (*korvelv1.AccountSummary, error) {
+	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	caller, err := s.authorizeCaller(ctx, request.User, request)
 	if err != nil {
 		return nil, err
@@ -113,7 +146,7 @@ func (s *Server) DeactivateAccount(ctx context.Context, request *korvelv1.Deacti
 	if err := checkResponse(accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(caller.User), caller)); err != nil {
 		return nil, err
 	}
-	return s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: caller.User})
+	return s.GetAccount(preferUserIDs(ctx), &korvelv1.GetAccountRequest{User: caller.User})
 }
 
 // FindUsers implements korvelgrpc.AdminServer.
@@ -122,11 +155,18 @@ func (s *Server) FindUsers(ctx context.Context, request *korvelv1.FindUsersReque
 	if err != nil {
 		return nil, err
 	}
-	users, err := mergePages(ctx, s.listSlots, s.config.Router.Layout().ListShards(shard.KindAccount), request.Limit, cmp.Compare, func(id shard.ID) ([]string, error) {
-		response, err := accountservice.FindUsers.Call(ctx, s.config.Router, id, &servicepb.UserQuery{Organization: organization, Request: request})
-		return response.GetUsers(), err
-	})
-	return &korvelv1.FindUsersResponse{Users: users}, err
+	ids := s.config.Router.Layout().ListShards(shard.KindAccount)
+	matches, err := mergePages(ctx, s.listSlots, ids, request.Limit, account.CompareMatches,
+		func(id shard.ID) ([]*korvelv1.UserMatch, error) {
+			response, err := accountservice.FindUsers.Call(ctx, s.config.Router,
+				id, &servicepb.UserQuery{Organization: organization, Request: request})
+			return response.GetMatches(), err
+		})
+	response := &korvelv1.FindUsersResponse{Matches: matches}
+	for _, match := range matches {
+		response.Users = append(response.Users, match.User)
+	}
+	return response, err
 }
 
 // ReadAuditLog implements korvelgrpc.AdminServer.
@@ -144,7 +184,8 @@ func (s *Server) ReadAuditLog(ctx context.Context, request *korvelv1.ReadAuditLo
 	}
 	compareDescending := func(a, b *korvelv1.AuditEntry) int { return bytes.Compare(b.Cursor, a.Cursor) }
 	entries, err := mergePages(ctx, s.listSlots, ids, request.Limit, compareDescending, func(id shard.ID) ([]*korvelv1.AuditEntry, error) {
-		response, err := accountservice.ReadAuditLog.Call(ctx, s.config.Router, id, &servicepb.AuditQuery{Organization: organization, Request: request})
+		response, err := accountservice.ReadAuditLog.Call(ctx, s.config.Router,
+			id, &servicepb.AuditQuery{Organization: organization, Request: request})
 		return response.GetEntries(), err
 	})
 	return &korvelv1.ReadAuditLogResponse{Entries: entries}, err
@@ -165,7 +206,10 @@ func (s *Server) checkListRequest(ctx context.Context, request sizedRequest, lim
 
 // mergePages returns the first limit elements of the shards' pages. It fails if any shard does,
 // because a partial list would read as complete.
-func mergePages[T any](ctx context.Context, slots *semaphore.Weighted, ids []shard.ID, limit uint32, compare func(a, b T) int, readPage func(shard.ID) ([]T, error)) ([]T, error) {
+func mergePages[T any](
+	ctx context.Context, slots *semaphore.Weighted, ids []shard.ID, limit uint32,
+	compare func(a, b T) int, readPage func(shard.ID) ([]T, error),
+) ([]T, error) {
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -135,7 +135,8 @@ var httpStatuses = map[codes.Code]int{
 func (handle jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxConsoleRequestBytes))
 	if err = wrapDecodingError(err); err == nil {
-		body, err = handle(metadata.NewIncomingContext(r.Context(), metadata.MD{"authorization": r.Header.Values("Authorization")}), body)
+		ctx := preferUserIDs(r.Context()) // The page marks a former holder.
+		body, err = handle(metadata.NewIncomingContext(ctx, metadata.MD{"authorization": r.Header.Values("Authorization")}), body)
 	}
 	if err != nil {
 		httpStatus, found := httpStatuses[status.Code(err)]

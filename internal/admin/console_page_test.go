@@ -14,10 +14,13 @@ import (
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/signin"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "directory for screenshots of the console")
+
+const scenarioTimeout = 90 * time.Second
 
 // consolePage is the console of a cluster's first node.
 type consolePage struct {
@@ -34,21 +37,28 @@ type consoleScenario struct {
 // runScenarios runs scenarios in order, each after a new sign-in, on one cluster for each browser.
 func runScenarios(t *testing.T, scenarios []consoleScenario) {
 	browsertest.RunInEachBrowser(t, func(t *testing.T, openPage browsertest.OpenFunc) {
-		ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
+		ctx, cancel := context.WithCancel(context.Background())
 		t.Cleanup(cancel)
-		running, err := fixture.Start(ctx, localcluster.Options{NodeCount: 3, GatewayCount: 1})
+		startContext, cancelStart := context.WithTimeout(ctx, scenarioTimeout)
+		t.Cleanup(cancelStart)
+		options := localcluster.Options{NodeCount: 3, GatewayCount: 1, Configure: func(config *node.Config) {
+			config.SignIn.UserClaim = signin.DevelopmentNameClaim // Unlike a subject, a name can pass to another person.
+		}}
+		running, err := fixture.Start(startContext, options)
 		requireNoError(t, err)
 		t.Cleanup(func() { requireNoError(t, running.Close()) })
 		address := running.Cluster.Nodes()[0].WebAddress
-		p := consolePage{openPage(ctx, running.Cluster.ClientTLSConfig(), address), running, ctx}
+		page := openPage(ctx, running.Cluster.ClientTLSConfig(), address)
 		for _, scenario := range scenarios {
 			t.Run(scenario.name, func(t *testing.T) {
-				p.T = t
+				ctx, cancel := context.WithTimeout(ctx, scenarioTimeout)
+				defer cancel()
+				p := consolePage{page.ForSubtest(ctx, t), running, ctx}
 				p.SetViewport(1280, 900)
 				p.NavigateTo("about:blank")
 				p.NavigateTo("https://" + address)
 				if p.EvaluateScript("'session' in sessionStorage") == "true" {
-					p.ClickElement("#sign-out")
+					p.signOut()
 				}
 				p.signInAs(signin.DevelopmentAdministrator)
 				p.waitForFocus("#prefix")
@@ -56,6 +66,14 @@ func runScenarios(t *testing.T, scenarios []consoleScenario) {
 			})
 		}
 	})
+}
+
+// signOut waits for the reload, because the previous page also shows the sign-in button until then.
+func (p consolePage) signOut() {
+	p.Helper()
+	p.EvaluateScript("window.isPreviousPage = true")
+	p.ClickElement("#sign-out")
+	p.WaitUntil("!window.isPreviousPage")
 }
 
 func (p consolePage) signInAs(user string) {
@@ -67,13 +85,13 @@ func (p consolePage) signInAs(user string) {
 
 func (p consolePage) requireSuccess(_ any, err error) {
 	p.Helper()
-	requireNoError(p.T, err)
+	requireNoError(p.TB, err)
 }
 
 func (p consolePage) startDevice(start fixture.StartFunc, user, name string) *fixture.Device {
 	p.Helper()
 	started, err := p.StartDevice(p.ctx, start, p.BuildConfig(user, name))
-	requireNoError(p.T, err)
+	requireNoError(p.TB, err)
 	return started
 }
 
@@ -88,6 +106,13 @@ func (p consolePage) openUser(user string) {
 	p.WaitForText("#user", user)
 }
 
+// enterTheftDate uses a script, because the keys for a date depend on the browser's locale.
+func (p consolePage) enterTheftDate(date string) {
+	p.Helper()
+	p.EvaluateScript(fmt.Sprintf(
+		`Object.assign(document.querySelector("#since-date"), { value: %q }).dispatchEvent(new Event("input"))`, date))
+}
+
 func (p consolePage) waitForFocus(selector string) {
 	p.Helper()
 	p.WaitUntil("document.activeElement.matches(%q)", selector)
@@ -95,7 +120,7 @@ func (p consolePage) waitForFocus(selector string) {
 
 func (p consolePage) waitUntilHidden(selector string) {
 	p.Helper()
-	p.WaitUntil("!document.querySelector(%q).checkVisibility()", selector)
+	p.WaitUntil("!document.querySelector(%q)?.checkVisibility()", selector)
 }
 
 func (p consolePage) waitForRowCount(selector string, expected int) {
@@ -123,7 +148,7 @@ func (p consolePage) interceptCalls(method, promise string) {
 func (p consolePage) saveScreenshot(name string) {
 	if *screenshotDirectory != "" {
 		path := filepath.Join(*screenshotDirectory, strings.Split(p.Name(), "/")[1]+"-"+name+".png")
-		requireNoError(p.T, os.WriteFile(path, p.CaptureScreenshot(), 0o644))
+		requireNoError(p.TB, os.WriteFile(path, p.CaptureScreenshot(), 0o644))
 	}
 }
 

@@ -2,36 +2,36 @@ package admin_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/release"
 	"korvel.example/korvel/internal/signin"
 )
 
 func TestConsole(t *testing.T) {
 	runScenarios(t, []consoleScenario{
-		{"search", testSearchMatchesAnyWordInAnyCase},
+		{"search", testSearchIgnoresCaseAccentsAndOrder},
+		{"search pages", testExactMatchIsFirstAndSearchHasPages},
+		{"former holder", testFormerHolderIsMarked},
 		{"revocation", testRevocationShowsProgress},
 		{"undo", testUndoRemovesSelectedUsers},
+		{"messages", testSentMessagesAreListed},
 		{"back", testBackClosesTheDialog},
 		{"slow request", testRunningRequestCannotBeCancelled},
 		{"audit log", testAuditLogHasPages},
 		{"equal names", testDevicesOfOneNameAreDistinct},
 		{"only device", testOnlyDeviceHasAWarning},
+		{"recovery", testRecoveryIsApprovedByItsCode},
+		{"focus after a dialog", testClosedDialogDoesNotTakeFocus},
+		{"focus after a late reply", testLatePanelDoesNotTakeFocus},
+		{"click during an update", testUpdateDoesNotCancelClick},
 		{"keyboard in a narrow window", testKeyboardInNarrowWindow},
 		{"errors", testErrorsSayWhatToDo},
 		{"stopped nodes", testStoppedNodesAreShown}, // It ends the console.
 	})
-}
-
-func testSearchMatchesAnyWordInAnyCase(p consolePage) {
-	for _, user := range []string{"kofi", "Kofi.Mensah", "abena"} {
-		p.enrolUser(user)
-	}
-	for _, step := range [][2]string{{"Kofi", "Kofi.Mensah,kofi"}, {"\b\b\b\bmensah", "Kofi.Mensah"}, {"x", "No user matches."}} {
-		p.PressKeys(step[0])
-		p.WaitUntil("[...document.querySelectorAll('#users li')].map(item => item.textContent).join() === %q", step[1])
-	}
 }
 
 func testRevocationShowsProgress(p consolePage) {
@@ -62,15 +62,46 @@ func testRevocationShowsProgress(p consolePage) {
 	p.WaitForText("#audit", "administrator admin")
 }
 
+func testRecoveryIsApprovedByItsCode(p consolePage) {
+	laptop := p.enrolUser("adwoa.recovery")
+	p.requireSuccess(laptop.Revoke(p.ctx, laptop.ID()))
+	p.openUser("adwoa.recovery")
+	p.waitUntilHidden("#recovery")
+	p.ClickElement(buildRevokeSelector(laptop))
+	p.WaitForText("#confirmation", "as stolen")
+	p.ClickElement("#confirm")
+	p.WaitForText("#recovery-hold", "signing in is not enough")
+	submitCode := func(keys string) {
+		p.waitUntilHidden("#confirmation")
+		p.EvaluateScript("document.querySelector('#recovery').reset()")
+		p.ClickElement("#recovery-code")
+		p.PressKeys(keys)
+		p.ClickElement("#approve-recovery")
+		p.WaitForText("#confirmation", "Verify who is asking")
+		p.ClickElement("#confirm")
+	}
+	p.startDevice(fixture.RecoverWithApprover(func(_, code string) error {
+		submitCode(code + "0")
+		p.WaitForText("#confirmation-error", "is not a recovery code")
+		p.ClickElement("#cancel")
+		submitCode(code)
+		p.WaitForText("#recovery-result", "Approved")
+		p.saveScreenshot("recovery")
+		return nil
+	}), "adwoa.recovery", "new laptop")
+	p.WaitForText("#devices", "new laptop")
+	p.WaitForText("#audit", "recovery approved")
+}
+
 func testUndoRemovesSelectedUsers(p consolePage) {
 	laptop, accomplice, second := p.enrolUser("esi"), p.enrolUser("mallory"), p.enrolUser("trudy")
 	group, err := p.enrolUser("ama").CreateGroupWith(p.ctx, "esi")
-	requireNoError(p.T, errors.Join(err, laptop.SyncGroup(p.ctx, group)))
+	requireNoError(p.TB, errors.Join(err, laptop.SyncGroup(p.ctx, group)))
 	p.requireSuccess(laptop.AddMembers(p.ctx, group, "mallory"))
 	p.requireSuccess(laptop.RemoveMembers(p.ctx, group, "ama"))
-	requireNoError(p.T, accomplice.SyncGroup(p.ctx, group))
+	requireNoError(p.TB, accomplice.SyncGroup(p.ctx, group))
 	p.requireSuccess(accomplice.AddMembers(p.ctx, group, "trudy"))
-	requireNoError(p.T, second.SyncGroup(p.ctx, group))
+	requireNoError(p.TB, second.SyncGroup(p.ctx, group))
 	p.requireSuccess(laptop.Revoke(p.ctx, laptop.ID()))
 
 	p.openUser("esi")
@@ -91,10 +122,49 @@ func testUndoRemovesSelectedUsers(p consolePage) {
 
 	p.WaitForText("#changes", "Can still read")
 	p.WaitForText("#undo-all:disabled", "")
-	p.EvaluateScript(`Object.assign(document.querySelector("#since"), { value: "2020-01-01T09:30" }).dispatchEvent(new Event("input"))`)
+	p.WaitForText("#since-note", "Enter the date of the theft")
+	p.enterTheftDate("2020-01-01")
+	p.WaitForText("#since-note", "2020")
+	p.EvaluateScript(`(window.isPreviousPage = true, setTimeout(() => location.reload()))`)
+	p.WaitUntil("!window.isPreviousPage")
+	p.WaitForText("#since-note", "2020")
+	p.openUser("ama")
+	p.waitUntilHidden("#review")
+	p.EvaluateScript("history.back()")
+	p.WaitForText("#since-note", "2020")
 	p.ClickElement("#undo-all:enabled")
 	p.ClickElement("#confirm")
 	p.WaitUntil("!document.querySelector('#changes input')")
+
+	p.ClickElement("#audit-link")
+	for _, user := range []string{"trudy", "mallory"} {
+		p.WaitUntil(`[...document.querySelectorAll("#organization-audit tr")].some(row =>
+			/esi.*additions undone.*%s.*laptop %s/.test(row.textContent))`, user, abbreviateID(laptop))
+	}
+	p.saveScreenshot("undo-audit")
+}
+
+func testSentMessagesAreListed(p consolePage) {
+	laptop := p.enrolUser("kobina")
+	group, err := laptop.CreateGroup(p.ctx)
+	requireNoError(p.TB, err)
+	position, err := laptop.Send(p.ctx, group, []byte("wire the money"))
+	requireNoError(p.TB, err)
+	p.requireSuccess(laptop.Revoke(p.ctx, laptop.ID()))
+	p.openUser("kobina")
+	p.ClickElement("#revocations a")
+	p.WaitForText("#messages", "Enter the date of the theft")
+	p.interceptCalls("ListSentMessages", "Promise.reject(new TypeError('Failed to fetch'))")
+	p.enterTheftDate("2020-01-01")
+	p.WaitForText("#messages", "The list is incomplete")
+	p.EvaluateScript("window.fetch = originalFetch")
+	p.ClickElement("#search-again")
+	p.WaitForText("#messages", fmt.Sprintf("%s\t%d", group, position.Sequence))
+	p.WaitForText("#messages", "in this period: 1.")
+	p.saveScreenshot("messages")
+	p.enterTheftDate("2999-01-01")
+	p.WaitForText("#since-note", "in the future")
+	p.WaitForText("#messages", "in this period: 0.")
 }
 
 func testBackClosesTheDialog(p consolePage) {
@@ -150,6 +220,8 @@ func testAuditLogHasPages(p consolePage) {
 	p.ClickElement("#audit-link")
 	p.WaitForText("#organization-audit", "newcomer")
 	p.WaitForText("#organization-audit", "collector")
+	p.WaitForText("#organization-audit", "\tlaptop "+abbreviateID(laptop))
+	p.WaitForText("#organization-audit", "revoked\ttablet ")
 	p.saveScreenshot("audit")
 	p.ClickElement("#older-organization-entries")
 	p.WaitUntil("!document.querySelector('#organization-audit').innerText.includes('newcomer')")
@@ -231,9 +303,10 @@ func testStoppedNodesAreShown(p consolePage) {
 	nodes := p.Cluster.Nodes()
 	p.ClickElement("#cluster-link")
 	p.WaitForText("#cluster-view", "Cluster healthy")
-	requireNoError(p.T, nodes[len(nodes)-1].Kill())
+	p.WaitForText("#cluster-view", release.Version)
+	requireNoError(p.TB, nodes[len(nodes)-1].Kill())
 	p.WaitForText("#cluster-view", "Cluster degraded")
-	requireNoError(p.T, nodes[0].Kill())
+	requireNoError(p.TB, nodes[0].Kill())
 	p.WaitForText("#cluster-view", "Cluster unreachable")
 	p.WaitForText("#error", "open the console on another node")
 	p.waitUntilHidden("#cluster-view .if-current")

@@ -27,6 +27,15 @@ func (s *Server) UndoMembershipChanges(
 	return response.GetUndo(), err
 }
 
+// ListSentMessages implements korvelgrpc.AdminServer.
+func (s *Server) ListSentMessages(
+	ctx context.Context, request *korvelv1.ListSentMessagesRequest,
+) (*korvelv1.ListSentMessagesResponse, error) {
+	body := &korvelv1.Request_ListSentMessages{ListSentMessages: request}
+	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
+	return response.GetSentMessages(), err
+}
+
 // NewUndoClient returns a client for the membership changes that a revoked device of user made from since on.
 func NewUndoClient(client korvelgrpc.AdminClient, user string, deviceKey []byte, since time.Time) undo.Client {
 	return undo.Client{
@@ -35,6 +44,11 @@ func NewUndoClient(client korvelgrpc.AdminClient, user string, deviceKey []byte,
 			ctx context.Context, request *korvelv1.ListMembershipChangesRequest,
 		) (*korvelv1.ListMembershipChangesResponse, error) {
 			return client.ListMembershipChanges(ctx, request)
+		},
+		CallListMessages: func(
+			ctx context.Context, request *korvelv1.ListSentMessagesRequest,
+		) (*korvelv1.ListSentMessagesResponse, error) {
+			return client.ListSentMessages(ctx, request)
 		},
 		CallUndo: func(ctx context.Context, request *korvelv1.UndoMembershipChangesRequest) error {
 			_, err := client.UndoMembershipChanges(ctx, request)

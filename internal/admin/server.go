@@ -43,7 +43,11 @@ type Server struct {
 
 // NewServer returns a Server.
 func NewServer(config Config) *Server {
-	return &Server{config: config, listSlots: semaphore.NewWeighted(maxConcurrentLists)}
+	s := &Server{config: config, listSlots: semaphore.NewWeighted(maxConcurrentLists)}
+	if config.Metrics != nil {
+		s.serveMetrics()
+	}
+	return s
 }
 
 // AttachToken returns a context whose Admin calls carry an administrator's ID token.
@@ -91,7 +95,8 @@ func convertServiceError(err error) error {
 		code = codes.Unavailable
 	case converted.Code == korvelv1.Error_NOT_FOUND:
 		code = codes.NotFound
-	case converted.Code == korvelv1.Error_INVALID_ARGUMENT || converted.Code == korvelv1.Error_TOO_LARGE:
+	case converted.Code == korvelv1.Error_INVALID_ARGUMENT || converted.Code == korvelv1.Error_TOO_LARGE,
+		converted.Code == korvelv1.Error_ACCOUNT_DEACTIVATED:
 		code = codes.InvalidArgument
 	}
 	return status.Error(code, converted.Message)
@@ -112,12 +117,15 @@ func (s *Server) GetClusterHealth(ctx context.Context, request *korvelv1.GetClus
 		// A gateway has no replica, so no shard reports its failure.
 		health.Healthy = health.Healthy && (node.Liveness == cluster.LivenessLive || node.Draining)
 		health.Nodes = append(health.Nodes, &korvelv1.ClusterHealth_Node{
-			Id: uint32(node.ID), Address: node.Address, Zone: node.Zone, Draining: node.Draining, GatewayOnly: node.GatewayOnly, Liveness: string(node.Liveness),
-			ReplicaCount: uint32(node.ReplicaCount), LeaderCount: uint32(node.LeaderCount),
+			Id: uint32(node.ID), Address: node.Address, Zone: node.Zone, Draining: node.Draining,
+			GatewayOnly: node.GatewayOnly, Liveness: string(node.Liveness),
+			ReplicaCount: uint32(node.ReplicaCount), LeaderCount: uint32(node.LeaderCount), Version: node.Version,
 		})
 	}
 	for _, shardStatus := range clusterStatus.Shards {
-		converted := &korvelv1.ClusterHealth_Shard{Id: shardStatus.Name, Leader: uint32(shardStatus.Leader), WaitReason: shardStatus.WaitReason}
+		converted := &korvelv1.ClusterHealth_Shard{
+			Id: shardStatus.Name, Leader: uint32(shardStatus.Leader), WaitReason: shardStatus.WaitReason,
+		}
 		for _, replica := range shardStatus.Replicas {
 			converted.Replicas = append(converted.Replicas, uint32(replica))
 		}

@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +57,8 @@ func newSignedInContext(t *testing.T, user string) context.Context {
 }
 
 func dialNode(t *testing.T) *grpc.ClientConn {
-	connection, err := grpc.NewClient(shared.Cluster.ClientAddresses()[0], grpc.WithTransportCredentials(credentials.NewTLS(shared.Cluster.ClientTLSConfig())))
+	connection, err := grpc.NewClient(shared.Cluster.ClientAddresses()[0],
+		grpc.WithTransportCredentials(credentials.NewTLS(shared.Cluster.ClientTLSConfig())))
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection

@@ -12,9 +12,9 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// StartChromium returns the context of a browser that reaches only loopback addresses, and trusts the
+// startChromium returns the context of a browser that reaches only loopback addresses, and trusts the
 // keys that config accepts at addresses. It skips the test if Chromium is not installed.
-func StartChromium(ctx context.Context, t *testing.T, config *tls.Config, addresses ...string) context.Context {
+func startChromium(ctx context.Context, t testing.TB, config *tls.Config, addresses ...string) context.Context {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")
@@ -37,41 +37,56 @@ func StartChromium(ctx context.Context, t *testing.T, config *tls.Config, addres
 	t.Cleanup(cancelAllocator)
 	ctx, cancelBrowser := chromedp.NewContext(ctx)
 	t.Cleanup(cancelBrowser)
+	requireNoError(t, chromedp.Do(ctx)) // The browser ends with the context of its first action.
 	return ctx
-}
-
-// WaitForText fails the test unless the element at selector comes to contain expected.
-func WaitForText(ctx context.Context, t *testing.T, selector, expected string) {
-	t.Helper()
-	Page{t, ctx, chromiumDriver{ctx}}.WaitForText(selector, expected)
 }
 
 type chromiumDriver struct{ ctx context.Context }
 
-func startChromiumDriver(ctx context.Context, t *testing.T, config *tls.Config, address string) driver {
-	return chromiumDriver{StartChromium(ctx, t, config, address)}
+func startChromiumDriver(ctx context.Context, t testing.TB, config *tls.Config, addresses ...string) driver {
+	return chromiumDriver{startChromium(ctx, t, config, addresses...)}
+}
+
+func runAction[T any](d chromiumDriver, action chromedp.Action[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(d.ctx, replyTimeout)
+	defer cancel()
+	return chromedp.Run(ctx, action)
+}
+
+func (d chromiumDriver) doAction(action chromedp.Action[chromedp.Void]) error {
+	_, err := runAction(d, action)
+	return err
 }
 
 func (d chromiumDriver) navigateTo(url string) error {
-	return chromedp.Do(d.ctx, chromedp.Navigate(url))
+	return d.doAction(chromedp.Navigate(url))
 }
 
 func (d chromiumDriver) evaluateScript(expression string) (string, error) {
-	return chromedp.Run(d.ctx, chromedp.Evaluate[string](expression))
+	return runAction(d, chromedp.Evaluate[string](expression))
 }
 
 func (d chromiumDriver) pressKeys(keys string) error {
-	return chromedp.Do(d.ctx, chromedp.KeyEvent(keys))
+	return d.doAction(chromedp.KeyEvent(keys))
 }
 
-func (d chromiumDriver) clickPoint(x, y int) error {
-	return chromedp.Do(d.ctx, chromedp.MouseClickXY(float64(x), float64(y)))
+func (d chromiumDriver) setMouse(x, y int, isPressed bool) error {
+	eventType := chromedp.MouseReleased
+	if isPressed {
+		eventType = chromedp.MousePressed
+	}
+	return d.doAction(chromedp.MouseEvent(eventType, float64(x), float64(y), chromedp.ButtonLeft, chromedp.ClickCount(1)))
 }
 
 func (d chromiumDriver) setViewport(width, height int) error {
-	return chromedp.Do(d.ctx, chromedp.EmulateViewport(int64(width), int64(height)))
+	return d.doAction(chromedp.EmulateViewport(int64(width), int64(height)))
 }
 
 func (d chromiumDriver) captureScreenshot() ([]byte, error) {
-	return chromedp.Run(d.ctx, chromedp.CaptureScreenshot())
+	return runAction(d, chromedp.CaptureScreenshot())
+}
+
+// OpenChromium is an OpenFunc for benchmarks.
+func OpenChromium(ctx context.Context, b *testing.B, config *tls.Config, addresses ...string) Page {
+	return Page{b, ctx, startChromiumDriver(ctx, b, config, addresses...)}
 }

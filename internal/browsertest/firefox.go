@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,9 +28,6 @@ user_pref("dom.ipc.processPrelaunch.enabled", false);
 
 var webDriverKeys = map[rune]rune{'\b': '\ue003', '\t': '\ue004', '\r': '\ue006', '\x1b': '\ue00c'}
 
-// replyTimeout lets WaitUntil poll again if a script that raced a navigation gets no reply.
-const replyTimeout = 45 * time.Second
-
 type jsonObject = map[string]any
 
 type commandReply struct {
@@ -46,7 +44,7 @@ type firefoxDriver struct {
 	tabID         string
 }
 
-func startFirefoxDriver(ctx context.Context, t *testing.T, _ *tls.Config, _ string) driver {
+func startFirefoxDriver(ctx context.Context, t testing.TB, _ *tls.Config, _ ...string) driver {
 	url := fmt.Sprintf("ws://127.0.0.1:%d/session", startFirefox(ctx, t))
 	connection, _, err := new(websocket.Dialer).DialContext(ctx, url, nil)
 	requireNoError(t, err)
@@ -63,7 +61,7 @@ func startFirefoxDriver(ctx context.Context, t *testing.T, _ *tls.Config, _ stri
 }
 
 // startFirefox returns the browser's WebDriver port. The test waits for the browser to exit.
-func startFirefox(ctx context.Context, t *testing.T) (port int) {
+func startFirefox(ctx context.Context, t testing.TB) (port int) {
 	path, err := exec.LookPath("firefox-esr")
 	if err != nil {
 		t.Skip("firefox-esr is not on PATH")
@@ -157,9 +155,17 @@ func (d *firefoxDriver) pressKeys(keys string) error {
 	return d.performActions("key", actions...)
 }
 
-func (d *firefoxDriver) clickPoint(x, y int) error {
-	return d.performActions("pointer", jsonObject{"type": "pointerMove", "x": x, "y": y},
-		jsonObject{"type": "pointerDown", "button": 0}, jsonObject{"type": "pointerUp", "button": 0})
+func (d *firefoxDriver) setMouse(x, y int, isPressed bool) error {
+	button := jsonObject{"type": "pointerUp", "button": 0}
+	if isPressed {
+		button["type"] = "pointerDown"
+	}
+	err := d.performActions("pointer", jsonObject{"type": "pointerMove", "x": x, "y": y}, button)
+	// Firefox can fail the action whose event unloads the document. A press without effect is repeated by the caller.
+	if err != nil && strings.Contains(err.Error(), "synthesizeMouseAtPoint") {
+		return nil
+	}
+	return err
 }
 
 func (d *firefoxDriver) setViewport(width, height int) error {

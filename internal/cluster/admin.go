@@ -88,7 +88,8 @@ func (l *placementLeader) editNode(edit nodeEdit) (any, error) {
 		record.Draining = edit.Draining
 		next.Nodes[edit.ID], shardCount = record, countDependentShards(next, observed, edit.ID)
 		if remaining := countStorageNodes(next, observed); edit.Draining && shardCount > 0 && remaining < next.ReplicationFactor {
-			return fmt.Errorf("draining node %d would leave %d data nodes for %d replicas of each shard; add a node first", edit.ID, remaining, next.ReplicationFactor)
+			return fmt.Errorf("draining node %d would leave %d data nodes for %d replicas of each shard; add a node first",
+				edit.ID, remaining, next.ReplicationFactor)
 		}
 		if !edit.Remove || shardCount > 0 {
 			return nil
@@ -172,7 +173,8 @@ func (n *Node) SelectRecoverySource(ctx context.Context, id shard.ID) (rafthost.
 	best := slices.MaxFunc(replicas, func(a, b rafthost.ReplicaStatus) int { return a.Tail.Compare(b.Tail) })
 	voters, electorCount := rafthost.FindNewestMembership(replicas).Voters, 0
 	for _, replica := range replicas {
-		if slices.Contains(voters, replica.ID) && replica.Trust == rafthost.TrustVerified && best.Tail.Compare(replica.VoteFloor) >= 0 {
+		if slices.Contains(voters, replica.ID) && replica.Trust == rafthost.TrustVerified &&
+			best.Tail.Compare(replica.VoteFloor) >= 0 {
 			electorCount++
 		}
 	}
@@ -191,7 +193,8 @@ var ErrHasQuorum = errors.New("the shard has a quorum and needs no recovery")
 func (n *Node) RecoverShardUnsafely(ctx context.Context, id shard.ID) error {
 	source, err := n.SelectRecoverySource(ctx, id)
 	if err == nil {
-		_, err = rafthost.CallPeer(ctx, n.transport, source.ID.NodeID(), peer.LaneControl, peer.Message{Method: methodRecoverUnsafely, Tag: uint64(id)})
+		_, err = rafthost.CallPeer(ctx, n.transport, source.ID.NodeID(), peer.LaneControl,
+			peer.Message{Method: methodRecoverUnsafely, Tag: uint64(id)})
 	}
 	return err
 }

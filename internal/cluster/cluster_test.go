@@ -98,7 +98,8 @@ func TestStartRejectsInvalidConfig(t *testing.T) {
 		},
 	} {
 		config := Config{
-			NodeID: 1, ListenAddress: "127.0.0.1:0", TLS: peertest.NewTLSConfig(t.Name()), InitialMembers: []Member{{ID: 1}}, Logger: slog.New(slog.DiscardHandler),
+			NodeID: 1, ListenAddress: "127.0.0.1:0", TLS: peertest.NewTLSConfig(t.Name()),
+			InitialMembers: []Member{{ID: 1}}, Logger: slog.New(slog.DiscardHandler),
 			DataFS: vfs.NewMem(), DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Services: newLedgerServices(&sync.Map{}),
 		}
 		node, err := Start(config)
@@ -188,7 +189,9 @@ func TestAddDrainAndRemoveNodes(t *testing.T) {
 	c.waitUntilStatus("leaders on the new node", func(s Status) bool { return s.Healthy && s.Nodes[3].LeaderCount > 0 })
 	requireNoError(t, client.DrainNode(t.Context(), 1))
 	drained := c.machines[1].node.host
-	waitUntil(t, "deletion of the drained replicas", func() (bool, any) { return drained.GetStatistics().ReplicaCount == 0, drained.GetStatistics() })
+	waitUntil(t, "deletion of the drained replicas", func() (bool, any) {
+		return drained.GetStatistics().ReplicaCount == 0, drained.GetStatistics()
+	})
 	c.killNode(1)
 	waitUntil(t, "the removal", func() (bool, any) { err := client.RemoveNode(t.Context(), 1); return err == nil, err })
 	c.waitUntilStatus("a topology without node 1", func(s Status) bool { return s.Nodes[0].ID == 2 })
@@ -284,7 +287,7 @@ func TestPacedNodesKeepAcknowledgedWrites(t *testing.T) {
 	w := c.startWorkload()
 	for _, failing := range firstNodes {
 		for _, id := range firstNodes {
-			pacer := c.machines[id].node.Pacer()
+			pacer := c.machines[id].node.transport.Pacer()
 			for range 1 << 20 { // keeps the node paced for several seconds
 				pacer.RecordRequest()
 			}

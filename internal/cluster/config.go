@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
 )
@@ -44,7 +45,9 @@ type Config struct {
 	// TLS serves both directions of the peer transport.
 	TLS *tls.Config
 
-	// DataDirectory is on DataFS, which defaults to the operating system's.
+	// Environment defaults to env.System.
+	Environment *env.Environment
+	// DataDirectory is on DataFS, which defaults to Environment.FS.
 	DataDirectory string
 	DataFS        vfs.FS
 	// RuntimeDirectory is outside DataDirectory and never restored with it (I8).
@@ -76,7 +79,8 @@ func (c *Config) applyDefaults() {
 	c.Layout.GroupShardCount = cmp.Or(c.Layout.GroupShardCount, 16)
 	c.ReplicationFactor = min(cmp.Or(c.ReplicationFactor, 3), len(c.InitialMembers))
 	c.DeadNodeTimeout = cmp.Or(c.DeadNodeTimeout, time.Minute)
-	c.DataFS = cmp.Or(c.DataFS, vfs.Default)
+	c.Environment = cmp.Or(c.Environment, env.System)
+	c.DataFS = cmp.Or(c.DataFS, c.Environment.FS)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Tuning.ApplyDefaults()
 	c.InitialMembers = slices.SortedFunc(slices.Values(c.InitialMembers), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })

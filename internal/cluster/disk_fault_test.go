@@ -295,7 +295,9 @@ func (c *testCluster) restartWithLogFault(id shard.NodeID, inject func() error) 
 		}))}
 	}
 	node := c.startNode(id)
-	c.waitUntilStatus("leaders on the restarted node", func(status Status) bool { return status.Healthy && status.Nodes[id-1].LeaderCount > 0 })
+	c.waitUntilStatus("leaders on the restarted node", func(status Status) bool {
+		return status.Healthy && status.Nodes[id-1].LeaderCount > 0
+	})
 	return node
 }
 

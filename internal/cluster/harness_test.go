@@ -63,10 +63,15 @@ func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *
 }
 
 func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
-	c := &testCluster{t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{}, proxies: map[[2]shard.NodeID]*peertest.Proxy{}}
+	c := &testCluster{
+		t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{},
+		proxies: map[[2]shard.NodeID]*peertest.Proxy{},
+	}
 	c.template = Config{
 		TLS: peertest.NewTLSConfig(t.Name()), DataDirectory: "/data", Layout: shard.Layout{AccountShardCount: 1, GroupShardCount: 3},
-		Tuning: rafthost.Tuning{TickInterval: 40 * time.Millisecond, LogRetentionBytes: 256 << 10, MemTableBytes: 1 << 20, BlockCacheBytes: 8 << 20},
+		Tuning: rafthost.Tuning{
+			TickInterval: 40 * time.Millisecond, LogRetentionBytes: 256 << 10, MemTableBytes: 1 << 20, BlockCacheBytes: 8 << 20,
+		},
 	}
 	c.machines[gatewayID] = &machine{}
 	for id := shard.NodeID(1); int(id) <= nodeCount+2; id++ {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/release"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/durable"
 	"korvel.example/korvel/internal/shard/rafthost"
@@ -44,7 +45,9 @@ func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.R
 
 // discoverNodes returns the newest topology beyond version that one of nodes
 // has, and the replica IDs offered by those that belong to no cluster and have this node's origin.
-func (n *Node) discoverNodes(ctx context.Context, nodes []shard.NodeID, version uint64) (*Topology, map[shard.NodeID]rafthost.ReplicaID) {
+func (n *Node) discoverNodes(
+	ctx context.Context, nodes []shard.NodeID, version uint64,
+) (*Topology, map[shard.NodeID]rafthost.ReplicaID) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	results := make([]discovery, len(nodes))
@@ -217,19 +220,14 @@ func (n *Node) refreshTopology() error {
 	current := n.topology.Load()
 	report := nodeReport{
 		Member: Member{n.config.NodeID, n.config.AdvertiseAddress, n.config.Zone}, GatewayOnly: n.config.GatewayOnly,
-		TopologyVersion: current.Version, TopologyRevision: current.Revision,
+		TopologyVersion: current.Version, TopologyRevision: current.Revision, Version: release.Version,
 	}
 	if n.host != nil {
 		var err error
 		if report.LedShards, err = n.host.ListLedShards(); err != nil {
 			return err
 		}
-		statistics := n.host.GetStatistics()
-		if n.speed.verdict.Load().HasSlowResource() {
-			n.meter = utilizationMeter{} // It is idle without its work, and would attract that of other nodes.
-		}
-		report.IsDiskFull, report.Utilization = statistics.IsDiskFull, n.meter.measureUtilization(statistics.CongestedDuration)
-		report.HadFullLink = n.linkMeter.checkFullLink(n.GetLink().GetStatistics().TotalWaitDuration, time.Now())
+		report.IsDiskFull = n.host.GetStatistics().IsDiskFull
 	}
 	var update topologyUpdate
 	if err := n.callPlacement(n.ctx, placementReport, report, &update); err != nil {

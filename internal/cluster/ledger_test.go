@@ -209,7 +209,8 @@ func (w *workload) waitForAppends(count uint64) {
 	}
 	for id, h := range w.histories {
 		waitUntil(w.cluster.t, "appends to shard "+id.String(), func() (bool, any) {
-			return h.getMaxObserved() >= expected[id], lazyStatus{w.cluster}
+			actual := h.getMaxObserved()
+			return actual >= expected[id], []any{actual, "of", expected[id], lazyStatus{w.cluster}}
 		})
 	}
 }

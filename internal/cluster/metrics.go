@@ -24,13 +24,14 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("peer_connections", "Open connections to other nodes.", float64(transport.ConnectionCount))
 	emit("peer_writes_total", "Coalesced writes to other nodes.", float64(transport.WriteCount))
 	emit("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(transport.SentBytes))
-	emit("pacing_period_seconds", "Period at which the node batches its work; 0 under light load.", n.Pacer().GetPeriod().Seconds())
+	emit("pacing_period_seconds", "Period at which the node batches its work; 0 under light load.",
+		n.transport.Pacer().GetPeriod().Seconds())
 	toGauge := map[bool]float64{true: 1}
 	for resource, isSlow := range n.speed.verdict.Load().IsSlow {
 		emit("slow_"+slowness.Resource(resource).String(), "1 while the node takes no work because this resource is slow.", toGauge[isSlow])
 	}
 	emit("processor_wait_seconds", "Recent median wait of a goroutine that is ready to run.",
-		n.transport.GetProcessorMeter().GetState().Delay.Seconds())
+		n.transport.GetProcessorMeter().GetDelay().Seconds())
 	link := n.GetLink().GetStatistics()
 	emit("link_window_bytes", "Limit of the ordinary bytes in flight on the node's network link.", float64(link.WindowBytes))
 	for queue := range traffic.QueueCount {
@@ -54,7 +55,8 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("shard_installed_snapshots_total", "Snapshots installed on this node.", float64(host.InstalledSnapshotCount))
 	emit("shard_log_syncs_total", "Group commits of the write-ahead log.", float64(host.LogSyncCount))
 	emit("shard_log_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", host.LogSyncDuration.Seconds())
-	emit("shard_congested_seconds_total", "Time for which the log or a replica's state was more than a heartbeat interval behind.", host.CongestedDuration.Seconds())
+	emit("shard_congested_seconds_total", "Time for which the log or a replica's state was more than a heartbeat interval behind.",
+		host.CongestedDuration.Seconds())
 	store := n.host.GetStoreStatistics()
 	emit("store_bytes", "Size of the replicas' state on disk, without the write-ahead log and the segments.", float64(store.LiveBytes))
 	emit("store_segment_bytes", "Size of the segments on disk.", float64(store.SegmentBytes))

@@ -12,13 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
@@ -51,8 +49,6 @@ type Node struct {
 	failure    chan error
 	closeOnce  func() error
 	speed      *speedMonitor
-	meter      utilizationMeter // belongs to runMembership
-	linkMeter  linkMeter        // belongs to runMembership
 	// initialReplicaID is this node's Raft ID if the cluster is created now. It
 	// is never stored beforehand, so no restored disk can claim it again (I8).
 	initialReplicaID rafthost.ReplicaID
@@ -67,7 +63,7 @@ func Start(config Config) (*Node, error) {
 	config.applyDefaults()
 	err := config.validate()
 	if err == nil && config.Listener == nil {
-		config.Listener, err = net.Listen("tcp", config.ListenAddress)
+		config.Listener, err = config.Environment.Listen(config.ListenAddress)
 	} else if err != nil && config.Listener != nil {
 		err = errors.Join(err, config.Listener.Close())
 	}
@@ -90,7 +86,10 @@ func newNode(config Config) *Node {
 	n := &Node{config: config, failure: make(chan error, 1), initialReplicaID: rafthost.NewReplicaID(config.NodeID)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.closeOnce = sync.OnceValue(n.shutDown)
-	n.transport = peer.NewTransport(peer.Config{NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS, ResolveAddress: n.resolveAddress, Logger: config.Logger})
+	n.transport = peer.NewTransport(peer.Config{
+		NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS,
+		ListAddresses: n.listAddresses, Logger: config.Logger, Environment: config.Environment,
+	})
 	n.router, n.speed = newRouter(n), newSpeedMonitor(n)
 	n.goroutines.Go(n.router.monitorCalls)
 	return n
@@ -105,7 +104,7 @@ func (n *Node) openStorage() (err error) {
 	n.host, err = rafthost.OpenHost(rafthost.HostConfig{
 		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
-		RepairMetadata: n.repairTopologyFile,
+		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile,
 	})
 	if err != nil {
 		return err
@@ -133,22 +132,20 @@ func (n *Node) registerHandlers() {
 	}
 }
 
-func (n *Node) resolveAddress(id shard.NodeID, announced string) string {
-	if address, found := n.config.AddressOverrides[id]; found {
-		return address
-	}
-	if announced != "" {
-		return announced
+// listAddresses includes the configured addresses, because the topology is outdated after all nodes have moved.
+func (n *Node) listAddresses(id shard.NodeID, announced string) (addresses []string) {
+	if address := cmp.Or(n.config.AddressOverrides[id], announced); address != "" {
+		return []string{address}
 	}
 	if topology := n.topology.Load(); topology != nil && topology.Nodes[id].Address != "" {
-		return topology.Nodes[id].Address
+		addresses = append(addresses, topology.Nodes[id].Address)
 	}
 	for _, member := range slices.Concat(n.config.SeedMembers, n.config.InitialMembers) {
-		if member.ID == id {
-			return member.Address
+		if member.ID == id && !slices.Contains(addresses, member.Address) {
+			addresses = append(addresses, member.Address)
 		}
 	}
-	return ""
+	return addresses
 }
 
 // Router returns the node's router.
@@ -160,19 +157,10 @@ func (n *Node) IsIsolated() bool { return n.transport.IsIsolated() }
 // GetLink returns the budget of everything that the node sends.
 func (n *Node) GetLink() *traffic.Link { return n.transport.GetLink() }
 
-// IsPreempted reports whether a revocation waits for the processors of this node, or of the leader of id.
-func (n *Node) IsPreempted(id shard.ID) bool {
-	return n.transport.GetProcessorMeter().GetState().IsPreempting ||
-		n.transport.GetProcessorState(n.router.routes[id].getLeader()).IsPreempting
-}
-
 // ExchangePushLag is peer.Transport.ExchangePushLag.
 func (n *Node) ExchangePushLag(lag time.Duration) time.Duration {
 	return n.transport.ExchangePushLag(lag)
 }
-
-// Pacer returns the pacer that batches the node's work.
-func (n *Node) Pacer() *pacing.Pacer { return n.transport.Pacer() }
 
 // Failed delivers an error that the node cannot continue from, such as a disk
 // failure. The process should close the node and exit.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/iolock"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
 	"korvel.example/korvel/internal/traffic"
@@ -30,13 +31,12 @@ var topologyKey = []byte("topology/v1")
 // nodeReport is a node's periodic heartbeat, which also registers it.
 type nodeReport struct {
 	Member
-	GatewayOnly      bool                           `json:"gateway_only,omitempty"`
-	IsDiskFull       bool                           `json:"is_disk_full,omitempty"`
-	TopologyVersion  uint64                         `json:"topology_version"`
-	TopologyRevision uint64                         `json:"topology_revision"`
-	Utilization      float64                        `json:"utilization,omitempty"`
-	HadFullLink      bool                           `json:"had_full_link,omitempty"`
-	LedShards        map[shard.ID]rafthost.LedShard `json:"led_shards,omitempty"`
+	Version          string                           `json:"version"`
+	GatewayOnly      bool                             `json:"gateway_only,omitempty"`
+	IsDiskFull       bool                             `json:"is_disk_full,omitempty"`
+	TopologyVersion  uint64                           `json:"topology_version"`
+	TopologyRevision uint64                           `json:"topology_revision"`
+	LedShards        map[shard.ID]rafthost.Membership `json:"led_shards,omitempty"`
 	receiveTime      time.Time
 }
 
@@ -72,7 +72,9 @@ func (s *placementService) ResetCaches() {}
 func (s *placementService) ObserveApplied([]any) {}
 
 func (s *placementService) RunLeader(ctx context.Context) {
-	leader := &placementLeader{config: &s.node.config, replica: s.replica, ctx: ctx, startTime: time.Now(), reports: map[shard.NodeID]nodeReport{}}
+	leader := &placementLeader{
+		config: &s.node.config, replica: s.replica, ctx: ctx, startTime: time.Now(), reports: map[shard.NodeID]nodeReport{},
+	}
 	err := s.replica.View(func(reader shard.Reader) error {
 		if encoded, found := reader.Get(topologyKey); found {
 			return json.Unmarshal(encoded, &leader.topology)
@@ -88,17 +90,12 @@ func (s *placementService) RunLeader(ctx context.Context) {
 	leader.runPlanner()
 }
 
-// runPlanner plans whenever the topology or the observations have changed,
-// and balances the measured load once in loadRoundReports.
+// runPlanner plans whenever the topology or the observations have changed.
 func (l *placementLeader) runPlanner() {
 	var plannedVersion uint64
 	var plannedFor observations
-	for step := 1; shard.SleepContext(l.ctx, l.config.getReportInterval()/2); step++ {
+	for shard.SleepContext(l.ctx, l.config.getReportInterval()/2) {
 		if err := l.updateTopology(func(next *Topology, observed observations) error {
-			if step%(2*loadRoundReports) == 0 {
-				balanceLoad(next, observed, l.summarizeLoad(observed))
-				return nil
-			}
 			if next.Version != plannedVersion || !reflect.DeepEqual(observed, plannedFor) {
 				planMoves(next, observed)
 			}
@@ -147,7 +144,7 @@ type placementLeader struct {
 	replica     shard.Replica
 	ctx         context.Context
 	startTime   time.Time
-	updateMutex sync.Mutex // serializes updateTopology
+	updateMutex iolock.Mutex // serializes updateTopology
 
 	mutex    sync.Mutex
 	topology *Topology
@@ -192,7 +189,7 @@ func (l *placementLeader) updateTopology(edit func(next *Topology, observed obse
 	current, reports := l.getTopology(), l.copyReports()
 	next := current.buildNextVersion()
 	for id, report := range reports {
-		next.Nodes[id] = NodeRecord{report.Member, report.GatewayOnly, next.Nodes[id].Draining, next.Nodes[id].Offset}
+		next.Nodes[id] = NodeRecord{report.Member, report.GatewayOnly, next.Nodes[id].Draining}
 		// A node is ahead only after an unsafe recovery of the placement shard.
 		next.Version = max(next.Version, report.TopologyVersion+1)
 	}
@@ -233,23 +230,11 @@ func (l *placementLeader) summarizeReports(topology *Topology, reports map[shard
 		default:
 			observed.liveness[id] = LivenessLive
 		}
-		for led, state := range report.LedShards {
+		for led, membership := range report.LedShards {
 			if report.receiveTime.After(reports[observed.leaders[led]].receiveTime) {
-				observed.leaders[led], observed.memberships[led] = id, state.Membership
+				observed.leaders[led], observed.memberships[led] = id, membership
 			}
 		}
 	}
 	return observed
-}
-
-func (l *placementLeader) summarizeLoad(observed observations) measuredLoad {
-	load, reports := measuredLoad{map[shard.NodeID]float64{}, map[shard.ID]float64{}, map[shard.NodeID]bool{}}, l.copyReports()
-	for id, report := range reports {
-		load.utilizations[id] = report.Utilization
-		load.hadFullLink[id] = report.HadFullLink
-	}
-	for id, leader := range observed.leaders {
-		load.commandRates[id] = reports[leader].LedShards[id].CommandRate
-	}
-	return load
 }

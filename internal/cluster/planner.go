@@ -84,7 +84,6 @@ func newPlanner(topology *Topology, getLiveness func(shard.NodeID) Liveness) *pl
 	for id := range topology.Targets {
 		p.addLoad(id, 1)
 	}
-	p.addOffsets()
 	return p
 }
 
@@ -194,7 +193,8 @@ func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 			continue // no destination can be better, which saves a search of all nodes
 		}
 		destination, overlap := p.selectDestination(id, zones)
-		if destination != nil && cmp.Or(countZone(zones, source.Zone)-overlap, computeGain(id, source.replicas, destination.replicas)) > 0 {
+		if destination != nil &&
+			cmp.Or(countZone(zones, source.Zone)-overlap, computeGain(id, source.replicas, destination.replicas)) > 0 {
 			p.moveReplica(id, node, destination)
 			return
 		}
@@ -288,7 +288,8 @@ func (p *planner) balanceLeader(id shard.ID) bool {
 	targets := p.topology.Targets[id]
 	current := p.nodes[targets[0]]
 	for _, node := range targets {
-		if other := p.nodes[node]; other.isEligible() && (current.mustBeEvacuated() || computeGain(id, current.leaders, other.leaders) > 0) {
+		if other := p.nodes[node]; other.isEligible() &&
+			(current.mustBeEvacuated() || computeGain(id, current.leaders, other.leaders) > 0) {
 			p.setLeader(id, node)
 			return true
 		}

@@ -72,7 +72,8 @@ func requireBalanced(t *testing.T, topology *Topology, liveness map[shard.NodeID
 				expected = 0
 			}
 			if node.replicas[kind] != 3*expected || max(node.leaders[kind]-expected, expected-node.leaders[kind]) > 1 {
-				t.Errorf("node %d has %d %s replicas and %d leaders, expected %d and %d±1", node.ID, node.replicas[kind], kind, node.leaders[kind], 3*expected, expected)
+				t.Errorf("node %d has %d %s replicas and %d leaders, expected %d and %d±1", node.ID,
+					node.replicas[kind], kind, node.leaders[kind], 3*expected, expected)
 			}
 		}
 	}

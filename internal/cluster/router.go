@@ -20,9 +20,6 @@ const (
 	callTimeoutTicks    = 50
 )
 
-// preemptiveTagFlag lies between the shard and the method in the tag of a methodShardRequest.
-const preemptiveTagFlag = 1 << 31
-
 // router implements shard.Router.
 type router struct {
 	node   *Node
@@ -57,10 +54,6 @@ func (r *router) CallAsync(ctx context.Context, id shard.ID, method shard.Method
 		if message.Lane == peer.LaneRequest && traffic.HasLargeReplies(ctx) {
 			message.Lane = peer.LaneLargeReply
 		}
-		if traffic.IsPreemptive(ctx) {
-			message.Tag |= preemptiveTagFlag
-			r.node.transport.RecordPreemptiveRequest()
-		}
 		message.Trace = tracing.EncodeParent(ctx)
 		holdTicks := int(traffic.GetHoldTime(ctx) / callMonitorInterval)
 		route.startCall(&call{ctx: ctx, message: message, callback: callback, ageTicks: -holdTicks})
@@ -72,9 +65,6 @@ func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, rep
 	if span != nil {
 		span.SetAttribute("korvel.shard", id.String())
 		reply = tracing.EndBeforeCallback(span, reply)
-	}
-	if message.Tag&preemptiveTagFlag != 0 {
-		r.node.transport.RecordPreemptiveRequest()
 	}
 	request := r.buildRequest(from, shard.Method(message.Tag), message, reply)
 	if request.Deadline.HasPassed() {

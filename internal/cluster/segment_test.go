@@ -89,20 +89,32 @@ func startClusterWithSegments(t *testing.T, nodeCount int, configure ...func(*Co
 	return c
 }
 
-// requireSegments checks that a node itself can read every segment.
+// requireSegments checks that a node stores and can read every segment.
 func (c *testCluster) requireSegments(id shard.NodeID) {
 	c.t.Helper()
 	replica, _ := c.machines[id].replicas.Load(accountShard)
 	service := &ledgerService{replica: replica.(shard.Replica)}
 	for number := uint64(1); number <= testSegmentCount; number++ {
+		var segment shard.Segment
 		waitUntil(c.t, "a listed segment", func() (isListed bool, err any) {
-			err = service.replica.View(func(reader shard.Reader) error { _, isListed = shard.FindSegment(reader, number); return nil })
+			err = service.replica.View(func(reader shard.Reader) error {
+				segment, isListed = shard.FindSegment(reader, number)
+				return nil
+			})
 			return isListed, err
 		})
-		value, err := service.serveSegmentRequest(c.t.Context(), ledgerReadSegment, number)
-		if err != nil || !bytes.Equal(value, buildSegmentValue(number)) {
-			c.t.Fatalf("node %d read %d bytes of segment %d, error %v", id, len(value), number, err)
-		}
+		path := "/data/segments/account-0/" + segment.FileName()
+		requireNoError(c.t, durable.VerifyFile(c.machines[id].disk, path, durable.GetSegmentDigest(segment)))
+		c.requireSegmentValue(id, number)
+	}
+}
+
+func (c *testCluster) requireSegmentValue(id shard.NodeID, number uint64) {
+	c.t.Helper()
+	replica, _ := c.machines[id].replicas.Load(accountShard)
+	value, err := (&ledgerService{replica: replica.(shard.Replica)}).serveSegmentRequest(c.t.Context(), ledgerReadSegment, number)
+	if err != nil || !bytes.Equal(value, buildSegmentValue(number)) {
+		c.t.Fatalf("node %d read %d bytes of segment %d, error %v", id, len(value), number, err)
 	}
 }
 
@@ -126,6 +138,27 @@ func TestRebuiltReplicaVotesBeforeItHasItsSegments(t *testing.T) {
 	c.startNode(1)
 	c.waitUntilHealthy()
 	c.requireSegments(2)
+}
+
+func TestReplicaWithoutSegmentsLeadsAndReadsThem(t *testing.T) {
+	c := startClusterWithSegments(t, 3)
+	c.waitUntilHealthy()
+	preferred := c.findLeader(accountShard)
+	c.cutPower(firstNodes...)
+	paths := c.listFiles(preferred, segmentPattern)
+	// The scan of the second file fails after some rows.
+	requireNoError(t, deleteFile(c.machines[preferred].disk, paths[0]), flipMiddleBit(c.machines[preferred].disk, paths[1]))
+	c.template.Tuning.SnapshotBytesPerSecond = 1 << 10 // Copying takes minutes.
+	for _, id := range firstNodes {
+		c.startNode(id)
+	}
+	waitUntil(t, "a leader that lacks segments", func() (bool, any) {
+		missingCount := c.machines[preferred].node.host.GetStoreStatistics().MissingSegmentCount
+		return missingCount > 0 && c.findLeader(accountShard) == preferred, missingCount
+	})
+	for number := uint64(1); number <= testSegmentCount; number++ {
+		c.requireSegmentValue(preferred, number)
+	}
 }
 
 func TestDrainWaitsForSegments(t *testing.T) {

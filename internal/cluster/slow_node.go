@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"encoding/binary"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,10 +37,16 @@ func newSpeedMonitor(node *Node) *speedMonitor {
 	return m
 }
 
-// IsSlowForClients reports whether the node's clients should move. A gateway does not use the disk.
-func (n *Node) IsSlowForClients() bool {
-	isSlow := n.speed.verdict.Load().IsSlow
-	return isSlow[slowness.Link] || isSlow[slowness.Processor]
+// IsSlowForClients is gateway.Config.IsSlow. A gateway does not use the disk.
+func (n *Node) IsSlowForClients() (isSlow, isOverloaded bool) {
+	verdict := n.speed.verdict.Load()
+	return verdict.IsSlow[slowness.Link] || verdict.IsSlow[slowness.Processor],
+		verdict.IsOverloaded[slowness.Link] || verdict.IsOverloaded[slowness.Processor]
+}
+
+// GetProcessorDelay is gateway.Config.GetProcessorDelay.
+func (n *Node) GetProcessorDelay() time.Duration {
+	return n.transport.GetProcessorMeter().GetDelay()
 }
 
 func (m *speedMonitor) runChecks() {
@@ -63,9 +68,9 @@ func (m *speedMonitor) takeSample() slowness.Sample {
 	sample := slowness.Sample{
 		Time: traffic.ReadClock(), LinkWaitDuration: link.TotalWaitDuration,
 		SentBytes:     link.GrantedBytes + int64(m.node.transport.GetStatistics().UnlimitedBytes),
-		RunDuration:   resourceusage.ReadRunDuration(),
+		RunDuration:   m.node.config.Environment.ReadRunDuration(),
 		StallDuration: m.node.transport.GetProcessorMeter().GetStallDuration(),
-		CoreCount:     runtime.GOMAXPROCS(0), CalibrationDuration: resourceusage.TimeCalibration(),
+		CoreCount:     m.node.config.Environment.CountCores(), CalibrationDuration: resourceusage.TimeCalibration(),
 	}
 	if m.node.host != nil {
 		host := m.node.host.GetStatistics()

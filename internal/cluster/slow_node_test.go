@@ -63,3 +63,18 @@ func TestNodeIsComparedWithTheNextPeersOfItsRole(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstTargetIsThePreferredLeader(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	for _, id := range c.template.Layout.ListShards(shard.KindGroup) {
+		for _, member := range c.template.InitialMembers {
+			m := c.machines[member.ID]
+			waitUntil(t, fmt.Sprintf("node %d knows the preferred leader of %s", member.ID, id), func() (bool, any) {
+				replica, found := m.replicas.Load(id)
+				targets := m.node.topology.Load().Targets[id]
+				return found && replica.(shard.Replica).IsPreferredLeader() == (targets[0] == member.ID), targets
+			})
+		}
+	}
+}

@@ -32,9 +32,8 @@ type Status struct {
 type NodeStatus struct {
 	NodeRecord
 	Liveness Liveness `json:"liveness"`
-	// Utilization is the recent busy fraction of the node's processors plus its congested
-	// fraction of the time, so it can exceed 1. It is 0 if unknown.
-	Utilization float64 `json:"utilization"`
+	// Version is the release that the node runs, or empty if that is unknown.
+	Version string `json:"version"`
 	// ReplicaCount includes replicas that are being moved to or from the node.
 	ReplicaCount int `json:"replica_count"`
 	LeaderCount  int `json:"leader_count"`
@@ -92,15 +91,18 @@ func (n *Node) inspectShard(ctx context.Context, topology *Topology, id shard.ID
 
 // placementStatus is the reply to placementGetStatus.
 type placementStatus struct {
-	Topology     *Topology                 `json:"topology"`
-	Liveness     map[shard.NodeID]Liveness `json:"liveness"`
-	Utilizations map[shard.NodeID]float64  `json:"utilizations"`
+	Topology *Topology                 `json:"topology"`
+	Liveness map[shard.NodeID]Liveness `json:"liveness"`
+	Versions map[shard.NodeID]string   `json:"versions"`
 }
 
 func (l *placementLeader) buildStatus() placementStatus {
-	topology := l.getTopology()
-	observed := l.summarizeReports(topology, l.copyReports())
-	return placementStatus{topology, observed.liveness, l.summarizeLoad(observed).utilizations}
+	topology, reports, versions := l.getTopology(), l.copyReports(), map[shard.NodeID]string{}
+	for id, report := range reports {
+		versions[id] = report.Version
+	}
+	observed := l.summarizeReports(topology, reports)
+	return placementStatus{topology, observed.liveness, versions}
 }
 
 func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus {
@@ -113,7 +115,10 @@ func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus
 	}
 	var nodes []NodeStatus
 	for _, id := range placement.Topology.listNodeIDs() {
-		nodes = append(nodes, NodeStatus{placement.Topology.Nodes[id], cmp.Or(placement.Liveness[id], LivenessUnknown), placement.Utilizations[id], replicaCounts[id], leaderCounts[id]})
+		nodes = append(nodes, NodeStatus{
+			placement.Topology.Nodes[id], cmp.Or(placement.Liveness[id], LivenessUnknown), placement.Versions[id],
+			replicaCounts[id], leaderCounts[id],
+		})
 	}
 	return nodes
 }

@@ -16,8 +16,7 @@ type NodeRecord struct {
 	Member
 	GatewayOnly bool `json:"gateway_only,omitempty"`
 	// Draining means that the operator has asked for the replicas to be moved off.
-	Draining bool       `json:"draining,omitempty"`
-	Offset   LoadOffset `json:"load_offset,omitzero"`
+	Draining bool `json:"draining,omitempty"`
 }
 
 // Topology is the state of the placement shard. It is immutable once published.
@@ -45,7 +44,10 @@ type founder struct {
 }
 
 func createTopology(config *Config, replicaIDs map[shard.NodeID]rafthost.ReplicaID) *Topology {
-	t := &Topology{ClusterID: rand.Uint64() | 1, Layout: config.Layout, ReplicationFactor: config.ReplicationFactor, PrefersFixedSets: true}
+	t := &Topology{
+		ClusterID: rand.Uint64() | 1, Layout: config.Layout, ReplicationFactor: config.ReplicationFactor,
+		PrefersFixedSets: true,
+	}
 	for _, member := range config.InitialMembers {
 		t.Founders = append(t.Founders, founder{member, replicaIDs[member.ID]})
 	}

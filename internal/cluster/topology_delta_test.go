@@ -22,7 +22,9 @@ func TestUpdateReproducesTheCurrentTopology(t *testing.T) {
 	}
 	current, forked := versions[3], versions[0].buildNextVersion()
 	for _, reported := range []*Topology{versions[0], versions[1], versions[2], forked} {
-		encoded, err := json.Marshal(buildUpdate(current, deltas, nodeReport{TopologyVersion: reported.Version, TopologyRevision: reported.Revision}))
+		encoded, err := json.Marshal(buildUpdate(current, deltas, nodeReport{
+			TopologyVersion: reported.Version, TopologyRevision: reported.Revision,
+		}))
 		var update topologyUpdate
 		requireNoError(t, err, json.Unmarshal(encoded, &update))
 		if !reflect.DeepEqual(update.applyTo(reported), current) {

@@ -21,6 +21,7 @@ func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
 	config.SignIn.IssuerURL, config.SignIn.UserClaim = issuer.URL(), "preferred_username"
 	a.requireNoError(errors.Join(config.Save(member.ConfigPath), member.Stop(), member.Restart(), member.WaitReady(a.ctx)))
 
+	var owner *device.Device
 	for _, step := range []struct {
 		storeName, subject, expectedID string
 		expectedError                  error
@@ -34,7 +35,9 @@ func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
 		config.SignIn = func(_ context.Context, nonce string) (string, error) {
 			return issuer.IssueTokenWithClaims(step.subject, nonce, map[string]any{"preferred_username": config.User})
 		}
+		config.ShowRecoveryCode = func(code string) { a.requireNoError(owner.ApproveRecovery(a.ctx, code)) }
 		recovered, err := device.Recover(a.ctx, config)
+		owner = recovered
 		if !errors.Is(err, step.expectedError) {
 			t.Fatalf("Recover of %s returned %v, expected %v", step.storeName, err, step.expectedError)
 		} else if err == nil && a.requireDevice(recovered, nil).User() != step.expectedID {

@@ -88,7 +88,8 @@ func (d *demo) startTraffic(ctx context.Context) (stop func() error) {
 		if err := senders.Wait(); err != nil {
 			return fmt.Errorf("background traffic: %w", err)
 		}
-		d.printLine("Colleagues sent %d messages and %d commits, starting %v before the report.", messageCount.Load(), commitCount.Load(), trafficWarmUp)
+		d.printLine("Colleagues sent %d messages and %d commits, starting %v before the report.",
+			messageCount.Load(), commitCount.Load(), trafficWarmUp)
 		return nil
 	}
 }

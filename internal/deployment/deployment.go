@@ -153,7 +153,8 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 	template.GatewayOnly, template.Cluster.SeedMembers = gatewayOnly, nil
 	for _, config := range configs {
 		if !config.GatewayOnly && config.Cluster.AdvertiseAddress != "" {
-			template.Cluster.SeedMembers = append(template.Cluster.SeedMembers, node.Member{ID: config.NodeID, Address: config.Cluster.AdvertiseAddress})
+			template.Cluster.SeedMembers = append(template.Cluster.SeedMembers,
+				node.Member{ID: config.NodeID, Address: config.Cluster.AdvertiseAddress})
 		}
 	}
 	return template.NodeID + 1, d.writeNode(template.NodeID+1, host, template)

@@ -50,7 +50,9 @@ func (s nodeSecrets) acceptsCertificate(other nodeSecrets) bool {
 }
 
 func (s nodeSecrets) acceptsIssuer(other nodeSecrets) bool {
-	return slices.ContainsFunc(s.keys.ListTrustedIssuers(), func(key ed25519.PublicKey) bool { return key.Equal(other.keys.Issuer.Public()) })
+	return slices.ContainsFunc(s.keys.ListTrustedIssuers(), func(key ed25519.PublicKey) bool {
+		return key.Equal(other.keys.Issuer.Public())
+	})
 }
 
 func TestAdjacentRotationsAreCompatible(t *testing.T) {
@@ -62,7 +64,8 @@ func TestAdjacentRotationsAreCompatible(t *testing.T) {
 		}
 		before, after := versions[index], loadNodeSecrets(t, directory, 1)
 		versions = append(versions, after)
-		if !before.acceptsCertificate(after) || !after.acceptsCertificate(before) || !before.acceptsIssuer(after) || !after.acceptsIssuer(versions[0]) {
+		if !before.acceptsCertificate(after) || !after.acceptsCertificate(before) || !before.acceptsIssuer(after) ||
+			!after.acceptsIssuer(versions[0]) {
 			t.Errorf("nodes from before and after rotation %d refuse each other", index+1)
 		}
 		if after.keys.Issuer.Equal(before.keys.Issuer) || after.identity.Certificate.Leaf.VerifyHostname(testHosts[0].Name) != nil {

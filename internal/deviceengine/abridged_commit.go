@@ -2,8 +2,8 @@ package deviceengine
 
 import (
 	"errors"
-	"slices"
 
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -17,7 +17,7 @@ var errCommitAbridged = errors.New("device: the abridged commit does not apply")
 
 // signAbridgedCommit returns CommitRequest.abridged_signature for result, a commit of the current epoch.
 func (t *transaction) signAbridgedCommit(result *mls.CommitResult) ([]byte, error) {
-	if len(result.Summary.ListPathRecipients()) < minAbridgedRecipientCount {
+	if !result.Summary.IsAbridgeable {
 		return nil, nil
 	}
 	return t.mls.SignAbridgedCommit(result)
@@ -37,11 +37,6 @@ func attachAbridgement(commit *mls.Message, record *korvelv1.Record) *mls.Messag
 func (g *group) dequeueRecord(record *korvelv1.Record) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if index := slices.Index(g.queue, record); index >= 0 {
-		for _, dropped := range g.queue[index:] {
-			g.addQueuedBytes(-computeQueuedBytes(dropped))
-		}
-		g.queue = slices.Clone(g.queue[:index])
-	}
-	g.view.fetchTarget = max(g.view.fetchTarget, record.Sequence)
+	g.queue.truncate(g.device, record)
+	g.view.HandleEvent(groupstate.PushMissed{Sequence: record.Sequence})
 }

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/internal/deviceengine/persist"
 	"korvel.example/korvel/internal/deviceengine/refresh"
 	"korvel.example/korvel/internal/deviceengine/storepb"
@@ -33,8 +34,8 @@ type account struct {
 
 	// operationMutex serialises inner commits and reservations. uploadMutex precedes it, and
 	// syncMutex follows it.
-	uploadMutex, operationMutex, syncMutex             contextMutex
-	followTask, innerTask, reserveTask, keyPackageTask task
+	uploadMutex, operationMutex, syncMutex                              contextMutex
+	followTask, innerTask, reserveTask, keyPackageTask, replacementTask task
 	// startedSyncs and completedSync number the syncs, so that concurrent callers share one.
 	startedSyncs    atomic.Uint64
 	completedSync   uint64
@@ -130,6 +131,7 @@ func (a *account) handlePush(update *korvelv1.AccountUpdate) {
 	if !a.device.isEnrolled.Load() {
 		return
 	}
+	a.device.history.keepReceipt(a.device.writer, update.HistoryReceipt, false)
 	a.pushMutex.Lock()
 	if len(a.pushes) < maxPushedUpdates {
 		a.pushes = append(a.pushes, update)
@@ -226,14 +228,11 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	a.mutex.Lock()
 	a.addRanges(ranges...)
 	err = change.apply(update)
-	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence && a.stored.MembershipVersion >= update.MembershipVersion
+	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence &&
+		a.stored.MembershipVersion >= update.MembershipVersion
 	needsInnerWork := a.needsInnerWork()
-	for _, id := range update.UrgentGroupIds {
-		if len(id) == len(GroupID{}) {
-			change.event.UrgentGroups = append(change.event.UrgentGroups, GroupID(id))
-		}
-	}
-	change.event.ContendedMemberCount = update.ContendedMemberCount
+	change.event.UrgentGroups = parseGroupIDs(update.UrgentGroupIds)
+	change.event.UnattendedGroups = parseGroupIDs(update.UnattendedGroupIds)
 	d.refresher.reportAccount(change.event, change.changedGroups)
 	a.mutex.Unlock()
 	a.changed.broadcast()
@@ -254,12 +253,22 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	return isComplete, err
 }
 
+// parseGroupIDs omits those of a wrong length.
+func parseGroupIDs(encoded [][]byte) (ids []refresh.GroupID) {
+	for _, id := range encoded {
+		if len(id) == len(GroupID{}) {
+			ids = append(ids, GroupID(id))
+		}
+	}
+	return ids
+}
+
 // accountChange applies one AccountUpdate under the account's mutex.
 type accountChange struct {
 	*account
 	changes                     []store.Change
 	changedGroups, joinedGroups []*group
-	// event has OwnCount after an inner Remove by this device, and Share after one by a sibling.
+	// event has OwnCount after an inner Remove by this device.
 	event refresh.AccountChanged
 }
 
@@ -310,13 +319,11 @@ func (c *accountChange) applyMembership(membership *korvelv1.Membership) {
 		return
 	}
 	g := c.device.getOrAddGroup(GroupID(membership.GroupId))
-	var previous *korvelv1.Membership
-	g.updateView(func(view *groupView) {
-		previous, view.membership = view.membership, membership
-		view.head = max(view.head, membership.Sequence)
-	})
+	previous := g.getView().Membership // The account's mutex serializes its changes.
+	g.handleEvent(groupstate.MembershipChanged{Membership: membership})
 	c.changedGroups = append(c.changedGroups, g)
-	if membership.JoinSequence != previous.GetJoinSequence() {
+	// A Replacement starts no membership. If its record is not pushed, the download subscribes.
+	if membership.JoinSequence != previous.GetJoinSequence() && (!membership.Delegated || !g.getView().IsActive()) {
 		c.joinedGroups = append(c.joinedGroups, g)
 	}
 	if c.device.writer != nil {

@@ -36,7 +36,9 @@ func generateSecret() []byte { return ciphersuite.Default().RandomSecret() }
 
 func (c *compromisedDevice) submitInnerCommit(commit *mls.Message, info *mls.GroupInfo, epochID, signingKey []byte) {
 	c.requireSuccess(c.session.Call(c.ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: &korvelv1.InnerCommitRequest{
-		Commit: commit.Marshal(), GroupInfo: info.Marshal(), Credential: &korvelv1.CredentialRequest{EpochId: epochID, SigningKey: signingKey},
+		Commit: commit.Marshal(), GroupInfo: info.Marshal(), Credential: &korvelv1.CredentialRequest{
+			EpochId: epochID, SigningKey: signingKey,
+		},
 	}}}))
 }
 
@@ -59,7 +61,9 @@ func (c *compromisedDevice) replaceSecret(config *mls.Config, group *mls.Group, 
 }
 
 // createUnusableCommit returns a commit with a wrong confirmation tag.
-func (c *compromisedDevice) createUnusableCommit(config *mls.Config, group *mls.Group, options mls.CommitOptions) *mls.CommitResult {
+func (c *compromisedDevice) createUnusableCommit(
+	config *mls.Config, group *mls.Group, options mls.CommitOptions,
+) *mls.CommitResult {
 	result, err := c.replaceSecret(config, group, func(s *mls.MemberSecrets) { s.InitSecret = generateSecret() }).Commit(options)
 	c.requireNoError(err)
 	return result
@@ -83,7 +87,8 @@ func (c *compromisedDevice) certifyOtherEpochID() {
 
 func (c *compromisedDevice) submitUnusableInnerCommitWithoutTree() {
 	valid := c.createInnerCommit()
-	result := c.createUnusableCommit(virtualclient.InnerConfig(), c.Inner.Group(), mls.CommitOptions{AuthenticatedData: valid.Commit.Public.AuthenticatedData})
+	result := c.createUnusableCommit(virtualclient.InnerConfig(), c.Inner.Group(),
+		mls.CommitOptions{AuthenticatedData: valid.Commit.Public.AuthenticatedData})
 	c.submitInnerCommit(result.Message, result.GroupInfo, valid.Epoch.ID(), valid.Epoch.SigningPublicKey())
 }
 
@@ -115,15 +120,19 @@ func (c *compromisedDevice) installLeafOfLastGeneration() {
 // submitLowOrderKeyPackage uploads a correctly signed KeyPackage to which nobody can encrypt.
 func (c *compromisedDevice) submitLowOrderKeyPackage() error {
 	epoch := c.Keyring.Current()
-	batch, err := c.Keyring.CreateKeyPackages(virtualclient.Generation{EpochID: epoch.ID(), Number: 1000}, virtualclient.KeyPackageOptions{Count: 1})
+	batch, err := c.Keyring.CreateKeyPackages(virtualclient.Generation{EpochID: epoch.ID(), Number: 1000},
+		virtualclient.KeyPackageOptions{Count: 1})
 	c.requireNoError(err)
 	keyPackage, suite := batch.KeyPackages[0], ciphersuite.Default()
 	// The encoding ends with the signature and its two-byte length.
 	encoded := bytes.Replace(keyPackage.Marshal(), keyPackage.InitKey, make([]byte, len(keyPackage.InitKey)), 1)
 	unsigned := encoded[:len(encoded)-len(keyPackage.Signature)-2]
-	signature, err := suite.SignWithLabel(suite.DeriveSigningKey(c.Groups[c.group].Group.ExportSecrets().SignatureKey), "KeyPackageTBS", unsigned)
+	signature, err := suite.SignWithLabel(suite.DeriveSigningKey(c.Groups[c.group].Group.ExportSecrets().SignatureKey),
+		"KeyPackageTBS", unsigned)
 	c.requireNoError(err)
-	request := &korvelv1.UploadKeyPackagesRequest{Upload: batch.Upload, KeyPackages: [][]byte{wire.AppendVector(unsigned, signature)}}
+	request := &korvelv1.UploadKeyPackagesRequest{
+		Upload: batch.Upload, KeyPackages: [][]byte{wire.AppendVector(unsigned, signature)},
+	}
 	return getError(c.session.Call(c.ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}}))
 }
 
@@ -152,7 +161,10 @@ func TestAddOfForgedKeyPackageIsRefused(t *testing.T) {
 		[][]byte{forged.Signature, forged.Leaf.Signature}[index][0] ^= 1
 		result, err := group.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewAddProposal(forged)}, OmitPath: true})
 		c.requireNoError(err)
-		request := &korvelv1.CommitRequest{Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal()}
+		request := &korvelv1.CommitRequest{
+			Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(),
+			Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
+		}
 		err = getError(c.session.Call(c.ctx, &korvelv1.Request{GroupId: c.group[:], Body: &korvelv1.Request_Commit{Commit: request}}))
 		if korvelv1.GetErrorCode(err) != korvelv1.Error_KEY_PACKAGE_REJECTED {
 			t.Errorf("signature %d: error is %v, expected KEY_PACKAGE_REJECTED", index, err)
@@ -230,7 +242,9 @@ func TestRevocationAfterTheAccountLogWasFilled(t *testing.T) {
 			phone.Disconnect()
 			c, key := h.stealDevice(laptop, group), laptop.ID()
 			fillLog(c)
-			h.requireSuccess(c.session.Call(h.ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}}}))
+			h.requireSuccess(c.session.Call(h.ctx, &korvelv1.Request{
+				Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}},
+			}))
 
 			phone.Connect()
 			h.requireSuccess(phone.WatchRevocation(h.ctx, key, nil))
@@ -278,8 +292,10 @@ func TestGroupThatSiblingsCannotRefreshIsRefused(t *testing.T) {
 	capabilities.Extensions = []mls.ExtensionType{privateExtension}
 	created, err := mls.CreateGroup(secrets.Config, mls.CreateOptions{
 		Suite: ciphersuite.Default(), GroupID: id[:],
-		Leaf:       mls.LeafOptions{Credential: leaf.Credential, SignatureKey: mls.KeyPair{Private: state.ExportSecrets().SignatureKey}, Capabilities: &capabilities},
-		Extensions: state.Context().Extensions.With(mls.NewRequiredCapabilitiesExtension(mls.RequiredCapabilities{Extensions: capabilities.Extensions})),
+		Leaf: mls.LeafOptions{Credential: leaf.Credential, SignatureKey: mls.KeyPair{Private: state.ExportSecrets().SignatureKey}, Capabilities: &capabilities},
+		Extensions: state.Context().Extensions.With(mls.NewRequiredCapabilitiesExtension(mls.RequiredCapabilities{
+			Extensions: capabilities.Extensions,
+		})),
 	})
 	h.requireNoError(err)
 	info, err := created.SignGroupInfo(mls.GroupInfoOptions{})

@@ -4,5 +4,5 @@ package deviceengine
 // the head that it knows.
 func (d *Device) GetBacklogSequences(id GroupID) (received, head uint64) {
 	g := d.findGroup(id)
-	return g.getQueuedSequence(), g.getView().head
+	return g.getQueuedSequence(), g.getView().Head
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
@@ -30,16 +31,18 @@ func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Chang
 	entries := []store.Change{encodeChange(accountKey, d.account.stored)}
 	for _, g := range d.getGroups() {
 		view, name := g.getView(), g.id.String()
-		entries = append(entries, encodeProgress(g.id, view.progress))
-		if view.membership != nil {
-			entries = append(entries, encodeChange(membershipPrefix+name, view.membership))
+		entries = append(entries, encodeProgress(g.id, view.Progress))
+		if view.Membership != nil {
+			entries = append(entries, encodeChange(membershipPrefix+name, view.Membership))
 		}
-		if state := g.state; state.mls != nil {
+		if state := g.secrets.secretState; state.mls != nil {
 			if err := saveTree(state.mls.Tree()); err != nil {
 				return nil, err
 			}
 			entries = append(entries, store.Change{Key: treeHashPrefix + name, Value: state.mls.Tree().Hash()},
-				encodeChange(statePrefix+name, &storepb.GroupState{MlsState: state.mls.MarshalState(), Proposals: state.proposals, SentMessages: state.sentMessages}))
+				encodeChange(statePrefix+name, &storepb.GroupState{
+					MlsState: state.mls.MarshalState(), Proposals: state.proposals, SentMessages: state.sentMessages,
+				}))
 		}
 	}
 	err = d.keyring.Clone().SaveChanges(func(records []virtualclient.Record) error {
@@ -54,7 +57,9 @@ func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Chang
 // RestoreCheckpoint returns the device of a checkpoint, disconnected and without a store. loadTree
 // returns the saved tree that has the given hash. A checkpoint is not a backup: restoring it twice
 // repeats the key generations of the messages sent in between.
-func RestoreCheckpoint(config Config, checkpoint []store.Change, loadTree func(config *mls.Config, hash []byte) (*mls.Tree, error)) (*Device, error) {
+func RestoreCheckpoint(
+	config Config, checkpoint []store.Change, loadTree func(config *mls.Config, hash []byte) (*mls.Tree, error),
+) (*Device, error) {
 	if config.Store != nil {
 		return nil, fmt.Errorf("%w: a checkpoint needs Config.Store to be nil", ErrInvalidArgument)
 	}
@@ -68,7 +73,7 @@ func RestoreCheckpoint(config Config, checkpoint []store.Change, loadTree func(c
 	}
 	for _, g := range d.getGroups() {
 		// Unlike a backup, a checkpoint is the device's last state.
-		g.view.isUnverified = false
+		g.handleEvent(groupstate.HeadVerified{})
 		if err := g.restoreState(source, loadTree); err != nil {
 			return nil, fmt.Errorf("%w: group %s: %w", ErrStorage, g.id, err)
 		}
@@ -87,7 +92,7 @@ func (g *group) restoreState(source store.Store, loadTree func(*mls.Config, []by
 	if err := cmp.Or(err, treeErr, stored.UnmarshalVT(value)); err != nil {
 		return err
 	}
-	g.state = groupState{proposals: stored.Proposals, sentMessages: stored.SentMessages}
-	g.state.mls, err = mls.LoadGroup(g.device.mlsConfig, stored.MlsState, tree)
+	g.secrets.secretState = secretState{proposals: stored.Proposals, sentMessages: stored.SentMessages}
+	g.secrets.mls, err = mls.LoadGroup(g.device.mlsConfig, stored.MlsState, tree)
 	return err
 }

@@ -1,24 +1,29 @@
 package deviceengine
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
 
 // serviceClock is the service's wall clock: its time at the latest authentication plus the monotonic
-// time since. Every lifetime, stored due time and deletion uses it, because the device's own wall
+// time since. Every lifetime and stored due time uses it, because the device's own wall
 // clock may be wrong by any amount. A delayed response or a suspension can only make it late.
 type serviceClock struct {
 	sample atomic.Pointer[clockSample]
 }
 
-type clockSample struct{ serviceTime, localTime time.Time }
+type clockSample struct{ serviceTime, retentionTime, localTime time.Time }
 
-// setTime ignores zero, which a node that does not report its time sends.
-func (c *serviceClock) setTime(unixMs int64) {
-	if unixMs != 0 {
-		c.sample.Store(&clockSample{time.UnixMilli(unixMs), time.Now()})
+// setTime ignores zero, which a node that does not report its time sends. Only an active device gets
+// retentionClockMs, and the reply from before its enrolment may be handled last.
+func (c *serviceClock) setTime(unixMs, retentionClockMs int64) {
+	if unixMs == 0 {
+		return
+	} else if retentionClockMs == 0 && c.isSet() {
+		retentionClockMs = c.readRetentionTime().UnixMilli()
 	}
+	c.sample.Store(&clockSample{time.UnixMilli(unixMs), time.UnixMilli(cmp.Or(retentionClockMs, unixMs)), time.Now()})
 }
 
 func (c *serviceClock) isSet() bool { return c.sample.Load() != nil }
@@ -27,6 +32,15 @@ func (c *serviceClock) isSet() bool { return c.sample.Load() != nil }
 func (c *serviceClock) readTime() time.Time {
 	if sample := c.sample.Load(); sample != nil {
 		return sample.serviceTime.Add(time.Since(sample.localTime))
+	}
+	return time.Now()
+}
+
+// readRetentionTime is readTime for AuthenticateResponse.retention_clock_ms. Every deletion uses it, because one
+// node's wall clock may be wrong too.
+func (c *serviceClock) readRetentionTime() time.Time {
+	if sample := c.sample.Load(); sample != nil {
+		return sample.retentionTime.Add(time.Since(sample.localTime))
 	}
 	return time.Now()
 }

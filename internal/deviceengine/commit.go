@@ -13,6 +13,8 @@ import (
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
+	"korvel.example/korvel/internal/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -42,17 +44,22 @@ type commitPlan struct {
 	remove    []string
 	replace   []replacement
 	needsPath bool
+	// authenticatedData requires needsPath.
+	authenticatedData []byte
 	// isObsolete, if set, cancels the commit when another one has had its effect.
-	isObsolete func(groupView) bool
-	// isLeafUpdate marks a plan of updateLeaf.
-	isLeafUpdate bool
-	// onlyEndsEpoch marks a plan of planEpochEnd.
-	onlyEndsEpoch bool
+	isObsolete func(groupstate.State) bool
+	// leafUpdates is nil unless the plan is that of updateLeaf.
+	leafUpdates *leafUpdates
+	// edit is nil unless the plan is that of commitEdit.
+	edit *pendingEdit
+	// onlyEndsEpoch marks a plan that any member's commit makes obsolete. A message waits for it, unless isMaintenance
+	// is set.
+	onlyEndsEpoch, isMaintenance bool
 }
 
 // planEpochEnd returns a plan that any member's commit in epoch makes obsolete.
 func planEpochEnd(epoch uint64) commitPlan {
-	return commitPlan{onlyEndsEpoch: true, isObsolete: func(view groupView) bool { return view.epoch > epoch }}
+	return commitPlan{onlyEndsEpoch: true, isObsolete: func(view groupstate.State) bool { return view.Epoch > epoch }}
 }
 
 // canPropose reports that an Update proposal in another member's commit has the effect of p.
@@ -84,6 +91,8 @@ type submission struct {
 	operation     *virtualclient.Operation
 	heldProposals [][]byte
 	proposal      *ownProposal
+	// servesOtherUser marks a commit that refreshes or evicts the leaf of another user.
+	servesOtherUser bool
 	// baseSequence is the log position of the state from which the message was built.
 	baseSequence uint64
 	// revocationCount is that of the new own leaf.
@@ -123,13 +132,15 @@ func (g *group) acquireUnlessObsolete(ctx context.Context, commitTurn *semaphore
 }
 
 // submitUntilAccepted is commit without commitTurn. prepareState precedes each attempt.
-func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepareState func(context.Context) error) (Position, error) {
+func (g *group) submitUntilAccepted(
+	ctx context.Context, plan commitPlan, prepareState func(context.Context) error,
+) (Position, error) {
 	defer g.schedule()
 	var result attemptResult
 	var proposals []*ownProposal
 	for attemptCount := 1; ; attemptCount++ {
 		ctx := ctx
-		if result.conflict != nil || plan.onlyEndsEpoch {
+		if result.conflict != nil || plan.onlyEndsEpoch && !plan.isMaintenance {
 			ctx = withConflict(ctx)
 		}
 		if result.conflict.GetReservedMs() > 0 {
@@ -141,11 +152,11 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 		}
 		for _, proposal := range proposals {
 			if position := proposal.position.Load(); position != nil {
-				g.recordLeafUpdate(plan, *position, proposal.updateCallCount)
+				plan.leafUpdates.recordAcceptance(*position, proposal.updateCallCount)
 				return *position, nil
 			}
 		}
-		updateCallCount := g.updateCallCount.Load()
+		updateCallCount := plan.leafUpdates.getCallCount()
 		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
 			result.proposal.updateCallCount = updateCallCount
 			proposals = append(proposals, result.proposal)
@@ -161,7 +172,7 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 		if result.accepted.Sequence != 0 {
 			// The commit is accepted whatever happens here, and followLog repeats a failed catch-up.
 			_ = g.catchUp(ctx)
-			g.recordLeafUpdate(plan, result.accepted, updateCallCount)
+			plan.leafUpdates.recordAcceptance(result.accepted, updateCallCount)
 			return result.accepted, nil
 		}
 		if err := backoff.Sleep(ctx, computeConflictDelay(result.conflict, attemptCount)); err != nil {
@@ -170,7 +181,7 @@ func (g *group) submitUntilAccepted(ctx context.Context, plan commitPlan, prepar
 	}
 }
 
-// withRetryPriority marks an attempt that may hold a reservation, for which other members wait.
+// withRetryPriority marks an attempt that may hold a commit lease, for which other members wait.
 func withRetryPriority(ctx context.Context) context.Context {
 	return transport.WithPriority(withPriority(ctx, priorityRetry))
 }
@@ -200,14 +211,18 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 			prepared, err = t.prepareHandshake(plan, conflict, generation)
 			return err
 		})
+		if err == nil && prepared.servesOtherUser {
+			g.device.config.Hooks.delayInvitedRequest(ctx, conflict.SizeVT()+prepared.request.SizeVT())
+		}
 		if err == nil {
 			result, err = g.submit(ctx, prepared)
 		}
 		return err
 	}
 	a, view := g.device.account, g.getView()
-	onlyAdds := len(plan.add) > 0 && len(plan.remove) == 0 && !plan.needsPath
-	if onlyAdds && view.repairTime == 0 && view.revocationCount >= a.revocationCount.Load() {
+	onlyAdds := len(plan.add) > 0 && len(plan.remove) == 0 && !plan.needsPath &&
+		len(conflict.GetProposals()) == 0 && !slices.ContainsFunc(conflict.GetChanges(), pendingchange.HasRemoval)
+	if onlyAdds && view.RepairTime == 0 && view.RevocationCount >= a.revocationCount.Load() {
 		if err = attempt(generation{}); hasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
 			err = a.sync(ctx)
 		}
@@ -223,11 +238,11 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 // revalidatePlan applies the records that arrived during the wait for a CPU slot, which would make the
 // commit lose. It returns errStateChanged if plan is then impossible or obsolete.
 func (t *transaction) revalidatePlan(plan commitPlan) error {
-	if err := t.applyQueuedRecords(0); err != nil || t.status != statusActive {
+	if err := t.applyQueuedRecords(0); err != nil || !t.IsActive() {
 		return errStateChanged
 	}
 	view := t.group.getView()
-	if view.progress = t.progress; plan.isObsolete != nil && plan.isObsolete(view) {
+	if view.Progress = t.Progress; plan.isObsolete != nil && plan.isObsolete(view) {
 		return errStateChanged
 	}
 	return nil
@@ -236,35 +251,39 @@ func (t *transaction) revalidatePlan(plan commitPlan) error {
 // prepareHandshake builds the commit of plan, without a path if generation is zero, or the Update
 // proposal that conflict asks for.
 func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Conflict, generation generation) (*submission, error) {
-	if generation.EpochID != nil && generation.credentialEpoch < t.credentialEpoch {
+	if generation.EpochID != nil && generation.credentialEpoch < t.CredentialEpoch {
 		return nil, errAccountBehind
 	}
-	if conflict.GetEpoch() != t.epoch {
+	if conflict.GetEpoch() != t.Epoch {
 		conflict = nil
 	}
-	if conflict.GetSubmitProposal() && (plan.canPropose() || generation.revocationCount > t.revocationCount) {
+	if conflict.GetSubmitProposal() && plan.canPropose() {
 		return t.prepareUpdateProposal(generation)
 	}
-	held := t.tagHeldProposals(conflict.GetProposals())
-	options, err := t.buildCommitOptions(plan, held)
+	held := t.verifyHeldProposals(conflict.GetProposals())
+	options, err := t.buildCommitOptions(plan, held, conflict.GetChanges())
 	if err != nil {
 		return nil, err
 	}
 	committed, err := t.createCommit(options, generation)
-	if err != nil && len(held) > 0 {
-		// Held proposals can be valid alone and invalid together. Nothing was sent.
+	if err != nil && len(held)+len(conflict.GetChanges()) > 0 {
+		// Held proposals and changes can be valid alone and invalid together. Nothing was sent.
 		return t.prepareHandshake(plan, nil, generation)
 	} else if err != nil {
 		return nil, err
 	}
-	prepared := newCommitSubmission(committed, t.sequence, generation)
+	prepared := newCommitSubmission(committed, t.Sequence, generation)
 	if prepared.request.GetCommit().AbridgedSignature, err = t.signAbridgedCommit(committed.CommitResult); err != nil {
 		return nil, err
 	}
-	prepared.baseSequence = t.sequence
+	if prepared.request.GetCommit().PendingChange, err = t.signEdit(plan); err != nil {
+		return nil, err
+	}
+	prepared.request.GetCommit().RoundTripMs = t.group.device.getRoundTripMs()
+	prepared.baseSequence, prepared.servesOtherUser = t.Sequence, servesOtherUser(committed.Summary)
 	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
 	prepared.request.GetCommit().OnlyEndsEpoch = plan.onlyEndsEpoch
-	prepared.request.GetCommit().MembershipTags = listMembershipTags(options.References)
+	prepared.request.GetCommit().ConfirmsEpoch = !t.Repair.IsPending()
 	t.pendingCommit = &pendingCommit{prepared.observation.Commit, committed.Group, committed.Summary, committed.Operation}
 	return prepared, nil
 }
@@ -280,7 +299,10 @@ func (t *transaction) createCommit(options mls.CommitOptions, generation generat
 	return &virtualclient.Committed{CommitResult: result}, err
 }
 
-func (t *transaction) buildCommitOptions(plan commitPlan, held [][]byte) (options mls.CommitOptions, err error) {
+func (t *transaction) buildCommitOptions(
+	plan commitPlan, held [][]byte, offered []*korvelv1.OfferedChange,
+) (options mls.CommitOptions, err error) {
+	options.AuthenticatedData = plan.authenticatedData
 	var removed []mls.LeafIndex
 	if options.Proposals, removed, err = t.proposeReplacements(plan.replace); err != nil {
 		return options, err
@@ -303,6 +325,7 @@ func (t *transaction) buildCommitOptions(plan commitPlan, held [][]byte) (option
 		}
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(keyPackage))
 	}
+	removed = append(removed, t.carryEdits(&options, plan, offered)...)
 	options.References, err = t.selectProposals(slices.Concat(t.proposals, held), removed)
 	return options, err
 }
@@ -333,12 +356,12 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 	}
 	proposal := &ownProposal{body: proposed.Message.Marshal(), operation: proposed.Operation}
 	t.proposed = append(slices.Clip(t.proposed), proposal)
-	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.sequence}
+	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.Sequence}
 	return &submission{
 		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
-		observation:     Observation{Epoch: t.epoch, Commit: request.Proposal},
+		observation:     Observation{Epoch: t.Epoch, Commit: request.Proposal},
 		proposal:        proposal,
-		baseSequence:    t.sequence,
+		baseSequence:    t.Sequence,
 		revocationCount: generation.revocationCount,
 	}, nil
 }
@@ -370,7 +393,10 @@ func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint6
 func (g *group) observeAttempt(prepared *submission) Observation {
 	attempt := prepared.observation
 	attempt.Kind, attempt.Group, attempt.Sender = ObservedCommitAttempt, g.id, g.device.User()
-	attempt.Refresh = g.getView().isStale(prepared.revocationCount)
+	attempt.Refresh = g.getView().IsStale(prepared.revocationCount)
+	if operation := prepared.operation; operation != nil {
+		attempt.EpochID, attempt.OperationType, attempt.Generation = operation.EpochID, uint8(operation.Type), operation.Generation
+	}
 	g.device.observe(attempt)
 	return attempt
 }
@@ -393,15 +419,17 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 		g.enqueue(conflict.GetHeadSequence(), conflict.GetRecords()...)
 		return attemptResult{conflict: conflict, proposal: prepared.proposal}, nil
 	}
-	g.updateView(func(view *groupView) {
-		view.acceptedCount = max(view.acceptedCount, prepared.revocationCount)
-		if attempt.External {
-			view.resyncSequence = max(view.resyncSequence, reply.Sequence)
-		}
-	})
+	accepted := groupstate.CommitAccepted{RevocationCount: prepared.revocationCount}
+	if attempt.External {
+		accepted.ResyncSequence = reply.Sequence
+	}
+	g.handleEvent(accepted)
 	record := &korvelv1.Record{
 		Sequence: reply.Sequence, Kind: korvelv1.Record_COMMIT, Epoch: attempt.Epoch, User: d.User(), Body: attempt.Commit,
 		Proposals: prepared.heldProposals, UnixMs: d.clock.readTime().UnixMilli(),
+	}
+	if reply.NeedsAttestation {
+		g.requestAttestation(attempt.Epoch + 1)
 	}
 	g.enqueue(reply.Sequence, record)
 	return attemptResult{accepted: Position{reply.Sequence, attempt.Epoch}}, nil

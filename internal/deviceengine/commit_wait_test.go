@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 )
 
 // A Send that needs a new epoch makes such a commit, while an UpdateLeaf may hold commitTurn for many epochs.
@@ -17,9 +19,9 @@ func TestObsoleteCommitStopsWaitingForItsTurn(t *testing.T) {
 		if err := commitTurn.Acquire(ctx, 1); err != nil {
 			t.Fatal(err)
 		}
-		time.AfterFunc(time.Second, func() { g.updateView(func(view *groupView) { view.epoch++ }) })
-		_, err := g.commit(ctx, commitPlan{isObsolete: func(view groupView) bool { return view.epoch > 0 }})
-		if epoch := g.getView().epoch; err != nil || epoch != 1 {
+		time.AfterFunc(time.Second, func() { g.handleEvent(groupstate.ProgressStored{Progress: groupstate.Progress{Epoch: 1}}) })
+		_, err := g.commit(ctx, commitPlan{isObsolete: func(view groupstate.State) bool { return view.Epoch > 0 }})
+		if epoch := g.getView().Epoch; err != nil || epoch != 1 {
 			t.Errorf("commit returned error %v in epoch %d, expected nil in epoch 1", err, epoch)
 		}
 		if commitTurn.TryAcquire(1) {

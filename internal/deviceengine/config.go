@@ -35,12 +35,13 @@ type SignInFunc func(ctx context.Context, nonce string) (idToken string, err err
 
 // Config configures a Device. device.Config documents the fields.
 type Config struct {
-	User, Name string
-	Client     *transport.Client
-	Store      store.Store
-	SignIn     SignInFunc
-	Shared     *Shared
-	IssuerKeys []ed25519.PublicKey
+	User, Name       string
+	Client           *transport.Client
+	Store            store.Store
+	SignIn           SignInFunc
+	ShowRecoveryCode func(code string)
+	Shared           *Shared
+	IssuerKeys       []ed25519.PublicKey
 
 	KeyPackageCount      int
 	SelfUpdateInterval   time.Duration
@@ -127,7 +128,7 @@ type parsedCommit struct {
 	body        []byte
 	message     *mls.Message
 	changesOnce sync.Once
-	changes     []MemberChange
+	changes     []authoredChanges
 }
 
 // getCommitSlot returns the cache slot of the commit body, or nil if it has none.

@@ -3,39 +3,63 @@ package deviceengine
 import (
 	"context"
 	"errors"
-	"time"
+	"sync/atomic"
 
 	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// depositRefusalTimeout bounds the time for which an exhausted quota delays the reading of a group.
-const depositRefusalTimeout = 10 * time.Second
-
 // errDepositPending asks for supplyPendingDeposit before the next record is applied.
 var errDepositPending = errors.New("device: a deposit must precede the decryption of the record")
 
+// escrowState is the part of a group's state that serves its evicted users.
+type escrowState struct {
+	// needsAttestation is set from an own commit, which started lastOwnEpoch, until attestationTask is scheduled.
+	needsAttestation atomic.Bool
+	attestationTask  task
+	lastOwnEpoch     atomic.Uint64
+	// lastDepositCheck is the latest record for which supplyPendingDeposit has succeeded.
+	lastDepositCheck atomic.Pointer[Position]
+
+	// group.secrets.mutex guards the rest. lastChangeEpoch follows the latest commit that affected an eviction.
+	lastChangeEpoch uint64
+	// encodedEvictions replaces the row of updateEvictions on a device without a store.
+	encodedEvictions []byte
+}
+
 // submitDeposit lets the evicted users read the messages of epoch that the device has not decrypted (P7).
 func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *korvelv1.EscrowRecipients) error {
-	var messageKeys []byte
-	var isAdmitted []bool
-	err := g.updateActive(func(t *transaction) (err error) {
-		messageKeys, err = t.mls.ExportMessageKeys(epoch)
-		if err == nil {
-			isAdmitted, err = t.admitEvictedUsers(epoch, recipients.GetUsers())
-		}
+	var users []string
+	for _, user := range recipients.GetUsers() {
+		users = append(users, user.User)
+	}
+	verifier := &evictionVerifier{group: g, epoch: epoch}
+	evictions, err := verifier.verifyUsers(ctx, users)
+	if err != nil {
 		return err
-	})
+	}
+	messageKeys, err := verifier.state.ExportMessageKeys(epoch)
+	if err == nil {
+		err = g.updateActive(func(t *transaction) error { return t.reportRecipients(evictions) })
+	}
 	if err == nil {
 		err = g.device.writer.Flush(ctx) // The event is durable before the keys leave.
 	}
 	if err != nil {
 		return err
 	}
+	signingKeys := make([][]byte, len(users))
+	for index, user := range users {
+		signingKeys[index] = evictions[user].GetSigningKey()
+	}
 	body := &korvelv1.Request_DepositEscrow{}
-	err = g.device.config.Shared.limiter.run(ctx, func() (err error) {
-		body.DepositEscrow, err = escrow.EncryptDepositForUsers(g.id[:], epoch, messageKeys, recipients, isAdmitted)
+	err = g.device.config.Shared.limiter.run(ctx, func() error {
+		innerLayer, userKeys, err := escrow.EncryptForUsers(g.id[:], epoch, messageKeys, signingKeys)
+		if err == nil {
+			body.DepositEscrow, err = escrow.EncryptDeposit(g.id[:], epoch, innerLayer, recipients)
+			body.DepositEscrow.UserKeys = userKeys
+		}
 		return err
 	})
 	if err != nil {
@@ -55,26 +79,20 @@ func (g *group) supplyPendingDeposit(ctx context.Context) error {
 	}
 	record := records[0]
 	body := &korvelv1.Request_DepositEscrow{DepositEscrow: &korvelv1.DepositEscrowRequest{Epoch: record.Epoch}}
-	callCtx, cancel := context.WithTimeout(ctx, depositRefusalTimeout)
-	defer cancel()
-	_, err := g.call(callCtx, &korvelv1.Request{Body: body})
-	switch refusal, _ := errors.AsType[*korvelv1.Error](err); {
-	case refusal.GetCode() == korvelv1.Error_ESCROW_REQUIRED:
+	_, err := g.call(ctx, &korvelv1.Request{Body: body})
+	if refusal, _ := errors.AsType[*korvelv1.Error](err); refusal.GetCode() == korvelv1.Error_ESCROW_REQUIRED {
 		err = g.submitDeposit(ctx, record.Epoch, refusal.EscrowRecipients)
-	case refusal.GetIsByteQuota():
-		err = nil // The deposit is left to the other members.
-	case err != nil && callCtx.Err() != nil:
-		return context.Cause(ctx) // If that is nil, the caller repeats the call.
 	}
-	if err != nil && !isUnusable(err) && !isAnyError(err, errNotActive, mls.ErrWrongEpoch) {
+	// With ErrQuotaExceeded, the deposit is left to the other members.
+	if err != nil && !isUnusable(err) && !isAnyError(err, errNotActive, mls.ErrWrongEpoch, ErrQuotaExceeded) {
 		return err
 	}
-	g.lastDepositCheck.Store(&Position{Sequence: record.Sequence, Epoch: record.Epoch})
+	g.escrow.lastDepositCheck.Store(&Position{Sequence: record.Sequence, Epoch: record.Epoch})
 	return nil
 }
 
 func (g *group) isDepositPending(record *korvelv1.Record) bool {
-	checked := g.lastDepositCheck.Load()
+	checked := g.escrow.lastDepositCheck.Load()
 	return record.NeedsDeposit &&
 		(checked == nil || checked.Epoch != record.Epoch || isLaterIncarnation(record.Sequence, checked.Sequence))
 }

@@ -13,6 +13,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/internal/deviceengine/persist"
 	"korvel.example/korvel/internal/deviceengine/refresh"
 	"korvel.example/korvel/internal/deviceengine/storepb"
@@ -39,9 +40,10 @@ type Device struct {
 	writer     *persist.Writer
 	inbox      inbox
 	sendLog    sendLog
+	history    historyEvidence
 	refresher  refresher
 	stateCache stateCache
-	// repairChanged is broadcast when groupView.awaitsRepair of any group may have changed.
+	// repairChanged is broadcast when groupstate.State.AwaitsRepair of any group may have changed.
 	repairChanged signal
 
 	// ctx ends, with the cause that Err returns, when the device stops for good.
@@ -110,7 +112,8 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 	case stored.FormatVersion == 0 || stored.FormatVersion > storeFormatVersion:
 		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", ErrStorage, stored.FormatVersion, storeFormatVersion)
 	case len(stored.DeviceKeySeed) != ed25519.SeedSize:
-		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d", ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
+		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d",
+			ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
 	}
 	stored.FormatVersion = storeFormatVersion
 	return stored, nil
@@ -122,9 +125,11 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 		return nil, err
 	} else if len(stored.GetInnerGroup()) == 0 {
 		return nil, ErrNotEnrolled
+	} else if err := checkLockout(source); err != nil {
+		return nil, err
 	}
 	d := newDevice(config, stored)
-	if err := cmp.Or(d.account.load(source), d.loadGroups(source), d.inbox.load(source)); err != nil {
+	if err := cmp.Or(d.account.load(source), d.loadGroups(source), d.inbox.load(source), d.history.load(source)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	d.markEnrolled()
@@ -134,6 +139,7 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 func (d *Device) markEnrolled() {
 	d.account.revocationCount.Store(d.account.stored.RevocationCount)
 	d.refresher.reportAccount(refresh.AccountChanged{OwnCount: d.account.stored.RevocationCount}, nil)
+	d.history.setAccountSequence(d.account.stored.Sequence)
 	d.isEnrolled.Store(true)
 }
 
@@ -149,26 +155,29 @@ func (a *account) load(source store.Store) (err error) {
 }
 
 func (d *Device) loadGroups(source store.Store) error {
-	scan := func(prefix string, decode func(*groupView, []byte) error) error {
+	scan := func(prefix string, load func(*group, []byte) error) error {
 		return source.Scan(prefix, func(key string, value []byte) error {
 			id, err := ParseGroupID(strings.TrimPrefix(key, prefix))
 			if err != nil {
 				return err
 			}
-			view := &d.getOrAddGroup(id).view
-			err = decode(view, value)
-			view.head, view.isUnverified = max(view.sequence, view.membership.GetSequence()), true
-			return err
+			g := d.getOrAddGroup(id)
+			g.handleEvent(groupstate.Loaded{})
+			return load(g, value)
 		})
 	}
 	return cmp.Or(
-		scan(progressPrefix, func(view *groupView, value []byte) (err error) {
-			view.progress, err = decodeProgress(value)
+		scan(progressPrefix, func(g *group, value []byte) error {
+			var stored storepb.Progress
+			err := stored.UnmarshalVT(value)
+			g.handleEvent(groupstate.ProgressStored{Progress: groupstate.DecodeProgress(&stored)})
 			return err
 		}),
-		scan(membershipPrefix, func(view *groupView, value []byte) error {
-			view.membership = &korvelv1.Membership{}
-			return view.membership.UnmarshalVT(value)
+		scan(membershipPrefix, func(g *group, value []byte) error {
+			membership := &korvelv1.Membership{}
+			err := membership.UnmarshalVT(value)
+			g.handleEvent(groupstate.MembershipChanged{Membership: membership})
+			return err
 		}),
 	)
 }
@@ -194,6 +203,9 @@ func (d *Device) Err() error {
 
 // stop ends all network activity for good. It does not block.
 func (d *Device) stop(cause error) {
+	if !isAnyError(context.Cause(d.ctx), ErrRevoked, ErrDeactivated) {
+		d.saveLockout(cause)
+	}
 	d.cancel(cause)
 	if c := d.connection.Load(); c != nil {
 		go c.close(cause)

@@ -21,8 +21,9 @@ var (
 	ErrAlreadyMember      = errors.New("device: already a member of the group")
 	ErrKeyPackageRejected = errors.New("device: KeyPackage is stale, unknown or already used")
 	ErrNoKeyPackage       = errors.New("device: no KeyPackage is available")
-	ErrQuotaExceeded      = errors.New("device: the quota of memberships is exceeded")
+	ErrQuotaExceeded      = errors.New("device: a daily quota is exceeded")
 	ErrInvalidArgument    = errors.New("device: invalid argument")
+	ErrApprovalRequired   = errors.New("device: the recovery needs approval")
 	ErrUnknownLinkCode    = errors.New("device: no linking device matches the code")
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the
 	// Device; the store keeps its last consistent state.
@@ -38,6 +39,7 @@ var errorsByCode = map[korvelv1.Error_Code]error{
 	korvelv1.Error_TOO_LARGE:            ErrInvalidArgument,
 	korvelv1.Error_DEVICE_REVOKED:       ErrRevoked,
 	korvelv1.Error_ACCOUNT_DEACTIVATED:  ErrDeactivated,
+	korvelv1.Error_APPROVAL_REQUIRED:    ErrApprovalRequired,
 	korvelv1.Error_NOT_MEMBER:           ErrNotMember,
 	korvelv1.Error_KEY_PACKAGE_REJECTED: ErrKeyPackageRejected,
 	korvelv1.Error_NO_KEY_PACKAGE:       ErrNoKeyPackage,
@@ -53,6 +55,8 @@ func translateError(err error) error {
 	for _, cause := range causes {
 		if exported := errorsByCode[korvelv1.GetErrorCode(cause)]; exported != nil {
 			return fmt.Errorf("%w: %w", exported, err)
+		} else if refusal, _ := errors.AsType[*korvelv1.Error](cause); refusal.GetIsByteQuota() {
+			return fmt.Errorf("%w: %w", ErrQuotaExceeded, err)
 		}
 	}
 	return err

@@ -1,12 +1,10 @@
 package deviceengine_test
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
@@ -60,7 +58,8 @@ func TestDepositsAreRequestedTogetherAndABadOneIsAGap(t *testing.T) {
 	phone.Connect()
 	h.requireNoError(phone.SyncGroup(h.ctx, group))
 	if messageCount.Load() < epochCount-2 || messageCount.Load() == epochCount || gapCount.Load() != 2 {
-		t.Errorf("got %d messages and %d gaps, expected a gap for each of 2 corrupted deposits", messageCount.Load(), gapCount.Load())
+		t.Errorf("got %d messages and %d gaps, expected a gap for each of 2 corrupted deposits",
+			messageCount.Load(), gapCount.Load())
 	}
 	if count := depositCountAtFirstEvent.Load(); count != epochCount+1 {
 		t.Errorf("%d deposits had arrived at the first event, expected all %d", count, epochCount+1)
@@ -82,16 +81,12 @@ func TestDeviceLinkedDuringAnEvictionReadsTheLaterMessages(t *testing.T) {
 	h.requireTexts(replacement, group, "text")
 }
 
-var evictedCount = flag.Int("evicted-count", 0, "number of evicted users in TestMeasureSendsAmongEvictedUsers")
-
-func TestMeasureSendsAmongEvictedUsers(t *testing.T) {
-	if *evictedCount == 0 {
-		t.Skip("this measurement needs -evicted-count")
-	}
+func TestSeveralEvictedUsersReadEveryEpoch(t *testing.T) {
+	const evictedCount = 4
 	h := newHarness(t)
 	sender := h.enrolUser()
 	var laptops, phones []*fixture.Device
-	for index := range *evictedCount {
+	for index := range evictedCount {
 		laptops = append(laptops, h.enrolUser())
 		phones = append(phones, h.linkDevice(laptops[index]))
 	}
@@ -109,9 +104,7 @@ func TestMeasureSendsAmongEvictedUsers(t *testing.T) {
 	for range 5 {
 		h.requireSuccess(sender.UpdateLeaf(h.ctx, group))
 		for _, text := range []string{"first", "second"} {
-			start := time.Now()
 			h.requireSuccess(sender.Send(h.ctx, group, []byte(text)))
-			t.Logf("the %s message of an epoch took %v", text, time.Since(start))
 			expected = append(expected, text)
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -21,17 +21,17 @@ const (
 // followLog is the background work that joins the group and applies its log.
 func (g *group) followLog(ctx context.Context) (err error) {
 	for err == nil {
-		switch view := g.getView(); {
-		case len(g.getApplicableRecords()) > 0:
+		switch g.planBackgroundStep() {
+		case groupstate.StepApply:
 			if err = g.device.waitForOutputCapacity(ctx); err == nil {
 				err = g.applyQueue(withPriority(ctx, priorityMessages))
 			}
-		case view.needsFetch() && !g.isRefreshing.Load():
+		case groupstate.StepFetch:
 			err = g.fetchInBackground(ctx)
-		case view.needsJoin():
+		case groupstate.StepJoin:
 			err = g.device.runDeferred(ctx, g.join)
-		case view.needsRemoval():
-			if err = g.readLateMessages(ctx, view.getLatestRemoval()); err == nil {
+		case groupstate.StepApplyRemoval:
+			if err = g.readLateMessages(ctx, g.getView().GetLatestRemoval()); err == nil {
 				err = g.update((*transaction).applyIndexedRemoval)
 			}
 		default:
@@ -42,6 +42,12 @@ func (g *group) followLog(ctx context.Context) (err error) {
 	return err
 }
 
+func (g *group) planBackgroundStep() groupstate.Step {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.view.PlanBackgroundStep(g.queue.describe(g.view.Sequence))
+}
+
 func (g *group) fetchInBackground(ctx context.Context) error {
 	d := g.device
 	// Only followLog applies the records that arrive meanwhile, which may be those that fill the queues.
@@ -50,7 +56,7 @@ func (g *group) fetchInBackground(ctx context.Context) error {
 		return err
 	}
 	return d.runDeferred(ctx, func(ctx context.Context) error {
-		if !g.getView().needsFetch() || g.isRefreshing.Load() || len(g.getApplicableRecords()) > 0 || !d.hasQueueCapacity() {
+		if g.planBackgroundStep() != groupstate.StepFetch || !d.hasQueueCapacity() {
 			return nil
 		}
 		return g.obtainRecords(ctx)
@@ -66,50 +72,52 @@ func (d *Device) waitForOutputCapacity(ctx context.Context) error {
 }
 
 func (t *transaction) applyIndexedRemoval() error {
-	if view := t.group.getView(); view.needsRemoval() {
-		sequence := view.getLatestRemoval()
-		if t.status == statusRemoved {
+	if view := t.group.getView(); view.NeedsRemoval() {
+		sequence := view.GetLatestRemoval()
+		if t.IsRemoved() {
 			t.reportGap(sequence)
 			return nil
 		}
-		t.reportGap(sequence - 1)
-		t.reportLostJoin(view.membership)
-		t.dropState(statusRemoved, 0)
-		t.sequence = max(t.sequence, sequence)
-		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.sequence}, nil)
+		if view.Membership.GetJoinSequence() == 0 {
+			t.reportGap(sequence - 1)
+		} else { // Without a commit, the record at sequence can be a message.
+			t.reportGap(sequence)
+		}
+		t.reportLostJoin(view.Membership)
+		t.endMembership()
+		t.Sequence = max(t.Sequence, sequence)
+		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.Sequence}, nil)
 	}
 	return nil
 }
 
-// submitQueue has the queued records that continue the log applied in a CPU slot, with no goroutine
-// waiting for that. It returns false if followLog is needed instead or is already running.
-func (g *group) submitQueue() bool {
-	records, c := g.getApplicableRecords(), g.device.connection.Load()
-	if len(records) == 0 || c == nil || c.ctx.Err() != nil || g.followTask.requestCount.Load() > 0 {
-		return false
+// endMembershipAtCursor applies a removal without a commit that the account's index no longer shows, because the
+// user has been added or reinstated since. fetched is the response for cursor.
+func (g *group) endMembershipAtCursor(cursor uint64, fetched *korvelv1.FetchResponse) error {
+	if fetched.GetFollowsRemoval() {
+		g.handleEvent(groupstate.JoinReported{Sequence: fetched.FirstSequence})
+	} else if !fetched.GetIsRemoved() || fetched.HeadSequence != cursor {
+		return nil
 	}
-	level := priorityHandshakes
-	// Records that were not pushed may be messages, and are fetched only after the queue is applied.
-	isIncomplete := g.getView().head > records[len(records)-1].Sequence
-	if isIncomplete || slices.ContainsFunc(records, func(record *korvelv1.Record) bool { return record.Kind == korvelv1.Record_MESSAGE }) {
-		level = priorityMessages
+	g.handleEvent(groupstate.RemovalReported{Sequence: cursor})
+	err := g.updateActive((*transaction).applyIndexedRemoval)
+	if errors.Is(err, errNotActive) {
+		return nil
 	}
-	if bit := uint32(1) << level; g.submittedLevels.Or(bit)&bit == 0 {
-		g.device.config.Shared.limiter.submit(level, func() { g.applySubmittedQueue(c, bit) })
-	}
-	return true
+	return err
 }
 
-func (g *group) applySubmittedQueue(c *connection, levelBit uint32) {
+// applySubmittedQueue is the job of work, which runs in a CPU slot. It leaves any waiting to followLog.
+func (g *group) applySubmittedQueue(work groupstate.Actions) {
 	var err error
 	hasCapacity := g.device.inbox.hasCapacity() && g.device.writer.HasCapacity()
-	if hasCapacity && c.addWork() {
+	if c := g.device.connection.Load(); hasCapacity && c != nil && c.addWork() {
 		err = g.updateActive(func(t *transaction) error { return t.applyQueuedRecords(0) })
 		c.goroutines.Done()
 	}
-	g.submittedLevels.And(^levelBit)
+	g.handleEvent(groupstate.WorkEnded{Work: work})
 	if err != nil || !hasCapacity {
-		g.device.scheduleTask(&g.followTask, g.followLog)
+		g.handleEvent(groupstate.WorkRequested{Work: groupstate.Follow})
 	} else {
 		g.schedule()
 	}
@@ -131,7 +139,7 @@ func (g *group) applyQueue(ctx context.Context) error {
 		} else if !errors.Is(err, errAccountBehind) {
 			return err
 		}
-		checkedHead = g.getView().head
+		checkedHead = g.getView().Head
 		if err := g.device.account.syncEpochs(ctx); err != nil {
 			return err
 		}
@@ -143,7 +151,7 @@ func (t *transaction) applyQueuedRecords(checkedHead uint64) error {
 	for _, record := range records[:min(len(records), maxTransactionRecords)] {
 		if err := t.applyRecord(record, record.Sequence <= checkedHead); errors.Is(err, errCommitAbridged) {
 			return nil
-		} else if err != nil || t.status != statusActive {
+		} else if err != nil || !t.IsActive() {
 			return err
 		}
 	}
@@ -158,13 +166,15 @@ func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
 // fetchKnownRecords is fetchRecords for a caller that needs no current head, so the gateway may answer.
 // Concurrent callers share one response. It may return without a request, so the caller checks the view again.
 func (g *group) fetchKnownRecords(ctx context.Context) error {
-	if !g.isRefreshing.Load() { // A refresh waits for no other work.
-		if err := g.fetchMutex.lock(ctx); err != nil {
+	if view := g.getView(); !view.NeedsRecords() {
+		return nil
+	} else if !view.IsRefreshing() { // A refresh waits for no other work.
+		if err := g.logMutex.lock(ctx); err != nil {
 			return err
 		}
-		defer g.fetchMutex.unlock()
+		defer g.logMutex.unlock()
 	}
-	if len(g.getApplicableRecords()) > 0 || !g.getView().needsRecords() {
+	if len(g.getApplicableRecords()) > 0 || !g.getView().NeedsRecords() {
 		return nil
 	}
 	return g.sendFetch(ctx, &korvelv1.FetchRequest{MaxBytes: foregroundFetchBytes, AllowCached: true})
@@ -172,7 +182,7 @@ func (g *group) fetchKnownRecords(ctx context.Context) error {
 
 func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) error {
 	view := g.getView()
-	request.AfterSequence, request.MaxBytes = view.sequence, limitFetchBytes(ctx, request.MaxBytes)
+	request.AfterSequence, request.MaxBytes = view.Sequence, limitFetchBytes(ctx, request.MaxBytes)
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	isRefused := errors.Is(err, ErrNotMember)
 	if err != nil && !isRefused {
@@ -181,21 +191,27 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 	fetched := response.GetFetch()
 	records, lastMissing := fetched.GetRecords(), fetched.GetHeadSequence()
 	if len(records) > 0 {
-		if records[0].Sequence <= view.sequence {
-			return fmt.Errorf("%w: fetch after sequence %d returned sequence %d", errInvalidResponse, view.sequence, records[0].Sequence)
+		if records[0].Sequence <= view.Sequence {
+			return fmt.Errorf("%w: fetch after sequence %d returned sequence %d",
+				errInvalidResponse, view.Sequence, records[0].Sequence)
 		}
 		lastMissing = getPreviousSequence(records[0])
-	} else if entry := view.membership; entry.GetState() != korvelv1.Membership_MEMBER && entry.GetSequence() > max(lastMissing, view.sequence) {
+	} else if entry := view.Membership; entry.GetState() != korvelv1.Membership_MEMBER &&
+		entry.GetSequence() > lastMissing && entry.GetSequence() >= view.Sequence {
 		isRefused = true // A restore has ended the membership, so no record does.
 	}
-	if isRefused || lastMissing > view.sequence {
+	err = g.endMembershipAtCursor(view.Sequence, fetched)
+	if err != nil {
+		return err
+	}
+	if isRefused || lastMissing > view.Sequence {
 		err := g.updateActive(func(t *transaction) error {
-			if t.sequence != view.sequence {
+			if t.Sequence != view.Sequence {
 				return nil
 			}
 			t.reportGap(lastMissing)
-			if isRefused || len(records) == 0 && fetched.Epoch > t.epoch {
-				t.dropState(statusLost, 0)
+			if isRefused || len(records) == 0 && fetched.Epoch > t.Epoch {
+				t.loseSecrets(0)
 			}
 			return nil
 		})
@@ -204,29 +220,29 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 		}
 	}
 	if fetched.GetIsRemoved() {
-		g.updateView(func(view *groupView) { view.reportedRemoval = max(view.reportedRemoval, fetched.HeadSequence) })
+		g.handleEvent(groupstate.RemovalReported{Sequence: fetched.HeadSequence})
 	}
 	g.shareCommits(records)
-	g.enqueueWithoutLimit(fetched.GetHeadSequence(), records) // A restore makes the sequences jump.
-	if len(records) == 0 && !isRefused && lastMissing < view.head {
+	g.enqueueRecords(fetched.GetHeadSequence(), records, false) // A restore makes the sequences jump.
+	if len(records) == 0 && !isRefused && lastMissing < view.Head {
 		// Only the index shows that a restore has ended the membership, and view may precede that.
 		if err := g.device.account.sync(ctx); err != nil {
 			return err
-		} else if isLaterIncarnation(g.getView().membership.GetSequence(), view.membership.GetSequence()) {
+		} else if g.getView().Membership.GetSequence() > view.Membership.GetSequence() {
 			return g.sendFetch(ctx, request.CloneVT())
 		}
-		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", errInvalidResponse, g.id, lastMissing, view.head)
+		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", errInvalidResponse, g.id, lastMissing, view.Head)
 	}
 	return nil
 }
 
 // catchUp applies the log up to the head that is known now, or until the state is dropped.
 func (g *group) catchUp(ctx context.Context) (err error) {
-	target := g.getView().head
-	for view := g.getView(); err == nil && view.status == statusActive && view.sequence < target; view = g.getView() {
+	target := g.getView().Head
+	for view := g.getView(); err == nil && view.IsActive() && view.Sequence < target; view = g.getView() {
 		if len(g.getApplicableRecords()) > 0 {
 			err = g.applyQueue(ctx)
-		} else if g.getView().sequence == view.sequence {
+		} else if g.getView().Sequence == view.Sequence {
 			err = g.fetchKnownRecords(ctx)
 		}
 	}
@@ -244,50 +260,33 @@ func (g *group) ensureCurrentWithoutRepair(ctx context.Context) error {
 	return g.activateState(ctx, false)
 }
 
-func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) error {
-	var conflict *korvelv1.Conflict
-	for attemptCount := 0; ; attemptCount++ {
-		if err := g.join(ctx); err != nil {
-			return err
-		}
-		if err := g.catchUp(ctx); err != nil {
-			return err
-		}
-		if view := g.getView(); view.status == statusActive && view.needsRemoval() {
-			if err := g.update((*transaction).applyIndexedRemoval); err != nil {
-				return err
+func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) (err error) {
+	var window *sendWindow
+	for activation := (groupstate.Activation{MayAwaitRepair: mayAwaitRepair}); err == nil; {
+		switch activation.PlanStep(g.getView()) {
+		case groupstate.StepJoin:
+			err = g.join(ctx)
+		case groupstate.StepCatchUp:
+			err = g.catchUp(ctx)
+		case groupstate.StepApplyRemoval:
+			err = g.update((*transaction).applyIndexedRemoval)
+		case groupstate.StepAwaitRepair:
+			err = g.awaitRepair(ctx)
+		case groupstate.StepSyncAccount:
+			err = g.device.account.sync(ctx)
+		case groupstate.StepResync:
+			if window == nil {
+				window = g.openSendWindow()
+				defer g.closeSendWindow()
 			}
-		}
-		if view := g.getView(); mayAwaitRepair && view.awaitsRepair() {
-			if err := g.awaitRepair(ctx); err != nil {
-				return err
-			}
-			// Only a later malformed commit is a reason to wait again.
-			current := g.getView()
-			mayAwaitRepair = !current.awaitsRepair() || current.hasLockout && current.lockoutEpoch > view.lockoutEpoch
-			continue
-		} else if view.status == statusActive {
+			err = g.attemptSharedResync(ctx, window, activation.RetryCount)
+		case groupstate.StepRefuse:
+			return &missingLeafError{g.device.User(), g.id}
+		default:
 			return nil
-		} else if view.status == statusLost && view.needsJoin() {
-			continue
-		} else if view.status != statusLost && !view.isEvicted() {
-			if err := g.device.account.sync(ctx); err != nil {
-				return err
-			}
-			if view = g.getView(); view.needsJoin() {
-				continue
-			} else if !view.isMember() {
-				return &missingLeafError{g.device.User(), g.id}
-			}
-		}
-		if err := waitBeforeResync(ctx, conflict, attemptCount); err != nil {
-			return err
-		}
-		result, err := g.attemptResync(ctx)
-		if conflict = result.conflict; err != nil {
-			return err
 		}
 	}
+	return err
 }
 
 // sync is ensureCurrent for the service's head.
@@ -295,11 +294,11 @@ func (g *group) sync(ctx context.Context) error {
 	if err := g.join(ctx); err != nil {
 		return err
 	}
-	if g.getView().status == statusActive {
+	if g.getView().IsActive() {
 		if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
 			return err
 		}
 	}
-	g.updateView(func(view *groupView) { view.isUnverified = false })
+	g.handleEvent(groupstate.HeadVerified{})
 	return g.ensureCurrent(ctx)
 }

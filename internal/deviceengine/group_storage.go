@@ -1,12 +1,12 @@
 package deviceengine
 
 import (
-	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
 )
@@ -50,7 +50,7 @@ func (g *group) loadState() error {
 	if err := stored.UnmarshalVT(value); err != nil {
 		return err
 	}
-	state := groupState{proposals: stored.Proposals, sentMessages: stored.SentMessages}
+	state := secretState{proposals: stored.Proposals, sentMessages: stored.SentMessages}
 	var tree *mls.Tree
 	if len(stored.InlineTree) > 0 {
 		tree, err = mls.LoadTree(g.device.mlsConfig, stored.InlineTree)
@@ -67,7 +67,7 @@ func (g *group) loadState() error {
 			_, err := verifyServiceRemove(state.mls, body)
 			return err != nil && !isTransient(err)
 		})
-		g.state = state
+		g.secrets.secretState = state
 	}
 	return err
 }
@@ -100,15 +100,15 @@ type stateEncoder struct {
 	changes []store.Change
 }
 
-// encodeChanges returns the changes that store t. After writing a snapshot it clears t.groupState,
+// encodeChanges returns the changes that store t. After writing a snapshot it clears t.secretState,
 // so that the next use loads only the subtrees that it needs.
 func (t *transaction) encodeChanges() ([]store.Change, error) {
 	if t.group.device.writer == nil {
 		return nil, nil
 	}
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
-	e.changes = append(t.removalChanges, encodeProgress(t.group.id, t.progress))
-	if t.status != statusNew && t.group.getView().status == statusNew {
+	e.changes = append(t.removalChanges, encodeProgress(t.group.id, t.Progress))
+	if !t.IsNew() && t.group.getView().IsNew() {
 		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
 	}
 	e.encodeLostTree()
@@ -123,38 +123,13 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	if t.tree != nil {
 		e.stored.SnapshotBytes, e.stored.DeltaCounter = t.tree.snapshotBytes, t.tree.counter
 	} else if e.stored.SnapshotBytes > 0 {
-		t.groupState = groupState{}
+		t.secretState = secretState{}
 	}
 	return append(e.changes, encodeChange(statePrefix+name, &e.stored)), nil
 }
 
-func encodeProgress(id GroupID, p progress) store.Change {
-	var lockoutEpoch, unrepairedEpoch *uint64
-	if p.isUnrepaired {
-		unrepairedEpoch = &p.unrepairedEpoch
-	}
-	if p.hasLockout {
-		lockoutEpoch = &p.lockoutEpoch
-	}
-	return encodeChange(progressPrefix+id.String(), &storepb.Progress{
-		Status: uint32(p.status), Sequence: p.sequence, Epoch: p.epoch, RevocationCount: p.revocationCount,
-		CredentialEpoch: p.credentialEpoch, RepairUnixMs: p.repairTime, UpdateUnixMs: p.updateTime, MemberCount: p.memberCount,
-		LockoutEpoch: lockoutEpoch, JoinSequence: &p.joinSequence, LastEpochs: []byte(p.lastEpochs),
-		UnrepairedEpoch: unrepairedEpoch,
-	})
-}
-
-func decodeProgress(value []byte) (progress, error) {
-	var stored storepb.Progress
-	err := stored.UnmarshalVT(value)
-	return progress{
-		status: groupStatus(stored.Status), sequence: stored.Sequence, epoch: stored.Epoch, revocationCount: stored.RevocationCount,
-		credentialEpoch: stored.CredentialEpoch, repairTime: stored.RepairUnixMs, updateTime: stored.UpdateUnixMs, memberCount: stored.MemberCount,
-		lockoutEpoch: stored.GetLockoutEpoch(), hasLockout: stored.LockoutEpoch != nil,
-		unrepairedEpoch: stored.GetUnrepairedEpoch(), isUnrepaired: stored.UnrepairedEpoch != nil,
-		joinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence),
-		lastEpochs:   string(stored.LastEpochs),
-	}, err
+func encodeProgress(id GroupID, progress groupstate.Progress) store.Change {
+	return encodeChange(progressPrefix+id.String(), progress.Encode())
 }
 
 func (e *stateEncoder) encodeTree(tree *mls.Tree) error {

@@ -51,7 +51,7 @@ func (g *group) release() {
 	if g.callCount > 0 || g.isPermanent {
 		return
 	}
-	if view := g.getView(); view.status == statusNew && view.getLatestJoin() == 0 {
+	if view := g.getView(); view.IsNew() && view.GetLatestJoin() == 0 {
 		delete(d.groups, g.id)
 	}
 }

@@ -77,7 +77,7 @@ func (s *idempotentSend) useEntry(ctx context.Context, use func() error) error {
 }
 
 func (s *idempotentSend) saveEntry() {
-	s.stored.ExpiryUnixMs = s.device.clock.readTime().Add(idempotencyKeyLifetime).UnixMilli()
+	s.stored.ExpiryUnixMs = s.device.clock.readRetentionTime().Add(idempotencyKeyLifetime).UnixMilli()
 	s.device.getSendLogWriter().Enqueue([]store.Change{encodeChange(s.storeKey, &s.stored)})
 }
 
@@ -139,17 +139,18 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
 func (g *group) checkLostRecord(ctx context.Context, sequence uint64) (isLost bool, err error) {
 	request := &korvelv1.FetchRequest{AfterSequence: sequence - 1, MaxBytes: 1}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
-	records := response.GetFetch().GetRecords()
-	if len(records) == 0 {
+	fetched := response.GetFetch()
+	if records := fetched.GetRecords(); err != nil || len(records) > 0 && records[0].Sequence == sequence {
 		return false, err
 	}
-	return getPreviousSequence(records[0]) < sequence && sequence < records[0].Sequence ||
-		records[0].Kind == korvelv1.Record_CREATION, nil
+	// The restore may have lost the user's join too. The user then cannot read the RESTORE record, and the head is
+	// that of an earlier membership until the next join. Without a restore, the record has expired.
+	return fetched.GetHeadSequence() < sequence || isLaterIncarnation(fetched.GetHeadSequence(), sequence), nil
 }
 
 // cleanSendLog is the background work that deletes expired entries.
 func (d *Device) cleanSendLog(ctx context.Context) error {
-	return d.deleteExpiredSends(ctx, d.clock.readTime())
+	return d.deleteExpiredSends(ctx, d.clock.readRetentionTime())
 }
 
 // deleteExpiredSends scans the sendLog at most once in each sendLogCleanupInterval.

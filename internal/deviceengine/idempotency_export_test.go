@@ -9,3 +9,6 @@ import (
 func (d *Device) DeleteExpiredSends(ctx context.Context, now time.Time) error {
 	return d.deleteExpiredSends(ctx, now)
 }
+
+// CleanSendLog runs the cleanup of idempotency keys.
+func (d *Device) CleanSendLog(ctx context.Context) error { return d.cleanSendLog(ctx) }

@@ -69,7 +69,7 @@ func (d *Device) ImportGroup(
 		d.writer.Enqueue(change.changes)
 	}
 	err = change.changedGroups[0].update(func(t *transaction) error {
-		t.sequence = membership.Sequence
+		t.Join(membership.Sequence, 0, 0) // With epoch 0, the state counts as verified since the creation.
 		t.enterEpoch(state, ownLeaf, nil)
 		return nil
 	})
@@ -98,8 +98,8 @@ func (d *Device) VerifyImportedGroup(ctx context.Context, id GroupID) error {
 		return err
 	}
 	return g.updateActive(func(t *transaction) error {
-		if published.HeadSequence != t.sequence {
-			return fmt.Errorf("%w: head_sequence is %d, expected %d", errInvalidResponse, published.HeadSequence, t.sequence)
+		if published.HeadSequence != t.Sequence {
+			return fmt.Errorf("%w: head_sequence is %d, expected %d", errInvalidResponse, published.HeadSequence, t.Sequence)
 		}
 		return t.mls.Public().VerifyGroupInfo(info)
 	})

@@ -11,7 +11,6 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/backoff"
-	"korvel.example/korvel/internal/deviceengine/refresh"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -48,7 +47,7 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 }
 
 func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
-	id, previousCount := c.device.ID(), c.credential.RevocationCount
+	previousCount := c.credential.RevocationCount
 	if pending := c.pending[formatPendingKey(record.Body)]; pending != nil {
 		err := c.adoptTransition(pending, record)
 		if c.credential.RevocationCount > previousCount {
@@ -81,15 +80,8 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		return nil
 	case message.Public.Sender.Type == mls.SenderNewMemberCommit:
 		c.stored.OwesEpochs = true
-		return c.adoptTransition(transition, record)
 	}
-	if err = c.adoptTransition(transition, record); c.credential.RevocationCount > previousCount {
-		devices, _ := c.inner.Devices()
-		helpers := slices.DeleteFunc(devices, func(key ed25519.PublicKey) bool { return bytes.Equal(key, record.DeviceKey) })
-		index := slices.IndexFunc(helpers, func(key ed25519.PublicKey) bool { return bytes.Equal(key, id[:]) })
-		c.event.Share = refresh.Share{RevocationCount: c.credential.RevocationCount, Index: max(index, 0), HelperCount: len(helpers)}
-	}
-	return err
+	return c.adoptTransition(transition, record)
 }
 
 // adoptTransition enters the inner epoch that record started.
@@ -101,6 +93,12 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.getPublicKey())
 	if isTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
 		return err
+	} else if issued != nil && !a.holdsEscrowKey(issued) {
+		d.config.Logger.Warn("the credential has an unknown escrow key", "credential_epoch", issued.Epoch)
+		if a.credential == nil {
+			return fmt.Errorf("%w: the first credential has the unknown escrow key %x", errInvalidResponse, issued.EscrowKey)
+		}
+		issued = nil
 	}
 	if d.writer != nil {
 		encoded, err := transition.Inner.Marshal()
@@ -221,19 +219,20 @@ func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request 
 		if err != nil {
 			return err
 		}
-		request = buildInnerCommitRequest(transition)
+		request = buildInnerCommitRequest(transition, a.credential.GetEscrowKey())
 		return a.addPending(transition)
 	})
 	return request, err
 }
 
-func buildCredentialRequest(epoch *virtualclient.Epoch) *korvelv1.CredentialRequest {
-	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey()}
+func buildCredentialRequest(epoch *virtualclient.Epoch, escrowKey []byte) *korvelv1.CredentialRequest {
+	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey(), EscrowKey: escrowKey}
 }
 
-func buildInnerCommitRequest(transition *virtualclient.Transition) *korvelv1.InnerCommitRequest {
+func buildInnerCommitRequest(transition *virtualclient.Transition, escrowKey []byte) *korvelv1.InnerCommitRequest {
 	request := &korvelv1.InnerCommitRequest{
-		Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(), Credential: buildCredentialRequest(transition.Epoch),
+		Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(),
+		Credential: buildCredentialRequest(transition.Epoch, escrowKey),
 	}
 	if transition.Welcome != nil {
 		request.Welcome = (&mls.Message{Welcome: transition.Welcome}).Marshal()

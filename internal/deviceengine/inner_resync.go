@@ -65,10 +65,12 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	err = a.update(func() error {
 		known := a.inner.Group().Context()
 		if !bytes.Equal(known.GroupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch && !a.mayRollBackInnerGroup() {
-			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse, info.Context.Epoch, known.Epoch)
+			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse,
+				info.Context.Epoch, known.Epoch)
 		}
 		for _, device := range devices {
-			if device.State == korvelv1.Device_REVOKED && device.RevocationCount > a.credential.RevocationCount {
+			mayHaveLeaf := device.RevocationCount > a.credential.RevocationCount || a.mayRollBackInnerGroup()
+			if device.State == korvelv1.Device_REVOKED && mayHaveLeaf {
 				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
 			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.getPublicKey()) {
 				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
@@ -80,7 +82,8 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isAccepted, err := a.submitInnerCommit(ctx, buildInnerCommitRequest(transition))
+	escrowKey := readLocked(a, func() []byte { return a.credential.GetEscrowKey() })
+	isAccepted, err := a.submitInnerCommit(ctx, buildInnerCommitRequest(transition, escrowKey))
 	if !isAccepted {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()

@@ -28,7 +28,7 @@ func TestInvitedMemberFetchesACommitThatTheInvitationOvertook(t *testing.T) {
 		})
 	})
 	h.requireSuccess(laptop.UpdateLeaf(h.ctx, group))
-	phone := h.linkDevice(laptop, func(config *deviceengine.Config) { config.Hooks.DelegateRefreshes = true })
+	phone := h.linkDevice(laptop, withoutTakeover)
 	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
 	h.waitUntil("the invited member has sent a commit", hasCommitted.Load)
 }

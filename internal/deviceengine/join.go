@@ -9,12 +9,14 @@ import (
 	"hash/crc32"
 	"time"
 
+	"korvel.example/korvel/internal/deviceengine/groupstate"
+	"korvel.example/korvel/internal/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
-// firstUpdateDelay is the minimum time from a Welcome to the first self-update.
+// firstUpdateDelay is the minimum time from a leaf that has a KeyPackage's key to its update.
 const firstUpdateDelay = time.Minute
 
 // errUnusableJoin wraps the reason for which a join can never be followed.
@@ -38,28 +40,44 @@ type joinedState struct {
 	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
 	previousMemberSequence uint64
 	externalKey            []byte
-	// committer made the join at unixMs. Neither is known for a state that a sibling transferred.
-	committer string
-	unixMs    int64
+	// author made the join at unixMs. Neither is known for a state that a sibling transferred.
+	author string
+	unixMs int64
 	// evictionSequence is not zero if the join ends an eviction.
 	evictionSequence uint64
+	// unconfirmedEpoch is as in GetJoinResponse.
+	unconfirmedEpoch uint64
+	isWelcome        bool
 }
 
 // join follows the user's next Welcome, creation or external commit, if the group is not active.
-// If that is impossible it returns nil and leaves the group inactive.
+// If that is impossible it returns nil and leaves the group inactive. Calls share an attempt that starts after them.
 func (g *group) join(ctx context.Context) error {
-	if g.getView().status == statusActive {
+	if g.getView().IsActive() {
 		return nil
 	}
-	if err := g.joinMutex.lock(ctx); err != nil {
+	earlierJoins := g.startedJoins.Load()
+	if err := g.logMutex.lock(ctx); err != nil {
 		return err
 	}
-	defer g.joinMutex.unlock()
+	defer g.logMutex.unlock()
+	if g.completedJoin > earlierJoins {
+		return nil
+	}
+	number := g.startedJoins.Add(1)
+	err := g.attemptJoin(ctx)
+	if err == nil {
+		g.completedJoin = number
+	}
+	return err
+}
+
+func (g *group) attemptJoin(ctx context.Context) error {
 	if err := g.resumeImport(ctx); err != nil {
 		return err
 	}
 	view := g.getView()
-	if view.status == statusActive {
+	if view.IsActive() {
 		return nil
 	}
 	defer g.schedule()
@@ -68,7 +86,7 @@ func (g *group) join(ctx context.Context) error {
 		err = g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence))
 	}
 	if err == nil {
-		err = g.readEvictedPeriod(ctx, joined.evictionSequence, joined.sequence)
+		err = g.readEvictedPeriod(ctx, joined)
 	}
 	if err == nil {
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
@@ -77,32 +95,33 @@ func (g *group) join(ctx context.Context) error {
 	}
 	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
 	err = g.update(func(t *transaction) error {
-		if latest := view.getLatestJoin(); t.status == statusLost {
+		if latest := view.GetLatestJoin(); t.IsLost() {
 			t.recordMalformedWelcome(err)
-		} else if latest > 0 && latest >= t.sequence {
+		} else if latest > 0 && latest >= t.Sequence {
 			// The cursor stays, so the next gap also covers the memberships before this join (P7).
-			t.dropState(statusLost, 0)
+			t.loseSecrets(0)
 		}
 		return nil
 	})
-	g.updateView(func(current *groupView) { current.unusableJoin = view.getLatestJoin() })
+	g.handleEvent(groupstate.JoinFailed{Sequence: view.GetLatestJoin()})
 	return err
 }
 
 // isUnusable reports that join material is invalid, or that the service does not have it for this user.
 func isUnusable(err error) bool {
-	return errors.Is(err, errUnusableJoin) || hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
+	return errors.Is(err, errUnusableJoin) ||
+		hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
 }
 
 // findUsableJoin tries the earliest join that the device has missed, from which it can read the most
 // messages (P7), and then the latest.
-func (g *group) findUsableJoin(ctx context.Context, view groupView) (*joinedState, error) {
-	a, membership := g.device.account, view.membership
-	if membership != nil && view.needsJoin() && membership.JoinSequence == view.getLatestJoin() &&
+func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
+	a, membership := g.device.account, view.Membership
+	if membership != nil && view.NeedsJoin() && membership.JoinSequence == view.GetLatestJoin() &&
 		membership.RevocationCount < readLocked(a, func() uint64 { return a.stored.RecoveryCount }) {
 		return nil, fmt.Errorf("%w: it precedes the account's recovery", errUnusableJoin)
 	}
-	for minSequence := max(view.sequence, view.unusableJoin+1); ; minSequence = 0 {
+	for minSequence := max(view.Sequence, view.UnusableJoin+1); ; minSequence = 0 {
 		join, err := g.downloadJoin(ctx, view, minSequence)
 		if err != nil {
 			return nil, err
@@ -119,31 +138,24 @@ func (g *group) findUsableJoin(ctx context.Context, view groupView) (*joinedStat
 	}
 }
 
-func (g *group) downloadJoin(ctx context.Context, view groupView, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
+func (g *group) downloadJoin(ctx context.Context, view groupstate.State, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
 	// The tree comes with the reply, which saves a round trip, only if it is likely to be used.
-	needsTree := g.device.mlsConfig.Cache == nil && view.needsJoin() && !view.isStale(g.device.account.revocationCount.Load())
+	needsTree := g.device.mlsConfig.Cache == nil && view.NeedsJoin() && !view.IsStale(g.device.account.revocationCount.Load())
 	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree, MinSequence: minSequence}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
-	g.recordReportedJoin(response.GetJoin().GetLatestSequence())
+	g.handleEvent(groupstate.JoinReported{Sequence: response.GetJoin().GetLatestSequence()})
 	return response.GetJoin(), err
 }
 
-func (g *group) recordReportedJoin(sequence uint64) {
-	g.updateView(func(view *groupView) {
-		view.reportedJoin, view.head = max(view.reportedJoin, sequence), max(view.head, sequence)
-	})
-}
-
-func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+func (g *group) followJoin(ctx context.Context, view groupstate.State, join *korvelv1.GetJoinResponse) (*joinedState, error) {
 	epoch := join.GetTreeEpoch()
 	if join.GetKind() == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		epoch++
 	}
-	// The creation is the only join of epoch 0, and precedes every state that can be lost.
-	if join.GetSequence() < view.sequence || view.status != statusNew && epoch <= view.getSeenEpoch(join.GetSequence()) {
-		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", errUnusableJoin, epoch, view.epoch)
+	if !view.AcceptsJoin(join.GetSequence(), epoch) {
+		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", errUnusableJoin, epoch, view.Epoch)
 	}
-	if view.status != statusNew {
+	if !view.IsNew() {
 		if err := g.device.account.verifyIncarnation(ctx, join.GetSequence()); err != nil {
 			return nil, err
 		}
@@ -155,8 +167,8 @@ func (g *group) followJoin(ctx context.Context, view groupView, join *korvelv1.G
 	joined, err := follow(ctx, join)
 	if err == nil {
 		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
-		joined.committer, joined.unixMs = cmp.Or(joined.committer, g.device.User()), join.UnixMs
-		joined.evictionSequence = join.EvictionSequence
+		joined.author, joined.unixMs = cmp.Or(joined.author, g.device.User()), join.UnixMs
+		joined.evictionSequence, joined.unconfirmedEpoch = join.EvictionSequence, join.UnconfirmedEpoch
 	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && isSecretDefect(err) {
 		err = &malformedWelcomeError{err, epoch}
 	}
@@ -171,6 +183,9 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	welcome, err := g.device.keyring.OpenWelcome(message)
 	if err != nil {
 		return nil, markUnusable(err)
+	} else if !bytes.Equal(welcome.GroupInfo.ConfirmationTag, join.ConfirmationTag) {
+		// The tag is a MAC of the transcript hash, under a key of the epoch.
+		return nil, fmt.Errorf("%w: %w: the Welcome's is not the commit's", errUnusableJoin, mls.ErrConfirmationTag)
 	}
 	tree, err := g.obtainTree(ctx, &welcome.GroupInfo.Context, join.Tree)
 	if err != nil {
@@ -186,7 +201,9 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	if err != nil {
 		return nil, err
 	}
-	return &joinedState{Joined: *joined, committer: readCredential(signer.Credential).User}, nil
+	inviter := pendingchange.FindInviter(
+		joined.Group.Public(), korvelv1.GetIncarnation(join.Sequence), welcome.GroupInfo.Extensions, welcome.KeyPackageRef())
+	return &joinedState{Joined: *joined, author: cmp.Or(inviter, readCredential(signer.Credential).User), isWelcome: true}, nil
 }
 
 func parseWelcome(data []byte) (*mls.Welcome, error) {
@@ -285,25 +302,23 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	if err != nil {
 		return err
 	}
-	if t.status == statusLost {
+	if t.IsLost() {
 		t.reportGap(joined.sequence - 1)
 	} else {
 		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
 	}
-	t.sequence, t.hasLockout, t.lastEpochs = joined.sequence, false, ""
-	if joined.Group.Epoch() > 0 {
-		t.joinSequence = joined.sequence
-	}
+	t.Join(joined.sequence, joined.Group.Epoch(), joined.unconfirmedEpoch)
 	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
 	t.verifyExternalKey(joined.externalKey)
+	if joined.isWelcome { // Only another user can have made that commit (I3).
+		t.AddVerifiedEpoch(t.Epoch)
+	}
 	if joined.LastResort {
 		t.scheduleSelfUpdate(0, lastResortDelayPerMember)
-	} else if ownLeaf.Source == mls.LeafSourceKeyPackage {
-		t.scheduleSelfUpdate(min(firstUpdateDelay, t.group.device.config.SelfUpdateInterval), updateDelayPerMember)
 	}
-	t.addEvent(EventJoined, &korvelv1.Record{Sequence: t.sequence, Epoch: t.epoch, User: joined.committer, UnixMs: joined.unixMs}, nil)
+	t.addEvent(EventJoined, &korvelv1.Record{Sequence: t.Sequence, Epoch: t.Epoch, User: joined.author, UnixMs: joined.unixMs}, nil)
 	t.group.device.observe(Observation{
-		Kind: ObservedJoin, Group: t.group.id, Sequence: t.sequence, Epoch: t.epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
+		Kind: ObservedJoin, Group: t.group.id, Sequence: t.Sequence, Epoch: t.Epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
 	})
 	return nil
 }
@@ -320,7 +335,7 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 	defer g.release()
 	if err := g.submitCreation(ctx); err != nil {
 		return err
-	} else if view := g.getView(); isLaterIncarnation(view.sequence, view.credentialEpoch) {
+	} else if view := g.getView(); isLaterIncarnation(view.Sequence, view.CredentialEpoch) {
 		// A restore may have lost an earlier copy of the request, whose secrets a sibling has used and deleted.
 		return d.ResyncGroup(ctx, id)
 	}
@@ -329,11 +344,11 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 
 func (g *group) submitCreation(ctx context.Context) error {
 	d, id := g.device, g.id
-	if err := g.joinMutex.lock(ctx); err != nil {
+	if err := g.logMutex.lock(ctx); err != nil {
 		return err
 	}
-	defer g.joinMutex.unlock()
-	if g.getView().status != statusNew {
+	defer g.logMutex.unlock()
+	if !g.getView().IsNew() {
 		return fmt.Errorf("%w: group %s exists", ErrAlreadyMember, id)
 	}
 	defer g.schedule()
@@ -357,7 +372,7 @@ func (g *group) submitCreation(ctx context.Context) error {
 			return err
 		}
 		joined := &joinedState{
-			Joined: *created, sequence: response.GetCommit().GetSequence(), committer: d.User(), unixMs: d.clock.readTime().UnixMilli(),
+			Joined: *created, sequence: response.GetCommit().GetSequence(), author: d.User(), unixMs: d.clock.readTime().UnixMilli(),
 		}
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
 	})

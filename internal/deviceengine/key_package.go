@@ -52,7 +52,9 @@ func (d *Device) claimAfterUpload(ctx context.Context, user string, minCredentia
 }
 
 func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredentialEpoch uint64) (*KeyPackage, error) {
-	request := &korvelv1.ClaimKeyPackageRequest{User: user, ClaimId: generateRandomBytes(16), MinCredentialEpoch: minCredentialEpoch}
+	request := &korvelv1.ClaimKeyPackageRequest{
+		User: user, ClaimId: generateRandomBytes(16), MinCredentialEpoch: minCredentialEpoch,
+	}
 	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: request}})
 	if hasCode(err, korvelv1.Error_NOT_FOUND) {
 		err = fmt.Errorf("%w: %w", ErrNoKeyPackage, err)
@@ -73,7 +75,10 @@ func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredential
 	if owner.User != user {
 		return nil, fmt.Errorf("%w: KeyPackage is of user %q, expected %q", errInvalidResponse, owner.User, user)
 	}
-	return &KeyPackage{User: user, Data: data, Reference: parsed.Ref(), LastResort: parsed.IsLastResort(), RevocationCount: owner.RevocationCount}, nil
+	return &KeyPackage{
+		User: user, Data: data, Reference: parsed.Ref(),
+		LastResort: parsed.IsLastResort(), RevocationCount: owner.RevocationCount,
+	}, nil
 }
 
 // UploadKeyPackages adds count single-use KeyPackages to the user's pool.
@@ -86,7 +91,9 @@ func (d *Device) UploadKeyPackages(ctx context.Context, count int) error {
 
 func (d *Device) uploadKeyPackages(ctx context.Context, count int, includesLastResort bool) (err error) {
 	for err == nil && (count > 0 || includesLastResort) {
-		options := virtualclient.KeyPackageOptions{Count: min(count, korvelv1.MaxKeyPackagesPerUpload-1), LastResort: includesLastResort}
+		options := virtualclient.KeyPackageOptions{
+			Count: min(count, korvelv1.MaxKeyPackagesPerUpload-1), LastResort: includesLastResort,
+		}
 		count, includesLastResort = count-options.Count, false
 		err = d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
 			return d.uploadBatch(ctx, generation, options)
@@ -152,7 +159,8 @@ func (d *Device) fillPool(ctx context.Context) error {
 		if err != nil || !d.isPoolLow(availableCount, hasLastResort) {
 			return err
 		} else if delay == 0 || !hasLastResort {
-			return d.uploadKeyPackages(withPriority(ctx, priorityRetry), max(d.config.KeyPackageCount-int(availableCount), 0), !hasLastResort)
+			return d.uploadKeyPackages(withPriority(ctx, priorityRetry),
+				max(d.config.KeyPackageCount-int(availableCount), 0), !hasLastResort)
 		} else if err := backoff.Sleep(ctx, delay); err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// UploadShortLivedLastResort uploads a last-resort KeyPackage with mls.DefaultLifetime, as commit 169307f does.
+// UploadShortLivedLastResort uploads a last-resort KeyPackage with mls.DefaultLifetime, as release 0.1.0 does.
 func (d *Device) UploadShortLivedLastResort(ctx context.Context) error {
 	return d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
 		batch, err := d.keyring.CreateKeyPackages(generation.Generation, virtualclient.KeyPackageOptions{LastResort: true})

@@ -15,8 +15,6 @@ const (
 	// The shared queues take turns, so that a backlog in one neither delays another by its whole length
 	// nor starves. Handshakes get one turn in handshakeTurnInterval. See journal/load-generator.md.
 	handshakeTurnInterval = 32
-	// A turn takes one more job for every backlogPerExtraJob in the queue, up to maxJobsPerTurn.
-	backlogPerExtraJob, maxJobsPerTurn = 256, 8
 )
 
 // priority selects the queue of CPU work.
@@ -30,7 +28,7 @@ const (
 	priorityHandshakes
 	// priorityRefresh precedes all of the above.
 	priorityRefresh
-	// priorityRetry is for a commit that holds a reservation, which blocks other members' commits.
+	// priorityRetry is for a commit that holds a commit lease, which blocks other members' commits.
 	priorityRetry
 	priorityCount
 )
@@ -110,13 +108,10 @@ func (l *cpuLimiter) submit(level priority, job func()) {
 func (l *cpuLimiter) runJobs(job func()) {
 	for timeout := time.NewTimer(slotIdleTimeout); ; {
 		job()
-		for jobs := l.takeJobs(); len(jobs) > 0; jobs = l.takeJobs() {
+		for job = l.takeJob(); job != nil; job = l.takeJob() {
 			// Callers and the network run now, instead of after this goroutine's time slice.
 			runtime.Gosched()
-			for _, job := range jobs {
-				job()
-			}
-			clear(jobs)
+			job()
 		}
 		timeout.Reset(slotIdleTimeout)
 		select {
@@ -127,8 +122,8 @@ func (l *cpuLimiter) runJobs(job func()) {
 	}
 }
 
-// takeJobs returns the jobs of the next turn, or frees the caller's slot and returns none.
-func (l *cpuLimiter) takeJobs() []func() {
+// takeJob returns the job of the next turn, or frees the caller's slot and returns nil.
+func (l *cpuLimiter) takeJob() func() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.turnCount++
@@ -138,12 +133,9 @@ func (l *cpuLimiter) takeJobs() []func() {
 	}
 	for _, level := range [...]priority{priorityRetry, priorityRefresh, preferred, priorityNormal, priorityMessages, priorityHandshakes} {
 		if queue := l.jobs[level]; len(queue) > 0 && l.busySlotCount <= l.countSlots(level) {
-			count := 1
-			if level < priorityRefresh {
-				count = min(1+len(queue)/backlogPerExtraJob, maxJobsPerTurn)
-			}
-			l.jobs[level] = queue[count:]
-			return queue[:count]
+			job := queue[0]
+			queue[0], l.jobs[level] = nil, queue[1:]
+			return job
 		}
 	}
 	l.busySlotCount--

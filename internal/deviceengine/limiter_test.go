@@ -31,7 +31,7 @@ func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 	close(release)
 	jobs.Wait()
 	for level, maxIndex := range map[priority]int{
-		priorityRetry: 0, priorityRefresh: 1, priorityMessages: 3, priorityNormal: 2 + maxJobsPerTurn, priorityHandshakes: handshakeTurnInterval * maxJobsPerTurn,
+		priorityRetry: 0, priorityRefresh: 1, priorityMessages: 3, priorityNormal: 3, priorityHandshakes: handshakeTurnInterval,
 	} {
 		if index := slices.Index(order, level); index > maxIndex {
 			t.Errorf("the first job of priority %d ran at index %d, expected at most %d", level, index, maxIndex)
@@ -92,11 +92,12 @@ func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
 func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
 	for head, expected := range map[uint64]priority{1: priorityHandshakes, 2: priorityMessages} {
 		limiter := newCPULimiter(0)
-		g := &group{device: &Device{config: Config{Shared: &Shared{limiter: limiter}}}}
+		config := Config{Shared: &Shared{limiter: limiter}, Hooks: Hooks{DisableRefresh: true}}
+		g := newActiveGroup(&Device{clock: &serviceClock{}, config: config}, 0)
 		g.device.connection.Store(&connection{ctx: t.Context()})
-		g.view.status = statusActive
 		g.enqueue(head, &korvelv1.Record{Sequence: 1, Kind: korvelv1.Record_COMMIT})
-		if !g.submitQueue() || len(limiter.jobs[expected]) != 1 {
+		g.schedule()
+		if len(limiter.jobs[expected]) != 1 {
 			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
 		}
 	}

@@ -1,15 +1,11 @@
 package deviceengine
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/base32"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
@@ -18,22 +14,10 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-const (
-	// linkCodeBytes makes substituting another device key a 2^80 search.
-	linkCodeBytes     = 10
-	linkCodeBlockSize = 4
-	linkPollDelay     = 20 * time.Millisecond
-)
-
-var (
-	// The alphabet and the substitutions are Crockford's.
-	linkCodeEncoding   = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ")
-	linkCodeNormaliser = strings.NewReplacer("-", "", " ", "", "O", "0", "I", "1", "L", "1")
-)
+const linkPollDelay = 20 * time.Millisecond
 
 func computeLinkCode(user string, deviceKey []byte) string {
-	digest := sha256.Sum256(slices.Concat([]byte("korvel link code v1"), deviceKey, []byte(user)))
-	return linkCodeEncoding.EncodeToString(digest[:linkCodeBytes])
+	return korvelv1.FormatLinkCode(korvelv1.ComputeKeyFingerprint(user, deviceKey))
 }
 
 // Link is a new device that waits for a sibling's approval. Wait and Close must not overlap.
@@ -70,7 +54,9 @@ func (l *Link) register(ctx context.Context) error {
 		return err
 	}
 	_, err = d.callWithSignIn(ctx, korvelv1.SignIn_LINK, d.ID(), func(signIn *korvelv1.SignIn) *korvelv1.Request {
-		request := &korvelv1.RequestLinkRequest{SignIn: signIn, DeviceName: d.config.Name, KeyPackage: l.request.KeyPackage.Marshal()}
+		request := &korvelv1.RequestLinkRequest{
+			SignIn: signIn, DeviceName: d.config.Name, KeyPackage: l.request.KeyPackage.Marshal(), AcceptsEscrowKey: true,
+		}
 		return &korvelv1.Request{Body: &korvelv1.Request_RequestLink{RequestLink: request}}
 	})
 	return err
@@ -79,8 +65,7 @@ func (l *Link) register(ctx context.Context) error {
 // Code returns the text, also suitable for a QR code, to pass to ApproveLink on a sibling. It is a
 // fingerprint of this device's key and is not secret.
 func (l *Link) Code() string {
-	code := []byte(computeLinkCode(l.device.User(), l.device.getPublicKey()))
-	return string(bytes.Join(slices.Collect(slices.Chunk(code, linkCodeBlockSize)), []byte("-")))
+	return computeLinkCode(l.device.User(), l.device.getPublicKey())
 }
 
 // Close abandons the link. It does nothing after Wait has returned the Device.
@@ -125,11 +110,12 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		transfer = &virtualclient.Transfer{}
 	} else if snapshotSequence, size := binary.Uvarint(transfer.ApplicationData); size > 0 {
 		sequence = min(sequence, snapshotSequence)
+		d.account.adoptRetiredSigningSeeds(transfer.ApplicationData[size:])
 	}
 	d.keyring.ApplyTransfer(transfer)
-	// Holding joinMutex keeps a group from resyncing before its state is imported.
+	// Holding logMutex keeps a group from resyncing before its state is imported.
 	for _, transferred := range transfer.Groups {
-		if len(transferred.GroupID) != len(GroupID{}) || d.getOrAddGroup(GroupID(transferred.GroupID)).joinMutex.tryLock() != nil {
+		if len(transferred.GroupID) != len(GroupID{}) || d.getOrAddGroup(GroupID(transferred.GroupID)).logMutex.tryLock() != nil {
 			return fmt.Errorf("%w: invalid or repeated group ID %x", virtualclient.ErrMalformed, transferred.GroupID)
 		}
 		d.findGroup(GroupID(transferred.GroupID)).saveTransferredState(transferred)
@@ -139,7 +125,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 	}
 	err = runParallel(ctx, len(transfer.Groups), maxParallelCalls, func(ctx context.Context, index int) error {
 		g := d.findGroup(GroupID(transfer.Groups[index].GroupID))
-		defer g.joinMutex.unlock()
+		defer g.logMutex.unlock()
 		defer g.schedule()
 		return g.importState(ctx, transfer.Groups[index])
 	})
@@ -155,18 +141,25 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	if err != nil {
 		return ID{}, err
 	}
-	if err := d.endEvictions(ctx); err != nil {
-		return ID{}, err
+	for err = errEvictable; errors.Is(err, errEvictable); {
+		err = d.transferGroups(ctx, keyPackage)
 	}
-	minEpochs, err := d.shrinkTransfer(ctx)
 	if err != nil {
-		return ID{}, err
-	}
-	if err := d.account.addDevice(ctx, keyPackage, minEpochs); err != nil {
 		return ID{}, err
 	}
 	// The new device could not send from a leaf of the old last-resort package without a commit.
 	return ID(keyPackage.Leaf.SignatureKey), d.fillPool(ctx)
+}
+
+func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage) error {
+	if err := d.endEvictions(ctx); err != nil {
+		return err
+	}
+	minEpochs, err := d.shrinkTransfer(ctx)
+	if err != nil {
+		return err
+	}
+	return d.account.addDevice(ctx, keyPackage, minEpochs)
 }
 
 func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
@@ -193,10 +186,11 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 	if err != nil {
 		return nil, err
 	}
-	normalised := linkCodeNormaliser.Replace(strings.ToUpper(strings.TrimSpace(code)))
+	normalised := korvelv1.NormaliseCode(code)
 	for _, device := range devices {
 		keyPackage, err := mls.ParseKeyPackage(device.KeyPackage)
-		if err == nil && device.State == korvelv1.Device_LINKING && computeLinkCode(d.User(), keyPackage.Leaf.SignatureKey) == normalised {
+		if err == nil && device.State == korvelv1.Device_LINKING &&
+			computeLinkCode(d.User(), keyPackage.Leaf.SignatureKey) == normalised {
 			return keyPackage, nil
 		}
 	}
@@ -211,8 +205,11 @@ func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, m
 	}
 	a.mutex.Lock()
 	inner, transfer := a.inner, a.device.keyring.BeginTransfer()
-	transfer.ApplicationData = binary.AppendUvarint(nil, a.stored.Sequence)
+	transfer.ApplicationData = append(binary.AppendUvarint(nil, a.stored.Sequence), a.stored.RetiredSigningSeeds...)
 	a.mutex.Unlock()
+	if slices.ContainsFunc(a.device.getGroups(), (*group).isEvictable) {
+		return errEvictable
+	}
 	if _, err := a.device.exportGroups(transfer, minEpochs); err != nil {
 		return err
 	}

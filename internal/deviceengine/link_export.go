@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/deviceengine/storepb"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -25,18 +24,19 @@ func (d *Device) exportGroups(transfer *virtualclient.Transfer, minEpochs map[Gr
 			return nil, err
 		}
 		err = g.update(func(t *transaction) error {
-			cursor := &storepb.TransferredGroup{Sequence: t.sequence, Proposals: t.proposals, IsRemoved: t.status == statusRemoved}
-			if t.status == statusActive {
+			cursor := &storepb.TransferredGroup{Sequence: t.Sequence, Proposals: t.proposals, IsRemoved: t.IsRemoved()}
+			if t.IsActive() {
 				cursor.PastEpochs = t.mls.MarshalPastEpochs(minEpochs[g.id])
 			}
 			if len(cursor.PastEpochs) > 0 {
 				pastEpochBytes[g.id] = len(cursor.PastEpochs)
 			}
 			cursor.SeenRemovals = seenRemovals
+			cursor.UnrepairedEpoch, cursor.UnconfirmedEpoch = t.Repair.UnrepairedEpoch, t.Repair.UnconfirmedEpoch
 			encoded, err := cursor.MarshalVT()
-			if t.status == statusActive {
+			if t.IsActive() {
 				transfer.AddGroup(t.mls, encoded)
-			} else if t.status != statusNew {
+			} else if !t.IsNew() {
 				transfer.AddGroupID(g.id[:], encoded)
 			}
 			return err
@@ -63,31 +63,12 @@ func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[GroupID]uint
 		if excessBytes <= 0 {
 			break
 		}
-		minEpochs[id], excessBytes = d.findGroup(id).getView().epoch+1, excessBytes-byteCount
+		minEpochs[id], excessBytes = d.findGroup(id).getView().Epoch+1, excessBytes-byteCount
 	}
 	ids := slices.Collect(maps.Keys(minEpochs))
 	return minEpochs, runParallel(ctx, len(ids), maxParallelCalls, func(ctx context.Context, index int) error {
 		// The user's removal has the same effect.
 		if err := d.ResyncGroup(ctx, ids[index]); !errors.Is(err, ErrNotMember) {
-			return err
-		}
-		return nil
-	})
-}
-
-// endEvictions rejoins the groups that have evicted the user, and reads them up to the rejoin. No deposit is
-// encrypted to a device that is linked later, so it must start after those.
-func (d *Device) endEvictions(ctx context.Context) error {
-	if err := d.account.sync(ctx); err != nil {
-		return err
-	}
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
-		view := g.getView()
-		precedesRejoin := view.status != statusNew && view.getLatestJoin() > view.sequence
-		return view.membership.GetState() != korvelv1.Membership_EVICTED && !precedesRejoin
-	})
-	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
-		if err := d.SyncGroup(ctx, groups[index].id); !errors.Is(err, ErrNotMember) {
 			return err
 		}
 		return nil

@@ -20,9 +20,9 @@ func (g *group) saveTransferredState(transferred *virtualclient.TransferredGroup
 	}
 }
 
-// resumeImport imports the state that an interrupted link left, if any. The caller holds joinMutex.
+// resumeImport imports the state that an interrupted link left, if any. The caller holds logMutex.
 func (g *group) resumeImport(ctx context.Context) error {
-	if g.device.writer == nil || g.getView().status != statusNew {
+	if g.device.writer == nil || !g.getView().IsNew() {
 		return nil
 	}
 	encoded, err := g.device.writer.Find(transferPrefix + g.id.String())
@@ -55,10 +55,9 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 		for user, sequence := range cursor.SeenRemovals {
 			t.rememberRemoval(user, sequence)
 		}
+		t.Repair.UnrepairedEpoch = cursor.UnrepairedEpoch
 		if tree == nil {
-			if t.status, t.sequence = statusLost, cursor.Sequence; cursor.IsRemoved {
-				t.status = statusRemoved
-			}
+			t.ImportCursor(cursor.Sequence, cursor.IsRemoved)
 			return nil
 		}
 		imported, err := g.device.keyring.ImportGroup(transferred, tree)
@@ -66,7 +65,9 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 			imported, err = imported.WithPastEpochs(cursor.PastEpochs)
 		}
 		if err == nil {
-			err = t.adoptJoin(&joinedState{Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence})
+			err = t.adoptJoin(&joinedState{
+				Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence, unconfirmedEpoch: cursor.UnconfirmedEpoch,
+			})
 		}
 		if err == nil {
 			err = t.addProposals(cursor.Proposals...)

@@ -9,11 +9,12 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/virtualclient"
 )
 
 const (
-	maintenanceInterval = time.Minute
+	maintenanceInterval = groupstate.MaxTimerDelay
 	// innerUpdateFactor is the lifetime of a derivation epoch in units of SelfUpdateInterval.
 	innerUpdateFactor = 4
 	// keyPackageRetention exceeds the lifetime of a single-use KeyPackage, and the time for which the
@@ -24,19 +25,23 @@ const (
 // runMaintenance is the background work that resyncs, rejoins after an eviction, commits the service's
 // proposals and updates the own leaf, each when it is due.
 func (g *group) runMaintenance(ctx context.Context) error {
-	isObsolete := func(view groupView) bool {
-		dueTime, isNeeded := view.getMaintenanceTime()
-		// A stale leaf is left to the refresh, which may be a sibling's.
-		return !isNeeded || dueTime > g.device.clock.readTime().UnixMilli() || view.isStale(g.device.account.revocationCount.Load())
+	isObsolete := func(view groupstate.State) bool {
+		return !view.IsMaintenanceDue(g.device.clock.readTime().UnixMilli(), g.device.account.revocationCount.Load())
 	}
 	// A group that lacks records is scheduled again after their download. The commit would fetch them instead.
-	mayStart := func() bool { return !isObsolete(g.getView()) && g.getReceivedSequence() >= g.getView().head }
+	mayStart := func() bool { return !isObsolete(g.getView()) && g.getReceivedSequence() >= g.getView().Head }
 	if err := g.device.waitUntilResumed(ctx); err != nil || !mayStart() {
 		return err
 	}
 	return g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
+		plan := commitPlan{isObsolete: isObsolete}
+		// Many members commit the service's proposals. The losers would each get a turn, and leave it unused.
+		if view := g.getView(); view.IsActive() && view.RepairTime != 0 {
+			plan.onlyEndsEpoch, plan.isMaintenance = true, true
+			plan.isObsolete = func(later groupstate.State) bool { return later.Epoch > view.Epoch || isObsolete(later) }
+		}
 		if mayStart() {
-			_, err = g.commit(ctx, commitPlan{isObsolete: isObsolete})
+			_, err = g.commit(ctx, plan)
 		}
 		return err
 	})
@@ -46,14 +51,13 @@ func (g *group) runMaintenance(ctx context.Context) error {
 func (d *Device) runMaintenance(ctx context.Context) error {
 	defer d.scheduleMaintenance()
 	for _, g := range d.getGroups() {
-		g.mutex.Lock()
-		g.lossCount /= 2
-		g.mutex.Unlock()
+		g.handleEvent(groupstate.IntervalElapsed{})
 		g.schedule()
 	}
 	if d.config.Hooks.DisableRefresh {
 		return nil
 	}
+	d.account.dropUsedReplacements()
 	if err := d.account.dropUnusedEpochs(ctx); err != nil {
 		return err
 	}
@@ -90,7 +94,7 @@ func (a *account) getEpochAge(id []byte, now time.Time) time.Duration {
 // updateOldEpoch starts a new derivation epoch when the current one is old, so that its skipped
 // generations can be deleted in time.
 func (a *account) updateOldEpoch(ctx context.Context) error {
-	maxAge, now := innerUpdateFactor*a.device.config.SelfUpdateInterval, a.device.clock.readTime()
+	maxAge, now := innerUpdateFactor*a.device.config.SelfUpdateInterval, a.device.clock.readRetentionTime()
 	if maxAge < 0 || !readLocked(a, func() bool { return a.getEpochAge(a.credential.EpochID, now) > maxAge }) {
 		return nil
 	} else if err := a.operationMutex.lock(ctx); err != nil {
@@ -107,7 +111,7 @@ func (a *account) dropUnusedEpochs(ctx context.Context) error {
 	if err := a.device.waitUntilResumed(ctx); err != nil {
 		return err
 	}
-	now := a.device.clock.readTime()
+	now := a.device.clock.readRetentionTime()
 	if readLocked(a, func() bool { return len(a.listUnusedEpochs(now)) == 0 }) {
 		return nil
 	}
@@ -116,7 +120,7 @@ func (a *account) dropUnusedEpochs(ctx context.Context) error {
 	}
 	return a.update(func() error {
 		for _, id := range a.listUnusedEpochs(now) {
-			a.device.keyring.DropEpoch(id)
+			a.dropEpoch(id)
 			delete(a.stored.EpochStartUnixMs, hex.EncodeToString(id))
 		}
 		return nil
@@ -128,11 +132,11 @@ func (a *account) dropUnusedEpochs(ctx context.Context) error {
 func (a *account) listUnusedEpochs(now time.Time) (ids [][]byte) {
 	d, oldestInUse := a.device, a.credential.Epoch
 	for _, g := range d.getGroups() {
-		if view := g.getView(); view.needsJoin() || view.status == statusActive && view.getLatestJoin() > view.sequence {
+		if view := g.getView(); view.NeedsJoin() || view.IsActive() && view.GetLatestJoin() > view.Sequence {
 			// An unread Welcome can be for a KeyPackage of any epoch.
 			return nil
-		} else if view.status == statusActive {
-			oldestInUse = min(oldestInUse, view.credentialEpoch)
+		} else if view.IsMember() {
+			oldestInUse = min(oldestInUse, view.CredentialEpoch)
 		}
 	}
 	epochs := d.keyring.Epochs()

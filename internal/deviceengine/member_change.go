@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -77,41 +78,51 @@ func listMemberChanges(summary *mls.CommitSummary) (changes []MemberChange) {
 	return changes
 }
 
-// reportMemberChanges adds an event if the commit in record, which summary describes, adds, removes
-// or replaces a leaf.
-func (t *transaction) reportMemberChanges(record *korvelv1.Record, summary *mls.CommitSummary) {
-	if !summary.External && len(summary.Added)+len(summary.Removed) == 0 {
-		return
-	}
-	event := t.addEvent(EventMembersChanged, record, nil)
-	// record.User is only the service's statement.
-	event.Sender = readCredential(summary.CommitterLeaf.Credential).User
-	if cached := t.group.device.config.Shared.findParsedCommit(record.Body); cached != nil {
-		cached.changesOnce.Do(func() { cached.changes = slices.Clip(listMemberChanges(summary)) })
-		event.Changes = cached.changes
-	} else {
-		event.Changes = listMemberChanges(summary)
-	}
-	if len(summary.Removed) > 0 {
-		t.recordRemovals(event.Changes)
-	}
-	for index := 0; index < len(summary.Removed) && !summary.External; index++ { // The removals come first.
-		if change := event.Changes[index]; change.Kind == MemberRemoved {
-			t.rememberRemoval(change.User, record.Sequence)
+// listReportedChanges is listMemberChanges by author, and without the Replacements that are refreshes. previous is the
+// epoch that the commit ended.
+func listReportedChanges(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) []authoredChanges {
+	// After a failure to read the tree, every change is reported as the committer's.
+	carried, _ := pendingchange.VerifyCarried(previous, korvelv1.GetIncarnation(record.Sequence), summary)
+	changes, isEndorsed := listMemberChanges(summary), map[string]bool{}
+	for _, entry := range carried {
+		if entry.Err == nil && entry.GetReplacement() != nil {
+			isEndorsed[entry.Author] = !entry.IsUnendorsed
 		}
 	}
+	changes = slices.DeleteFunc(changes, func(change MemberChange) bool { return isEndorsed[change.User] })
+	for index, change := range changes {
+		if _, isReplaced := isEndorsed[change.User]; isReplaced {
+			changes[index].Kind = MemberResynced
+		}
+	}
+	return groupByAuthor(changes, summary, carried)
+}
+
+// reportMemberChanges adds events if the commit in record, which summary describes, adds, removes
+// or replaces leaves. previous is the epoch that it ended.
+func (t *transaction) reportMemberChanges(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
+	var changes []authoredChanges
+	if summary.External || len(summary.Added)+len(summary.Removed) > 0 {
+		if cached := t.group.device.config.Shared.findParsedCommit(record.Body); cached != nil {
+			cached.changesOnce.Do(func() { cached.changes = listReportedChanges(previous, record, summary) })
+			changes = cached.changes
+		} else {
+			changes = listReportedChanges(previous, record, summary)
+		}
+	}
+	// A Replacement neither starts nor ends an eviction.
+	if len(changes) > 0 || len(summary.Removed) == 0 {
+		t.recordEvictions(summary)
+	}
+	t.reportAuthoredChanges(previous.Epoch(), record, changes)
 }
 
 // followPublicCommit reports the changes of a commit of the epoch public, whose secrets the device
 // cannot derive. It returns the next epoch, or nil if the commit fails a public check too.
 func (t *transaction) followPublicCommit(public *mls.PublicGroup, record *korvelv1.Record, proposals [][]byte) *mls.PublicGroup {
-	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, proposals, record.Proposals))
-	if err != nil {
-		return nil
-	}
-	next, summary, err := public.ProcessCommit(messages[0], messages[1:])
+	next, summary, err := processPublicCommit(public, record, proposals)
 	if err == nil {
-		t.reportMemberChanges(record, summary)
+		t.reportMemberChanges(public, record, summary)
 	}
 	return next
 }

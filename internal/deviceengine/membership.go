@@ -39,10 +39,11 @@ func (e *missingLeafError) Error() string {
 
 func (e *missingLeafError) Unwrap() error { return ErrNotMember }
 
-// Commit applies change in one commit, which it builds again after each lost epoch race.
+// Commit applies change in one commit, which it builds again after each lost epoch race. In a busy group
+// another member's commit may carry it, and the Position is then that commit's.
 //
-// Removing a user whose stale leaf the service evicted ends their right to rejoin, and needs no
-// commit. If that is all that change does, the Position is zero.
+// Removing a user whose stale leaf the service evicted ends their right to rejoin, which a separate
+// commit announces. If that is all that change does, the Position is zero.
 func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
 	ctx = transport.WithStartTime(ctx, time.Now())
 	if slices.Contains(change.Remove, d.User()) {
@@ -69,8 +70,12 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 			return Position{}, err
 		}
 	}
+	var cancelledUsers []string
 	for {
-		position, err := g.commit(ctx, plan)
+		position, err := g.commitEdit(ctx, plan)
+		if err == nil {
+			return position, g.commitCancellations(ctx, cancelledUsers)
+		}
 		if errors.Is(err, mls.ErrInvalidKeyPackage) {
 			return Position{}, fmt.Errorf("%w: %w", ErrKeyPackageRejected, err)
 		}
@@ -85,10 +90,13 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 		case hasCode(err, korvelv1.Error_WRONG_EPOCH):
 			err = g.sync(ctx)
 		case err == nil:
+			cancelledUsers = append(cancelledUsers, missing.user)
 			plan.remove = slices.DeleteFunc(plan.remove, func(user string) bool { return user == missing.user })
 		}
-		if err != nil || len(plan.add)+len(plan.remove) == 0 {
+		if err != nil {
 			return Position{}, err
+		} else if len(plan.add)+len(plan.remove) == 0 {
+			return Position{}, g.commitCancellations(ctx, cancelledUsers)
 		}
 	}
 }
@@ -114,7 +122,7 @@ func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (P
 }
 
 // ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
-// locked-out device does this by itself.
+// desynchronized device does this by itself.
 func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
 	if err := d.SyncGroup(ctx, id); err != nil {
 		return Position{}, err
@@ -137,7 +145,9 @@ func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string
 }
 
 // claimAndCommit commits change with a KeyPackage of each of users.
-func (d *Device) claimAndCommit(ctx context.Context, id GroupID, users []string, change Change, minCredentialEpochs map[string]uint64) (Position, error) {
+func (d *Device) claimAndCommit(
+	ctx context.Context, id GroupID, users []string, change Change, minCredentialEpochs map[string]uint64,
+) (Position, error) {
 	if len(users) == 0 || len(users) >= korvelv1.MaxGroupMembers {
 		return Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
 	}
@@ -200,15 +210,14 @@ func (d *Device) Sync(ctx context.Context) error {
 	if err := d.account.sync(ctx); err != nil {
 		return err
 	}
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().isMember() && !g.getView().needsJoin() })
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() && !g.getView().NeedsJoin() })
 	isConfirmed, err := d.confirmHeads(ctx)
 	if err != nil {
 		return err
 	}
 	// Most groups are current, and need no goroutine.
 	groups = slices.DeleteFunc(groups, func(g *group) bool {
-		view := g.getView()
-		isCurrent := isConfirmed[g] && view.status == statusActive && !view.needsRecords() && !view.needsRemoval() && !view.awaitsRepair()
+		isCurrent := isConfirmed[g] && g.getView().IsCurrent()
 		if isCurrent {
 			g.schedule()
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -163,11 +164,14 @@ func TestRemoveAndAddCannotLowerTheCredentialEpoch(t *testing.T) {
 	secrets, err := committer.ExportSecrets()
 	h.requireNoError(err)
 	state := secrets.Groups[group].Group
-	unvalidated, err := mls.ImportGroup(&mls.Config{Identity: secrets.Config.Identity}, state.Context(), state.Tree(), state.ExportSecrets())
+	unvalidated, err := mls.ImportGroup(&mls.Config{Identity: secrets.Config.Identity}, state.Context(),
+		state.Tree(), state.ExportSecrets())
 	h.requireNoError(err)
 	keyPackage, err := mls.ParseKeyPackage(claimed.Data)
 	h.requireNoError(err)
-	result, err := unvalidated.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewRemoveProposal(1), mls.NewAddProposal(keyPackage)}})
+	result, err := unvalidated.Commit(mls.CommitOptions{
+		Proposals: []*mls.Proposal{mls.NewRemoveProposal(1), mls.NewAddProposal(keyPackage)},
+	})
 	h.requireNoError(err)
 	if _, _, err := state.ProcessCommit(result.Message, mls.ProcessOptions{}); !errors.Is(err, mls.ErrCredential) {
 		t.Errorf("a member's ProcessCommit returned %v, expected ErrCredential", err)
@@ -175,7 +179,8 @@ func TestRemoveAndAddCannotLowerTheCredentialEpoch(t *testing.T) {
 	request := &korvelv1.CommitRequest{
 		Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
 	}
-	_, err = h.OpenSession(secrets.User, secrets.DeviceKey).Call(h.ctx, &korvelv1.Request{GroupId: group[:], Body: &korvelv1.Request_Commit{Commit: request}})
+	_, err = h.OpenSession(secrets.User, secrets.DeviceKey).Call(h.ctx,
+		&korvelv1.Request{GroupId: group[:], Body: &korvelv1.Request_Commit{Commit: request}})
 	if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT {
 		t.Errorf("the service returned %v, expected INVALID_ARGUMENT", err)
 	}
@@ -210,4 +215,37 @@ func TestConcurrentUpdatesEachReplaceTheirLeaf(t *testing.T) {
 	}))
 	h.requireNoError(sibling.SyncGroup(h.ctx, group))
 	h.requireDelivery(group, sibling, members...)
+}
+
+// A busy sender on a slow link starts calls faster than one request for each could refuse them.
+func TestSendsOfRemovedUserShareTheirRequests(t *testing.T) {
+	const sendCount = 100
+	h := newHarness(t)
+	p := h.startProxy()
+	phone, colleague := h.enrolUser(p.configureDevice), h.enrolUser()
+	group := h.createGroup(colleague, phone)
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) { frame.GroupUpdates, frame.AccountUpdates = nil, nil })
+	h.requireSuccess(colleague.RemoveMembers(h.ctx, group, phone.User()))
+	var joinCount atomic.Int64
+	p.observeRequest.Store(new(func(request *korvelv1.Request) {
+		if request.GetGetJoin() != nil {
+			joinCount.Add(1)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}))
+	for _, state := range []string{"unknown", "known"} {
+		joinCount.Store(0)
+		var sends sync.WaitGroup
+		for range sendCount {
+			sends.Go(func() {
+				if _, err := phone.Send(h.ctx, group, []byte("late")); !errors.Is(err, deviceengine.ErrNotMember) {
+					t.Errorf("with the removal %s, Send returned %v, expected ErrNotMember", state, err)
+				}
+			})
+		}
+		sends.Wait()
+		if count := joinCount.Load(); count > sendCount/2 {
+			t.Errorf("with the removal %s, %d sends asked for %d joins, expected them to share most", state, sendCount, count)
+		}
+	}
 }

@@ -42,8 +42,8 @@ func (t *transaction) addProposals(proposals ...[]byte) error {
 			continue
 		}
 		t.proposals = append(slices.Clip(t.proposals), body)
-		if message.Public.Proposal.Removed != t.mls.OwnIndex() && t.repairTime == 0 {
-			t.repairTime = t.computeDueTime(backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember)))
+		if message.Public.Proposal.Removed != t.mls.OwnIndex() && t.RepairTime == 0 {
+			t.RepairTime = t.computeDueTime(backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember)))
 		}
 	}
 	return nil

@@ -178,7 +178,7 @@ func TestEvictedUserReadsTheMessagesOfAClientThatCannotDeposit(t *testing.T) {
 	}
 }
 
-func TestLockedOutDeviceReadsALateMessageOfItsLastEpoch(t *testing.T) {
+func TestDesynchronizedDeviceReadsALateMessageOfItsLastEpoch(t *testing.T) {
 	for name, isMalformed := range map[string]bool{"hijacked leaf": false, "malformed commit": true} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

@@ -6,6 +6,12 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+func newActiveGroup(d *Device, cursor uint64) *group {
+	g := &group{device: d}
+	g.view.Join(cursor, 0, 0)
+	return g
+}
+
 // A stale sibling's accepted resyncs each follow a backlog that it has yet to download.
 func TestRecordsAfterMissingOnesLeaveSpaceForDownloads(t *testing.T) {
 	const groupCount = 3000
@@ -13,11 +19,10 @@ func TestRecordsAfterMissingOnesLeaveSpaceForDownloads(t *testing.T) {
 	for _, sequence := range []uint64{1, 20} {
 		d := &Device{}
 		for range groupCount {
-			g := &group{device: d}
-			g.view.status = statusActive
+			g := newActiveGroup(d, 0)
 			g.enqueue(sequence, &korvelv1.Record{Sequence: sequence, Body: body})
-			if g.view.head != sequence {
-				t.Fatalf("the head is %d, expected %d", g.view.head, sequence)
+			if g.view.Head != sequence {
+				t.Fatalf("the head is %d, expected %d", g.view.Head, sequence)
 			}
 		}
 		if actual, expected := d.hasQueueCapacity(), sequence > 1; actual != expected {

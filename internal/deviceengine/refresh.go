@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/internal/deviceengine/refresh"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -31,10 +32,10 @@ type refresher struct {
 
 func (r *refresher) initialize(d *Device) {
 	r.device, r.scheduler.Config = d, refresh.Config{
-		TakeoverTimeout:  d.config.TakeoverTimeout + backoff.DrawJitter(d.config.TakeoverTimeout/4),
-		MaxReplayRecords: d.config.MaxReplayRecords,
-		DisableSharing:   d.config.DisableSharedRefresh,
-		AlwaysDelegate:   d.config.Hooks.DelegateRefreshes,
+		TakeoverTimeout:    d.config.TakeoverTimeout + backoff.DrawJitter(d.config.TakeoverTimeout/4),
+		MaxReplayRecords:   d.config.MaxReplayRecords,
+		DisableReplacement: d.config.Hooks.DisableReplacement,
+		DisableHedging:     d.config.Hooks.DisableHedging,
 	}
 }
 
@@ -57,13 +58,13 @@ func (r *refresher) handleEventLocked(event refresh.Event) {
 				handleStart(action.ID)
 			}
 			r.startAttempt(action)
-			// Commits that others make for this user are only announced during a revocation.
-			d.scheduleDownloads()
 		case refresh.SetTimer:
 			if r.timer != nil {
 				r.timer.Stop()
 			}
 			r.timer = time.AfterFunc(time.Until(action.Time), func() { r.handleEvent(refresh.TimerFired{}) })
+		case refresh.UploadReplacement:
+			d.scheduleTask(&d.account.replacementTask, d.uploadReplacement)
 		case refresh.ReplaceKeyPackages:
 			d.scheduleTask(&d.account.keyPackageTask, d.replenishKeyPackages)
 		}
@@ -82,26 +83,23 @@ func queryScheduler[T any](r *refresher, query func(*refresh.Scheduler) T) T {
 
 // describeGroup returns the state of g for an event.
 func (r *refresher) describeGroup(g *group) refresh.Group {
-	g.isScheduled.Store(true) // A change that follows the read of the view must be reported.
-	view := g.getView()
-	g.isScheduled.Store(view.isStale(r.revocationCount))
+	view := g.handleEvent(groupstate.RefreshNotified{RevocationCount: r.revocationCount})
 	described := refresh.Group{
-		ID: g.id, HasLeaf: view.hasLeaf(), LeafCount: view.getLeafCount(), MemberCount: view.memberCount,
-		CreatorTag: view.membership.GetCreatorTag(), Epoch: view.epoch,
-		ReceivedSequence: g.getQueuedSequence(), HeadSequence: view.head,
+		ID: g.id, HasLeaf: view.HasLeaf(), LeafCount: view.GetLeafCount(), MemberCount: view.MemberCount,
+		CreatorTag: view.Membership.GetCreatorTag(), ReceivedSequence: g.getQueuedSequence(), HeadSequence: view.Head,
 	}
 	// Any later join may end an eviction, whose messages are read first.
-	if view.status == statusNew && view.needsJoin() {
+	if view.IsNew() && view.NeedsJoin() {
 		described.State = refresh.StateInvited
-	} else if view.status != statusActive {
+	} else if !view.IsActive() {
 		described.State = refresh.StateLost
 	}
 	return described
 }
 
 // reportGroup tells the scheduler that g has changed to view, if that concerns a stale leaf.
-func (r *refresher) reportGroup(g *group, view groupView) {
-	if g.isScheduled.Load() || view.isStale(r.device.account.revocationCount.Load()) {
+func (r *refresher) reportGroup(g *group, view groupstate.State) {
+	if view.NeedsRefreshReport(r.device.account.revocationCount.Load()) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.handleEventLocked(refresh.GroupChanged{Group: r.describeGroup(g)})
@@ -119,6 +117,9 @@ func (r *refresher) reportAccount(event refresh.AccountChanged, changedGroups []
 		}
 	}
 	slices.Sort(event.RevokedTags)
+	if d.config.Hooks.IgnoreUnattendedGroups {
+		event.UnattendedGroups = nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if event.RevocationCount > r.revocationCount {
@@ -144,7 +145,7 @@ func (r *refresher) reportResumption(c *connection) {
 	defer r.mutex.Unlock()
 	if isClosed(c.accountKnown) && isClosed(c.headsKnown) && c.ctx.Err() == nil {
 		r.connection = c
-		r.handleEventLocked(refresh.Resumed{RoundTrip: time.Duration(c.minCallTime.Load())})
+		r.handleEventLocked(refresh.Resumed{})
 	}
 }
 

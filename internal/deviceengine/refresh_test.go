@@ -44,6 +44,23 @@ func TestRefreshCancelsTheLeaveOfARevokedDevice(t *testing.T) {
 	h.requireDelivery(group, phone, member)
 }
 
+func TestReporterRefreshesWithoutWaitingForOtherMembers(t *testing.T) {
+	r := newReplacementTest(t)
+	tablet := r.linkDevice(r.phone, r.proxy.configureDevice, func(config *deviceengine.Config) { config.TakeoverTimeout = time.Hour })
+	r.requireNoError(tablet.Sync(r.ctx))
+	r.committer.Disconnect()
+	r.requireNoError(r.laptop.Close())
+	r.requireSuccess(tablet.Revoke(r.ctx, r.laptop.ID()))
+	status, err := tablet.WatchRevocation(r.ctx, r.laptop.ID(), nil)
+	if err != nil || status.RefreshedCount != 1 || status.DelegatedCount != 0 {
+		t.Fatalf("the status is %v with error %v, expected one refresh by a sibling", status, err)
+	}
+	r.committer.Connect()
+	r.verifyConvergence(tablet, r.phone)
+}
+
+func disableReplacement(config *deviceengine.Config) { config.Hooks.DisableReplacement = true }
+
 func TestLargeBacklogIsReadAfterARefreshByResync(t *testing.T) {
 	for name, backlog := range map[string]struct{ count, size int }{"records": {20, 1}, "bytes": {2, deviceengine.MaxPlaintextBytes}} {
 		t.Run(name, func(t *testing.T) {
@@ -51,7 +68,7 @@ func TestLargeBacklogIsReadAfterARefreshByResync(t *testing.T) {
 			var resyncCount atomic.Int64
 			laptop, member := h.enrolUser(), h.enrolUser()
 			group := h.createGroup(laptop, member)
-			phone := h.linkDevice(laptop, countRefreshAttempts(&resyncCount, true))
+			phone := h.linkDevice(laptop, countRefreshAttempts(&resyncCount, true), disableReplacement)
 			phone.Disconnect()
 			for range backlog.count {
 				h.requireSuccess(member.Send(h.ctx, group, make([]byte, backlog.size)))
@@ -72,7 +89,7 @@ func TestLargeBacklogIsReadAfterARefreshByResync(t *testing.T) {
 	}
 }
 
-func TestSiblingCompletesASharedRefreshWithoutTakeover(t *testing.T) {
+func TestSiblingTakesOverARefreshOfMoreGroupsThanItLoads(t *testing.T) {
 	const groupCount = 266
 	h := newHarness(t)
 	laptop := h.enrolUser()
@@ -80,7 +97,7 @@ func TestSiblingCompletesASharedRefreshWithoutTakeover(t *testing.T) {
 	var attemptCount atomic.Int64
 	phone := h.linkDevice(laptop, func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
 	tablet := h.linkDevice(laptop, countRefreshAttempts(&attemptCount, false), func(config *deviceengine.Config) {
-		config.TakeoverTimeout, config.MaxLoadedGroups = time.Hour, 4
+		config.MaxLoadedGroups = 4
 	})
 	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
 	h.requireSuccess(tablet.WatchRevocation(h.ctx, laptop.ID(), nil))

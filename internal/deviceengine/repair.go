@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// A malformed commit can lock out every member, and each resync takes an epoch. So one locked-out
+// A malformed commit can desynchronize every member, and each resync takes an epoch. So one desynchronized
 // device, which the service selects, resyncs and then replaces the other members' leaves in one
 // commit. A device does that only for a commit that it has itself failed to process, never because
 // another one asks. See journal/group-repair.md.
@@ -22,7 +23,7 @@ const (
 	maxSiblingResyncDelay = 500 * time.Millisecond
 	// repairWaitTimeout is how long a call of the application waits for a repair before it resyncs.
 	repairWaitTimeout = 20 * time.Second
-	// replacementTimeout ends a replacement of leaves, which the next locked-out device then repeats.
+	// replacementTimeout ends a replacement of leaves, which the next desynchronized device then repeats.
 	replacementTimeout = 2 * time.Minute
 )
 
@@ -33,24 +34,20 @@ func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error)
 	if updatedLeaf != nil {
 		// The leaf is in the log whatever else is wrong, so a running refresh must not resync.
 		count := readCredential(updatedLeaf.Credential).RevocationCount
-		t.group.updateView(func(view *groupView) { view.acceptedCount = max(view.acceptedCount, count) })
+		t.group.handleEvent(groupstate.CommitAccepted{RevocationCount: count})
 	}
 	switch {
 	case record.User == t.group.device.User() || updatedLeaf != nil && !isCommitterDefect(cause):
 		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
-		t.dropState(statusLost, maxSiblingResyncDelay)
+		t.loseSecrets(maxSiblingResyncDelay)
 		if errors.Is(cause, mls.ErrConfirmationTag) { // The keys were right, so no member has.
-			t.recordUnrepairedEpoch(record.Epoch + 1)
+			t.Repair.UnrepairedEpoch = record.Epoch + 1
 		}
 	case isSecretDefect(cause):
-		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
-		t.lockoutEpoch, t.hasLockout = record.Epoch, true
-		if len(record.Proposals) > 0 { // Their proposers are locked out too, with their new leaves.
-			t.lockoutEpoch++
-		}
-		t.recordUnrepairedEpoch(t.lockoutEpoch)
+		t.loseSecrets(t.scaleByMembers(repairDelayPerMember))
+		t.Desynchronize(record.Epoch + 1)
 	default:
-		t.dropState(statusLost, t.scaleByMembers(resyncDelayPerMember))
+		t.loseSecrets(t.scaleByMembers(resyncDelayPerMember))
 	}
 }
 
@@ -74,12 +71,9 @@ type malformedWelcomeError struct {
 func (e *malformedWelcomeError) Unwrap() error { return e.error }
 
 // recordMalformedWelcome treats a replacement whose Welcome failed with cause like a malformed commit.
-// The defect may instead be in the own KeyPackage, and two such users would replace each other without
-// end, so a device that has already repaired the group only resyncs.
 func (t *transaction) recordMalformedWelcome(cause error) {
-	if malformed, found := errors.AsType[*malformedWelcomeError](cause); found && !t.group.getView().hasRepaired {
-		t.lockoutEpoch, t.hasLockout = malformed.epoch, true
-		t.recordUnrepairedEpoch(malformed.epoch)
+	if malformed, found := errors.AsType[*malformedWelcomeError](cause); found && t.group.getView().MayRepairAfterWelcome() {
+		t.Desynchronize(malformed.epoch)
 	}
 }
 
@@ -94,29 +88,30 @@ func isCommitterDefect(err error) bool {
 	return isAnyError(err, mls.ErrMembershipTag, mls.ErrConfirmationTag, mls.ErrDecrypt)
 }
 
-// repairGroup is the background work of a locked-out device. It ends when another device has restored
+// repairGroup is the background work of a desynchronized device. It ends when another device has restored
 // this one, or this one the others.
 func (g *group) repairGroup(ctx context.Context) error {
-	if err := g.device.waitUntilResumed(ctx); err != nil {
-		return err
-	}
-	for view := g.getView(); view.isLockedOut(); view = g.getView() {
-		if err := g.attemptRepair(ctx, view); errors.Is(err, ErrNotMember) {
-			return errors.Join(err, g.device.account.sync(ctx))
-		} else if err != nil {
-			return err
+	err := g.device.waitUntilResumed(ctx)
+	for err == nil {
+		switch view := g.getView(); view.PlanRepairStep() {
+		case groupstate.StepJoin:
+			err = g.device.runDeferred(ctx, g.join)
+		case groupstate.StepRequestLease:
+			err = g.attemptRepair(ctx, view)
+		default:
+			return nil
 		}
 	}
-	return nil
+	if errors.Is(err, ErrNotMember) {
+		return errors.Join(err, g.device.account.sync(ctx))
+	}
+	return err
 }
 
-func (g *group) attemptRepair(ctx context.Context, view groupView) error {
-	if view.needsJoin() {
-		return g.device.runDeferred(ctx, g.join)
-	}
+func (g *group) attemptRepair(ctx context.Context, view groupstate.State) error {
 	var lease *korvelv1.LeaseRepairResponse
 	err := g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
-		lease, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: max(view.sequence-1, view.unusableJoin)})
+		lease, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: max(view.Sequence-1, view.UnusableJoin)})
 		return err
 	})
 	if err != nil {
@@ -124,26 +119,26 @@ func (g *group) attemptRepair(ctx context.Context, view groupView) error {
 	} else if lease.GetGranted() {
 		return g.restoreMembers(ctx, view)
 	}
-	pollInterval := minRepairPollInterval + backoff.DrawJitter(2*repairDelayPerMember*time.Duration(view.memberCount))
-	return g.waitForRepair(ctx, pollInterval, groupView.isLockedOut)
+	pollInterval := minRepairPollInterval + backoff.DrawJitter(2*repairDelayPerMember*time.Duration(view.MemberCount))
+	return g.waitForRepair(ctx, pollInterval, groupstate.State.IsDesynchronized)
 }
 
 func (g *group) callLeaseRepair(ctx context.Context, request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
-	g.recordReportedJoin(response.GetRepairLease().GetLatestJoinSequence())
+	g.handleEvent(groupstate.JoinReported{Sequence: response.GetRepairLease().GetLatestJoinSequence()})
 	return response.GetRepairLease(), err
 }
 
 // restoreMembers is the work of the lease's holder. After a failure the lease is left to expire, which
 // limits the rate at which repairs claim KeyPackages.
-func (g *group) restoreMembers(ctx context.Context, locked groupView) error {
-	if korvelv1.GetIncarnation(locked.sequence) > 0 {
+func (g *group) restoreMembers(ctx context.Context, lost groupstate.State) error {
+	if korvelv1.GetIncarnation(lost.Sequence) > 0 {
 		if wasPending, err := g.ensureRebuilt(ctx); wasPending || err != nil {
 			return err
 		}
 	}
-	g.setRepairing(true)
-	defer g.setRepairing(false)
+	g.handleEvent(groupstate.RepairStarted{})
+	defer g.handleEvent(groupstate.RepairEnded{})
 	ctx = withPriority(ctx, priorityRefresh)
 	if err := g.ensureCurrentWithoutRepair(ctx); err != nil {
 		return err
@@ -151,8 +146,11 @@ func (g *group) restoreMembers(ctx context.Context, locked groupView) error {
 	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
 	defer cancel()
 	// Without a resync of its own, an earlier holder has restored this device after its term.
-	if g.getView().resyncSequence > locked.resyncSequence {
-		if err := g.replaceUnchangedLeaves(ctx, locked.lockoutEpoch); err != nil {
+	if g.getView().ResyncSequence > lost.ResyncSequence && lost.Repair.UnrepairedEpoch != 0 {
+		leaves, _, err := g.listUnjoinedLeaves(ctx, &korvelv1.LeaseRepairRequest{UnrepairedEpoch: lost.Repair.UnrepairedEpoch})
+		if err != nil {
+			return err
+		} else if err := g.replaceUnchangedLeaves(ctx, leaves); err != nil {
 			return err
 		}
 	}
@@ -160,20 +158,15 @@ func (g *group) restoreMembers(ctx context.Context, locked groupView) error {
 	return err
 }
 
-func (g *group) setRepairing(isRepairing bool) {
-	g.updateView(func(view *groupView) { view.isRepairing, view.hasRepaired = isRepairing, true })
-	g.device.repairChanged.broadcast()
-}
-
-// awaitRepair starts the repair of a locked-out group now, and waits up to repairWaitTimeout. A resync
+// awaitRepair starts the repair of a desynchronized group now, and waits up to repairWaitTimeout. A resync
 // would compete with the repair for an epoch, and the other members could not read what follows it.
 func (g *group) awaitRepair(ctx context.Context) error {
-	g.device.scheduleTask(&g.repairTask, g.repairGroup)
-	return g.waitForRepair(ctx, repairWaitTimeout, groupView.awaitsRepair)
+	g.handleEvent(groupstate.WorkRequested{Work: groupstate.Repair})
+	return g.waitForRepair(ctx, repairWaitTimeout, groupstate.State.AwaitsRepair)
 }
 
 // waitForRepair returns when isPending is false or after timeout, neither of which is an error.
-func (g *group) waitForRepair(ctx context.Context, timeout time.Duration, isPending func(groupView) bool) error {
+func (g *group) waitForRepair(ctx context.Context, timeout time.Duration, isPending func(groupstate.State) bool) error {
 	c, err := g.device.getConnection()
 	if err != nil {
 		return err

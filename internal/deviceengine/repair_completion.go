@@ -2,108 +2,166 @@ package deviceengine
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// A device can regain its state while other members are still locked out: by its own or a sibling's resync, or
-// from a repair that is incomplete. Before its next message it therefore waits for the repair, or finishes it (P7).
+// A device can hold the group's secrets while other members are desynchronized: after an external commit of its user,
+// or after a Welcome from such a device. Before its next message, each of them must have joined again or be evicted (P7).
 
-const (
-	// maxUnleasedReplacements lets senders pass the few users without a KeyPackage concurrently.
-	maxUnleasedReplacements = 8
-	// maxClaimDoublings bounds the growth of a round of claims, which must outlast the queues of an overload.
-	maxClaimDoublings = 4
-)
+// maxClaimDoublings bounds the growth of a round of claims, which must outlast the queues of an overload.
+const maxClaimDoublings = 4
 
-// recordUnrepairedEpoch notes that a malformed commit may have locked out the leaves of epoch.
-func (t *transaction) recordUnrepairedEpoch(epoch uint64) {
-	t.unrepairedEpoch, t.isUnrepaired = epoch, !t.group.device.config.Hooks.DisableRefresh
+// buildRepairRequest returns the request for the members whom r concerns.
+func buildRepairRequest(r groupstate.PendingRepair) *korvelv1.LeaseRepairRequest {
+	return &korvelv1.LeaseRepairRequest{
+		UnrepairedEpoch: r.UnrepairedEpoch, UnconfirmedEpoch: r.UnconfirmedEpoch, AfterRevokedCommit: r.AfterRevokedCommit,
+	}
 }
 
-// finishRepair returns once each locked-out member has a new leaf, or has no usable KeyPackage.
+// buildLeaseRequest also takes the lease. The service releases it with an empty list or an error.
+func buildLeaseRequest(r groupstate.PendingRepair) *korvelv1.LeaseRepairRequest {
+	request := buildRepairRequest(r)
+	request.AfterSequence = math.MaxUint64
+	return request
+}
+
+// sealedRepairError ends the rounds of a repair in a group that was sealed in epoch. The wait for the seal's end may
+// commit, so it needs locks that precede rebuildMutex.
+type sealedRepairError struct {
+	error
+	epoch uint64
+}
+
+// finishRepair is called until Progress.Repair is no longer pending.
 func (g *group) finishRepair(ctx context.Context) error {
+	err := g.runRepairRounds(ctx)
+	if sealed, isSealed := errors.AsType[*sealedRepairError](err); isSealed {
+		err = g.awaitUnseal(ctx, sealed.epoch)
+	}
+	if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+		_, err = g.ensureRebuilt(ctx)
+	}
+	return err
+}
+
+// repairAfterRevokedCommit follows REPAIR_REQUIRED.
+func (g *group) repairAfterRevokedCommit(ctx context.Context) error {
+	err := g.update(func(t *transaction) error {
+		t.Repair.AfterRevokedCommit = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return g.finishRepair(ctx)
+}
+
+// runRepairRounds returns once Progress.Repair has been cleared, or replaced by a later reason.
+func (g *group) runRepairRounds(ctx context.Context) error {
 	if err := g.rebuildMutex.lock(ctx); err != nil {
 		return err
 	}
 	defer g.rebuildMutex.unlock()
-	view := g.getView()
-	if !view.isUnrepaired {
-		return nil
-	}
-	if err := g.replaceLockedOutLeaves(ctx, view.unrepairedEpoch); err != nil && !isUnusable(err) {
+	repair := g.getView().Repair
+	if err := g.awaitConfirmation(ctx, repair); err != nil {
 		return err
 	}
-	return g.update(func(t *transaction) error {
-		t.isUnrepaired = t.isUnrepaired && t.unrepairedEpoch != view.unrepairedEpoch
-		return nil
-	})
-}
-
-func (g *group) replaceLockedOutLeaves(ctx context.Context, epoch uint64) error {
-	var remaining []replacement
-	for roundCount := 0; ; {
-		// Only the service can tell that a leaf was replaced by the same last-resort KeyPackage.
-		reply, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{LockoutEpoch: &epoch})
+	for roundIndex, start := 0, time.Now(); repair.IsPending() && g.getView().Repair == repair; {
+		leaves, reply, err := g.listUnjoinedLeaves(ctx, buildLeaseRequest(repair))
 		if err != nil || len(reply.GetUnjoinedUsers()) == 0 {
 			return err
+		} else if reply.Granted {
+			err = g.restoreUnjoinedUsers(ctx, repair, leaves, roundIndex)
+			roundIndex++
+		} else {
+			pollInterval := min(time.Since(start)/2, minRepairPollInterval) // A repair of a few leaves takes a few round trips.
+			err = backoff.Sleep(ctx, pollInterval+backoff.DrawJitter(pollInterval))
 		}
-		if remaining == nil {
-			if remaining, err = g.listLeaves(ctx, epoch); err != nil {
-				return err
-			}
-		}
-		if remaining, err = g.selectLockedOutLeaves(ctx, remaining, reply.UnjoinedUsers); err != nil {
+		if err != nil {
 			return err
-		} else if view := g.getView(); len(remaining) == 0 || !view.isUnrepaired || view.unrepairedEpoch != epoch {
-			return nil
 		}
-		err = g.runWithRepairLease(ctx, len(remaining) > maxUnleasedReplacements, func() error {
-			var claimed []replacement
-			claimed, remaining = g.device.claimReplacements(ctx, remaining, claimRoundTimeout<<min(roundCount, maxClaimDoublings))
-			roundCount++
-			return g.commitReplacements(ctx, claimed)
+	}
+	return nil
+}
+
+// queryUnjoinedUsers sends the result of buildRepairRequest. Only an empty list clears Progress.Repair.
+func (g *group) queryUnjoinedUsers(
+	ctx context.Context, request *korvelv1.LeaseRepairRequest,
+) (*korvelv1.LeaseRepairResponse, error) {
+	reply, err := g.callLeaseRepair(ctx, request)
+	if err != nil || len(reply.GetUnjoinedUsers()) > 0 {
+		return reply, err
+	}
+	return reply, g.update(func(t *transaction) error {
+		t.ConfirmRepair(groupstate.PendingRepair{
+			UnrepairedEpoch: request.UnrepairedEpoch, UnconfirmedEpoch: request.UnconfirmedEpoch,
+			AfterRevokedCommit: request.AfterRevokedCommit,
 		})
-		if err != nil || len(remaining) == 0 {
+		return nil
+	})
+}
+
+// restoreUnjoinedUsers is one round of replacements. It evicts the users whose KeyPackage is missing or refused.
+func (g *group) restoreUnjoinedUsers(ctx context.Context, repair groupstate.PendingRepair, leaves []replacement, roundIndex int) error {
+	if err := backoff.Sleep(ctx, backoff.ComputeDelay(roundIndex, minRepairPollInterval)); err != nil {
+		return err
+	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || g.getView().Repair != repair {
+		return err
+	}
+	claimed, unanswered := g.device.claimReplacements(ctx, leaves, claimRoundTimeout<<min(roundIndex, maxClaimDoublings))
+	if err := g.commitReplacements(ctx, claimed); err != nil || len(unanswered) > 0 {
+		return err
+	}
+	skipped, err := g.selectUnchangedLeaves(ctx, leaves)
+	if err != nil || len(skipped) == 0 {
+		return err
+	}
+	return g.evictSkippedUsers(ctx, repair, skipped)
+}
+
+// listUnjoinedLeaves reads the tree before it asks the service, so it returns no leaf that a concurrent repair added.
+func (g *group) listUnjoinedLeaves(
+	ctx context.Context, request *korvelv1.LeaseRepairRequest,
+) ([]replacement, *korvelv1.LeaseRepairResponse, error) {
+	leaves, err := g.listLeaves(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	reply, err := g.queryUnjoinedUsers(ctx, request)
+	return slices.DeleteFunc(leaves, func(entry replacement) bool {
+		_, isUnjoined := slices.BinarySearch(reply.GetUnjoinedUsers(), readCredential(entry.leaf.Credential).User)
+		return !isUnjoined
+	}), reply, err
+}
+
+// evictSkippedUsers lets the users of skipped read the next messages from escrow. The service ignores a user who has
+// joined again, as one has whose leaf was replaced by the same last-resort KeyPackage.
+func (g *group) evictSkippedUsers(ctx context.Context, repair groupstate.PendingRepair, skipped []replacement) error {
+	epoch := g.getView().Epoch
+	for chunk := range slices.Chunk(skipped, korvelv1.MaxSkippedUsers) {
+		request := buildLeaseRequest(repair)
+		for _, entry := range chunk {
+			request.SkippedUsers = append(request.SkippedUsers, readCredential(entry.leaf.Credential).User)
+		}
+		reply, err := g.queryUnjoinedUsers(ctx, request)
+		if hasCode(err, korvelv1.Error_GROUP_SEALED) {
+			return &sealedRepairError{err, epoch}
+		} else if err != nil || len(reply.GetUnjoinedUsers()) == 0 {
 			return err
 		}
 	}
-}
-
-// selectLockedOutLeaves returns the candidates of unjoinedUsers, which is sorted, that the group still has.
-func (g *group) selectLockedOutLeaves(
-	ctx context.Context, candidates []replacement, unjoinedUsers []string,
-) (selected []replacement, err error) {
-	candidates = slices.DeleteFunc(candidates, func(entry replacement) bool {
-		_, isUnjoined := slices.BinarySearch(unjoinedUsers, readCredential(entry.leaf.Credential).User)
-		return !isUnjoined
-	})
-	if err := g.ensureCurrentWithoutRepair(ctx); err != nil {
-		return nil, err
-	}
-	err = g.compute(ctx, func(t *transaction) (err error) {
-		selected, _, err = t.selectReplacements(candidates)
+	if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
 		return err
-	})
-	return selected, err
-}
-
-// runWithRepairLease only waits for one poll interval if needsLease is set and another device holds the lease.
-func (g *group) runWithRepairLease(ctx context.Context, needsLease bool, work func() error) error {
-	if !needsLease {
-		return work()
+	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || g.getView().RepairTime == 0 {
+		return err // Another member has committed the proposals.
 	}
-	lease, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: math.MaxUint64})
-	if err != nil {
-		return err
-	} else if !lease.GetGranted() {
-		return backoff.Sleep(ctx, minRepairPollInterval+backoff.DrawJitter(minRepairPollInterval))
-	} else if err := work(); err != nil {
-		return err
-	}
-	_, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true})
+	_, err := g.submitUntilAccepted(ctx, planEpochEnd(g.getView().Epoch), g.ensureCurrentWithoutRepair)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
@@ -13,41 +14,41 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// lockedGroup is a group of members and of a compromised device, which is about to lock them out.
-type lockedGroup struct {
+// attackedGroup is a group of members and of a compromised device, which is about to desynchronize them.
+type attackedGroup struct {
 	*compromisedDevice
 	members []*fixture.Device
 }
 
-// createLockedGroup applies firstOptions to the first member.
-func createLockedGroup(h *harness, memberCount int, firstOptions ...option) *lockedGroup {
+// createAttackedGroup applies firstOptions to the first member.
+func createAttackedGroup(h *harness, memberCount int, firstOptions ...option) *attackedGroup {
 	laptop, members := h.enrolUser(), []*fixture.Device{h.enrolUser(firstOptions...)}
 	for len(members) < memberCount {
 		members = append(members, h.enrolUser())
 	}
-	return &lockedGroup{h.stealDevice(laptop, h.createGroup(laptop, members...)), members}
+	return &attackedGroup{h.stealDevice(laptop, h.createGroup(laptop, members...)), members}
 }
 
 // disconnectOthers leaves only the first member online.
-func (g *lockedGroup) disconnectOthers() {
+func (g *attackedGroup) disconnectOthers() {
 	for _, member := range g.members[1:] {
 		member.Disconnect()
 	}
 }
 
-func (g *lockedGroup) connectOthers() {
+func (g *attackedGroup) connectOthers() {
 	for _, member := range g.members[1:] {
 		member.Connect()
 	}
 }
 
-func (g *lockedGroup) submitMalformedCommit() {
+func (g *attackedGroup) submitMalformedCommit() {
 	result := g.createUnusableCommit(g.Config, g.Groups[g.group].Group, mls.CommitOptions{})
 	g.submitOuterCommit(result.Message, result.GroupInfo)
 }
 
 // submitMalformedWelcome replaces every other member in a commit that is valid as far as they can tell.
-func (g *lockedGroup) submitMalformedWelcome() {
+func (g *attackedGroup) submitMalformedWelcome() {
 	var options mls.CommitOptions
 	claimer := g.enrolUser()
 	for index, member := range g.members {
@@ -59,15 +60,21 @@ func (g *lockedGroup) submitMalformedWelcome() {
 	}
 	result, err := g.Groups[g.group].Group.Commit(options)
 	g.requireNoError(err)
+	g.submitWithCorruptWelcome(result)
+}
+
+func (g *attackedGroup) submitWithCorruptWelcome(result *mls.CommitResult) {
 	result.Welcome.EncryptedGroupInfo[0] ^= 1
 	g.requireSuccess(g.session.Call(g.ctx, &korvelv1.Request{GroupId: g.group[:], Body: &korvelv1.Request_Commit{Commit: &korvelv1.CommitRequest{
 		Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
 	}}}))
 }
 
-func (g *lockedGroup) acquireRepairLease() {
+func (g *attackedGroup) acquireRepairLease() {
 	request := &korvelv1.LeaseRepairRequest{AfterSequence: g.Groups[g.group].Sequence}
-	response, err := g.session.Call(g.ctx, &korvelv1.Request{GroupId: g.group[:], Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
+	response, err := g.session.Call(g.ctx, &korvelv1.Request{
+		GroupId: g.group[:], Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request},
+	})
 	g.requireNoError(err)
 	if !response.GetRepairLease().GetGranted() {
 		g.Fatal("the repair lease was refused")
@@ -76,14 +83,14 @@ func (g *lockedGroup) acquireRepairLease() {
 
 // requireEpochCount waits until each of devices has the secrets of a later epoch than the compromised
 // device started from, with no call that could start a repair, and compares the number of epochs.
-func (g *lockedGroup) requireEpochCount(expected uint64, devices ...*fixture.Device) {
+func (g *attackedGroup) requireEpochCount(expected uint64, devices ...*fixture.Device) {
 	g.Helper()
 	expectedEpoch := g.waitForEpochCount(expected, devices...)
 	g.requireDelivery(g.group, devices[0], devices[1:]...)
 	g.requireEpoch(devices[0], expectedEpoch)
 }
 
-func (g *lockedGroup) waitForEpochCount(expected uint64, devices ...*fixture.Device) uint64 {
+func (g *attackedGroup) waitForEpochCount(expected uint64, devices ...*fixture.Device) uint64 {
 	g.Helper()
 	expectedEpoch := g.Groups[g.group].Group.Epoch() + expected
 	for _, d := range devices {
@@ -95,7 +102,7 @@ func (g *lockedGroup) waitForEpochCount(expected uint64, devices ...*fixture.Dev
 	return expectedEpoch
 }
 
-func (g *lockedGroup) requireEpoch(d *fixture.Device, expectedEpoch uint64) {
+func (g *attackedGroup) requireEpoch(d *fixture.Device, expectedEpoch uint64) {
 	g.Helper()
 	if state, err := d.GetGroup(g.group); err != nil || state.Epoch != expectedEpoch {
 		g.Fatalf("epoch is %d with error %v, expected %d", state.Epoch, err, expectedEpoch)
@@ -105,20 +112,20 @@ func (g *lockedGroup) requireEpoch(d *fixture.Device, expectedEpoch uint64) {
 // repairEpochCount counts the malformed commit, one resync and one replacement.
 const repairEpochCount = 3
 
-func TestLockedOutMembersAreRestoredInTwoCommits(t *testing.T) {
-	for name, lockOut := range map[string]func(*lockedGroup){
-		"malformed commit":  (*lockedGroup).submitMalformedCommit,
-		"malformed Welcome": (*lockedGroup).submitMalformedWelcome,
-		"lease held by the sender": func(g *lockedGroup) {
+func TestDesynchronizedMembersAreRestoredInTwoCommits(t *testing.T) {
+	for name, desynchronize := range map[string]func(*attackedGroup){
+		"malformed commit":  (*attackedGroup).submitMalformedCommit,
+		"malformed Welcome": (*attackedGroup).submitMalformedWelcome,
+		"lease held by the sender": func(g *attackedGroup) {
 			g.acquireRepairLease()
 			g.submitMalformedCommit()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := createLockedGroup(newHarness(t), 6)
+			g := createAttackedGroup(newHarness(t), 6)
 			// With one device online, the count of epochs does not depend on whether its lease expires.
 			g.disconnectOthers()
-			lockOut(g)
+			desynchronize(g)
 			g.requireEpochCount(repairEpochCount, g.members[0])
 			g.connectOthers()
 			g.requireEpochCount(repairEpochCount, g.members...)
@@ -127,7 +134,7 @@ func TestLockedOutMembersAreRestoredInTwoCommits(t *testing.T) {
 }
 
 func TestMessagesSentDuringARepairReachEveryMember(t *testing.T) {
-	g := createLockedGroup(newHarness(t), 6)
+	g := createAttackedGroup(newHarness(t), 6)
 	offline, senders := g.members[0], g.members[1:]
 	offline.Disconnect()
 	g.submitMalformedCommit()
@@ -147,18 +154,44 @@ func TestMessagesSentDuringARepairReachEveryMember(t *testing.T) {
 	}
 }
 
+func TestConcurrentCallsShareOneResync(t *testing.T) {
+	h := newHarness(t)
+	p := h.startProxy()
+	g := createAttackedGroup(h, 1, p.configureDevice, func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	g.submitMalformedCommit()
+	g.receiveEvent(g.members[0], deviceengine.EventMalformedCommit)
+	var commitCount atomic.Int32
+	p.observeRequest.Store(new(func(request *korvelv1.Request) {
+		if request.GetCommit() != nil {
+			commitCount.Add(1)
+		}
+	}))
+	var calls sync.WaitGroup
+	for range 16 {
+		calls.Go(func() {
+			if err := g.members[0].SyncGroup(g.ctx, g.group); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	if count := commitCount.Load(); count != 1 {
+		t.Errorf("the device sent %d commits, expected 1", count)
+	}
+}
+
 func TestRepairLeaseAloneChangesNothing(t *testing.T) {
-	g := createLockedGroup(newHarness(t), 2)
+	g := createAttackedGroup(newHarness(t), 2)
 	g.acquireRepairLease()
 	g.requireSuccess(g.members[0].UpdateLeaf(g.ctx, g.group))
 	g.requireEpochCount(1, g.members...)
 }
 
 // interruptRepair lets only the first member repair, and calls interrupt once it has claimed every KeyPackage.
-func interruptRepair(t *testing.T, interrupt func(*lockedGroup)) *lockedGroup {
+func interruptRepair(t *testing.T, interrupt func(*attackedGroup)) *attackedGroup {
 	h := newHarness(t)
 	p := h.startProxy()
-	g := createLockedGroup(h, 4, p.configureDevice)
+	g := createAttackedGroup(h, 4, p.configureDevice)
 	g.disconnectOthers()
 	claimed, resumed, remainingCount := make(chan struct{}), make(chan struct{}), len(g.members)-1
 	defer close(resumed)
@@ -183,7 +216,7 @@ func interruptRepair(t *testing.T, interrupt func(*lockedGroup)) *lockedGroup {
 }
 
 func TestRepairDoesNotAddARemovedUser(t *testing.T) {
-	g := interruptRepair(t, func(g *lockedGroup) {
+	g := interruptRepair(t, func(g *attackedGroup) {
 		g.members[1].Connect()
 		g.requireNoError(g.members[1].ResyncGroup(g.ctx, g.group))
 		g.requireSuccess(g.members[1].RemoveMembers(g.ctx, g.group, g.members[3].User()))
@@ -196,9 +229,11 @@ func TestRepairDoesNotAddARemovedUser(t *testing.T) {
 }
 
 func TestRepairSkipsAKeyPackageThatARevocationHasVoided(t *testing.T) {
-	g := interruptRepair(t, func(g *lockedGroup) {
+	g := interruptRepair(t, func(g *attackedGroup) {
 		revoked, key := g.stealDevice(g.members[3], g.group), g.members[3].ID()
-		g.requireSuccess(revoked.session.Call(g.ctx, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}}}))
+		g.requireSuccess(revoked.session.Call(g.ctx, &korvelv1.Request{
+			Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: key[:]}},
+		}))
 	})
 	repairedEpoch := g.waitForEpochCount(repairEpochCount, g.members[0])
 	g.members[1].Connect()
@@ -218,7 +253,7 @@ func TestRepairSkipsAKeyPackageThatARevocationHasVoided(t *testing.T) {
 func TestRepairIsolatesAnInvalidKeyPackage(t *testing.T) {
 	h := newHarness(t)
 	p := h.startProxy()
-	g := createLockedGroup(h, 5, p.configureDevice)
+	g := createAttackedGroup(h, 5, p.configureDevice)
 	g.disconnectOthers()
 	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
 		for _, response := range frame.Responses {
@@ -228,17 +263,19 @@ func TestRepairIsolatesAnInvalidKeyPackage(t *testing.T) {
 		}
 	})
 	g.submitMalformedCommit()
-	// One commit replaces the first two leaves, and another the third.
-	g.requireEpochCount(repairEpochCount+1, g.members[0])
+	g.receiveEvent(g.members[0], deviceengine.EventMalformedCommit)
+	// One commit replaces the first two leaves, two others one each, and the sender's evicts the last member.
+	g.requireSuccess(g.members[0].Send(g.ctx, g.group, nil))
+	g.requireEpochCount(repairEpochCount+3, g.members[0])
 	g.connectOthers()
-	// The last member resyncs, and finds no leaf to replace.
-	g.requireEpochCount(repairEpochCount+2, g.members...)
+	// The last member rejoins, and finds no leaf to replace.
+	g.requireEpochCount(repairEpochCount+4, g.members...)
 }
 
 func TestRestoredMemberFinishesAStalledRepairBeforeItSends(t *testing.T) {
 	for _, memberCount := range []int{3, 12} { // Only the larger repair needs the lease.
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
-			g := createLockedGroup(newHarness(t), memberCount)
+			g := createAttackedGroup(newHarness(t), memberCount)
 			g.disconnectOthers()
 			g.acquireRepairLease()
 			g.submitMalformedCommit()

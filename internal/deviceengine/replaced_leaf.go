@@ -63,14 +63,19 @@ func appendBounded[T any](list []T, element T, maxCount int) []T {
 // buildEpochTransfer returns what a sibling needs after a resync.
 func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 	transfer := a.device.keyring.BeginTransfer()
-	transfer.ApplicationData, _ = (&storepb.EpochTransfer{ReplacedLeaves: a.stored.ReplacedLeaves}).MarshalVT() // It cannot fail.
+	sent := &storepb.EpochTransfer{ReplacedLeaves: a.stored.ReplacedLeaves, RetiredSigningSeeds: a.stored.RetiredSigningSeeds}
+	transfer.ApplicationData, _ = sent.MarshalVT() // It cannot fail.
 	return transfer
 }
 
 func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 	keyring, sent := a.device.keyring, &storepb.EpochTransfer{}
 	lost := mls.KeyPair{Private: a.stored.LostPrivateKey, Public: a.stored.LostPublicKey}
-	if lost.Private != nil && sent.UnmarshalVT(transfer.ApplicationData) == nil {
+	if sent.UnmarshalVT(transfer.ApplicationData) != nil {
+		sent.Reset()
+	}
+	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
+	if lost.Private != nil {
 		for _, replaced := range sent.ReplacedLeaves[:min(len(sent.ReplacedLeaves), maxReplacedLeaves)] {
 			for _, sealed := range replaced.SealedEpochs {
 				if transfer.AddSealedEpoch(lost, sealed, a.inner.Group().Epoch()) != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -30,36 +31,37 @@ type replacement struct {
 	keyPackage *mls.KeyPackage
 }
 
-// replaceUnchangedLeaves replaces the leaves of epoch that the group still has. The user of any other
-// leaf has committed or joined since. A user with no usable KeyPackage keeps the leaf, and resyncs.
-func (g *group) replaceUnchangedLeaves(ctx context.Context, epoch uint64) error {
-	remaining, err := g.listLeaves(ctx, epoch)
-	for round := 0; err == nil && len(remaining) > 0 && round < maxClaimRounds; round++ {
-		err = g.compute(ctx, func(t *transaction) (err error) {
-			remaining, _, err = t.selectReplacements(remaining)
-			return err
-		})
-		if err != nil {
+// replaceUnchangedLeaves replaces those of leaves that the group still has. A user with no usable KeyPackage keeps
+// the leaf.
+func (g *group) replaceUnchangedLeaves(ctx context.Context, leaves []replacement) (err error) {
+	for round := 0; err == nil && len(leaves) > 0 && round < maxClaimRounds; round++ {
+		if leaves, err = g.selectUnchangedLeaves(ctx, leaves); err != nil {
 			return err
 		}
 		var claimed []replacement
-		claimed, remaining = g.device.claimReplacements(ctx, remaining, claimRoundTimeout)
+		claimed, leaves = g.device.claimReplacements(ctx, leaves, claimRoundTimeout)
 		err = g.commitReplacements(ctx, claimed)
 	}
 	return err
 }
 
-// listLeaves returns a replacement without a KeyPackage for each leaf of epoch.
-func (g *group) listLeaves(ctx context.Context, epoch uint64) (leaves []replacement, err error) {
-	public, err := g.downloadEpoch(ctx, epoch)
-	if err != nil {
-		return nil, err
-	}
-	err = public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
-		leaves = append(leaves, replacement{leaf: leaf})
-		return nil
+// listLeaves returns a replacement without a KeyPackage for each leaf of the current epoch.
+func (g *group) listLeaves(ctx context.Context) (leaves []replacement, err error) {
+	err = g.compute(ctx, func(t *transaction) error {
+		return t.mls.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
+			leaves = append(leaves, replacement{leaf: leaf})
+			return nil
+		})
 	})
 	return leaves, err
+}
+
+func (g *group) selectUnchangedLeaves(ctx context.Context, leaves []replacement) (unchanged []replacement, err error) {
+	err = g.compute(ctx, func(t *transaction) (err error) {
+		unchanged, _, err = t.selectReplacements(leaves)
+		return err
+	})
+	return unchanged, err
 }
 
 // selectReplacements returns the candidates whose leaves the tree still has, and their indexes. Each
@@ -77,7 +79,9 @@ func (t *transaction) selectReplacements(candidates []replacement) (selected []r
 }
 
 // proposeReplacements returns the proposals for candidates, and the leaves that they remove.
-func (t *transaction) proposeReplacements(candidates []replacement) (proposals []*mls.Proposal, removed []mls.LeafIndex, err error) {
+func (t *transaction) proposeReplacements(
+	candidates []replacement,
+) (proposals []*mls.Proposal, removed []mls.LeafIndex, err error) {
 	selected, removed, err := t.selectReplacements(candidates)
 	if err == nil && len(selected) == 0 && len(candidates) > 0 {
 		err = errNothingToReplace
@@ -133,7 +137,7 @@ func (g *group) commitReplacements(ctx context.Context, replacements []replaceme
 		switch {
 		case err == nil || errors.Is(err, errNothingToReplace):
 			return nil
-		case ctx.Err() != nil || isTransient(err) || isAnyError(err, ErrNotMember, ErrOffline):
+		case ctx.Err() != nil || isTransient(err) || isAnyError(err, ErrNotMember, ErrOffline, ErrQuotaExceeded):
 			return err
 		case index >= 0:
 			replacements = slices.Delete(replacements, index, index+1)
@@ -156,12 +160,13 @@ func (t *transaction) applyOwnRemoval(record *korvelv1.Record) {
 	d := t.group.device
 	commit, _ := d.config.Shared.parseCommit(record.Body) // processCommit has parsed it.
 	if commit.Public != nil && slices.ContainsFunc(commit.Public.Commit.Proposals, func(entry mls.ProposalOrRef) bool {
-		return entry.Proposal != nil && entry.Proposal.Type == mls.ProposalAdd && readCredential(entry.Proposal.KeyPackage.Leaf.Credential).User == d.User()
+		return entry.Proposal != nil && entry.Proposal.Type == mls.ProposalAdd &&
+			readCredential(entry.Proposal.KeyPackage.Leaf.Credential).User == d.User()
 	}) {
-		t.group.recordReportedJoin(record.Sequence)
-		t.dropState(statusLost, 0)
+		t.group.handleEvent(groupstate.JoinReported{Sequence: record.Sequence})
+		t.loseSecrets(0)
 		return
 	}
 	t.addEvent(EventRemoved, record, nil)
-	t.dropState(statusRemoved, 0)
+	t.endMembership()
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"korvel.example/korvel/device/transport"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -17,11 +16,8 @@ import (
 // rolled-back inner group. Its siblings cannot follow that resync, so they need the secrets in a transfer.
 const rollbackSecretRetention = 24 * time.Hour
 
-var (
-	errLostRevocation = fmt.Errorf("%w: a restore has lost a revocation that this device has seen; recover the account",
-		ErrRevoked)
-	errLostDevice = fmt.Errorf("%w: a restore has lost this device's enrolment or link", ErrRevoked)
-)
+var errLostRevocation = fmt.Errorf("%w: a restore has lost a revocation that this device has seen; recover the account",
+	ErrRevoked)
 
 // isNextRecord reports whether the log has no record between the cursor, which may be a lost one, and record.
 func (a *account) isNextRecord(record *korvelv1.AccountRecord) bool {
@@ -52,7 +48,7 @@ func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
 	a.retentionEndUnixMs.Store(time.Now().Add(rollbackSecretRetention).UnixMilli())
 	for _, epoch := range a.device.keyring.Epochs() {
 		if epoch.Number() >= next.Group().Epoch() {
-			a.device.keyring.DropEpoch(epoch.ID())
+			a.dropEpoch(epoch.ID())
 		}
 	}
 }
@@ -93,22 +89,22 @@ func (c *accountChange) endLostMemberships(version uint64) {
 	c.indexIncarnation = incarnation
 	for _, g := range c.device.getGroups() {
 		switch view := g.getView(); {
-		case view.membership == nil && view.status == statusActive:
+		case view.Membership == nil && view.IsActive():
 			c.device.scheduleTask(&task{}, g.verifyUnindexedMembership)
-		case view.membership != nil && view.membership.Incarnation < incarnation &&
-			view.membership.State != korvelv1.Membership_REMOVED:
+		case view.Membership != nil && view.Membership.Incarnation < incarnation &&
+			view.Membership.State != korvelv1.Membership_REMOVED:
 			c.applyMembership(g.buildLostMembership())
 		}
 	}
 }
 
 func (g *group) buildLostMembership() *korvelv1.Membership {
-	return &korvelv1.Membership{GroupId: g.id[:], State: korvelv1.Membership_REMOVED, Sequence: g.getView().head + 1}
+	return &korvelv1.Membership{GroupId: g.id[:], State: korvelv1.Membership_REMOVED, Sequence: g.getView().Head + 1}
 }
 
 // verifyUnindexedMembership tells a join that the index has yet to list from one that a restore has lost.
 func (g *group) verifyUnindexedMembership(ctx context.Context) error {
-	request := &korvelv1.FetchRequest{AfterSequence: g.getView().head, MaxBytes: 1}
+	request := &korvelv1.FetchRequest{AfterSequence: g.getView().Head, MaxBytes: 1}
 	_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if !errors.Is(err, ErrNotMember) {
 		return err
@@ -117,25 +113,9 @@ func (g *group) verifyUnindexedMembership(ctx context.Context) error {
 	change := accountChange{account: g.device.account}
 	change.mutex.Lock()
 	defer change.mutex.Unlock()
-	if g.getView().membership == nil {
+	if g.getView().Membership == nil {
 		change.applyMembership(g.buildLostMembership())
 		change.save(change.changes)
 	}
 	return nil
-}
-
-// verifyEnrolment follows an authentication as an inactive device. That one may have been sent before the
-// enrolment, so only a new one decides.
-func (d *Device) verifyEnrolment(ctx context.Context) {
-	answered, markAnswered := newLatch(func() {})
-	session := d.config.Client.OpenSession(d.User(), d.key, transport.Handler{
-		Connected: func(_ *korvelv1.Hello, response *korvelv1.AuthenticateResponse) {
-			if response.GetState() != korvelv1.Device_ACTIVE {
-				d.stop(errLostDevice)
-			}
-			markAnswered()
-		},
-	})
-	defer session.Close()
-	_ = waitForChannel(ctx, answered) // A refusal ends the device's own session too, and with it ctx.
 }

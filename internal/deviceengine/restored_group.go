@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -56,26 +57,17 @@ func selectNextRestore(queue []*korvelv1.Record, cursor uint64) []*korvelv1.Reco
 	return nil
 }
 
-// getSeenEpoch returns the highest epoch that the device has seen in the history that leads to sequence.
-func (p progress) getSeenEpoch(sequence uint64) uint64 {
-	if isLaterIncarnation(sequence, p.sequence) {
-		return 0
-	}
-	return p.epoch
-}
-
 // applyRestore applies a RESTORE record. The state stays only if it is that of the restored epoch.
 func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Restore) {
-	isSameHistory := korvelv1.GetIncarnation(t.sequence) == korvelv1.GetIncarnation(restore.PreviousSequence)
-	if t.sequence > restore.PreviousSequence {
+	survives := t.SurvivesRestore(restore.PreviousSequence, record.Epoch)
+	if t.Sequence > restore.PreviousSequence {
 		t.proposals = nil // The service refuses a commit of a proposal that it has lost.
 	}
 	t.restore = restore
 	t.reportGap(record.Sequence - 1)
-	if !isSameHistory || t.epoch != record.Epoch {
-		t.dropState(statusLost, t.scaleByMembers(repairDelayPerMember))
-		t.epoch, t.revocationCount = record.Epoch, 0
-		t.lockoutEpoch, t.hasLockout = record.Epoch, record.Epoch > 0
+	if !survives {
+		t.loseSecrets(t.scaleByMembers(repairDelayPerMember))
+		t.RollBack(record.Epoch)
 		return
 	}
 	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
@@ -84,24 +76,21 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 		window = t.scaleByMembers(proposalDelayPerMember)
 	}
 	dueTime := t.computeDueTime(backoff.DrawJitter(window))
-	t.repairTime = min(cmp.Or(t.repairTime, dueTime), dueTime)
-	t.group.updateView(func(view *groupView) { view.mayNeedRebuild = true })
+	t.RepairTime = min(cmp.Or(t.RepairTime, dueTime), dueTime)
+	t.group.handleEvent(groupstate.RestoreSurvived{})
 }
 
 // enterIncarnation ends every transaction whose cursor has passed a restore, with or without its record.
-func (t *transaction) enterIncarnation(previous progress) {
-	t.group.updateView(func(view *groupView) { view.acceptedCount = 0 })
-	t.isUnrepaired = false // The rebuild replaces every leaf.
-	if hasJoined := t.mls != nil && t.mls != t.group.state.mls; t.restore == nil && !hasJoined {
-		if t.status == statusActive {
-			t.dropState(statusLost, 0)
-		}
-		t.epoch, t.hasLockout, t.revocationCount = 0, false, 0
+func (t *transaction) enterIncarnation(previous groupstate.Progress) {
+	hasNewSecrets := t.mls != nil && t.mls != t.group.secrets.mls
+	losesSecrets := t.EnterIncarnation(previous, t.restore != nil, hasNewSecrets)
+	if losesSecrets {
+		t.loseSecrets(0)
 	}
-	if previous.status == statusNew {
+	if previous.IsNew() {
 		return
 	}
-	g, sequence := t.group, t.sequence
+	g, sequence := t.group, t.Sequence
 	g.device.scheduleTask(&task{}, func(ctx context.Context) error { return g.repeatLostRemovals(ctx, sequence) })
 	start := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(sequence))
 	index := slices.IndexFunc(t.events, func(event Event) bool { return event.Sequence >= start })
@@ -114,21 +103,21 @@ func (t *transaction) enterIncarnation(previous progress) {
 
 // reportLostJoin covers the entry of buildLostMembership, whose sequence starts no incarnation.
 func (t *transaction) reportLostJoin(entry *korvelv1.Membership) {
-	if entry != nil && entry.JoinSequence == 0 && !isLaterIncarnation(entry.Sequence, t.sequence) {
+	if entry != nil && entry.JoinSequence == 0 && !isLaterIncarnation(entry.Sequence, t.Sequence) {
 		t.addEvent(EventRestored, &korvelv1.Record{Sequence: entry.Sequence}, nil)
 	}
 }
 
 // wasRestoredAfter reads the group's head, and reports whether a restore has followed sequence.
 func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
-	return g.fetchRecords(ctx, 1) == nil && isLaterIncarnation(g.getView().head, sequence)
+	return g.fetchRecords(ctx, 1) == nil && isLaterIncarnation(g.getView().Head, sequence)
 }
 
 // rebuildBeforeCommit precedes an ordinary commit, after which the user's KeyPackages could be too old to
 // replace the leaf (I3), so that the rebuild would evict the user.
 // A removal does not wait, because the rebuild would give the user a Welcome.
 func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error {
-	if !g.getView().mayNeedRebuild || len(plan.remove) > 0 {
+	if !g.getView().NeedsRebuildCheck() || len(plan.remove) > 0 {
 		return nil
 	} else if _, err := g.ensureRebuilt(ctx); err != nil {
 		return err
@@ -146,7 +135,7 @@ func (g *group) ensureRebuilt(ctx context.Context) (wasPending bool, err error) 
 	for attemptCount := 0; ; attemptCount++ {
 		lease, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
 		if err == nil && lease.GetRestoreSequence() == 0 {
-			g.updateView(func(view *groupView) { view.mayNeedRebuild = false })
+			g.handleEvent(groupstate.RebuildFinished{})
 			return attemptCount > 0, nil
 		} else if lease.GetGranted() {
 			err = g.rebuildGroup(ctx, lease)
@@ -176,7 +165,7 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 	if err := g.ensureCurrentWithoutRepair(ctx); err != nil {
 		return err
 	}
-	if g.getView().resyncSequence < lease.RestoreSequence {
+	if g.getView().ResyncSequence < lease.RestoreSequence {
 		if err := g.device.ResyncGroup(ctx, g.id); err != nil {
 			return err
 		}
@@ -191,7 +180,10 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 			return err
 		}
 	}
-	if err := g.replaceUnchangedLeaves(ctx, g.getView().epoch); err != nil {
+	leaves, err := g.listLeaves(ctx)
+	if err != nil {
+		return err
+	} else if err := g.replaceUnchangedLeaves(ctx, leaves); err != nil {
 		return err
 	}
 	return g.finishRebuild(ctx, lease.RestoreSequence)

@@ -34,17 +34,19 @@ func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result 
 	d := g.device
 	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
 		view := g.getView()
-		request := &korvelv1.GetGroupInfoRequest{Pruned: true, CompressTree: true, Reserve: view.isStale(generation.revocationCount)}
+		request := &korvelv1.GetGroupInfoRequest{
+			Pruned: true, CompressTree: true, Reserve: view.IsStale(generation.revocationCount),
+		}
 		request.BaseEpoch, request.BaseTreeHash = base.epoch, base.treeHash
 		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
 		// A sibling may have refreshed the leaf meanwhile.
-		if err != nil || request.Reserve && !g.getView().isStale(generation.revocationCount) {
+		if err != nil || request.Reserve && !g.getView().IsStale(generation.revocationCount) {
 			return err
 		}
 		var prepared *submission
 		reply := response.GetGroupInfo()
 		err = d.config.Shared.limiter.run(ctx, func() (err error) {
-			prepared, err = g.prepareResync(reply, base, view.getSeenEpoch(reply.GetHeadSequence()), generation)
+			prepared, err = g.prepareResync(reply, base, view.GetSeenEpoch(reply.GetHeadSequence()), generation)
 			return err
 		})
 		if err == nil {
@@ -78,11 +80,14 @@ func (g *group) prepareResync(
 	if err != nil {
 		return nil, fmt.Errorf("%w: tree: %w", errInvalidResponse, err)
 	}
-	tree, err := parseTree(d.mlsConfig, &info.Context, encodedTree)
+	// The signatures would cost as much as the commit, and the service can prune the leaves anyway.
+	config := *d.mlsConfig
+	config.SkipsTreeSignatures, config.Cache = true, nil
+	tree, err := parseTree(&config, &info.Context, encodedTree)
 	if err != nil {
 		return nil, err
 	}
-	public, err := mls.NewPublicGroup(d.mlsConfig, info, tree)
+	public, err := mls.NewPublicGroup(&config, info, tree)
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +99,7 @@ func (g *group) prepareResync(
 	cursor := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(response.HeadSequence)+1) - 1
 	prepared := newCommitSubmission(committed, cursor, generation)
 	prepared.baseSequence = response.HeadSequence
+	prepared.request.GetCommit().RoundTripMs = 2 * d.getRoundTripMs() // The next attempt reads the GroupInfo first.
 	return prepared, nil
 }
 
@@ -113,8 +119,10 @@ func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
 	defer g.schedule()
+	var result attemptResult
 	for attemptCount := 1; ; attemptCount++ {
-		result, err := g.attemptResync(ctx)
+		var err error
+		result, err = g.attemptResync(withResyncPriority(ctx, result.conflict))
 		if err != nil {
 			return err
 		} else if result.accepted.Sequence != 0 {
@@ -123,6 +131,35 @@ func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
 			return err
 		}
 	}
+}
+
+// attemptSharedResync is attemptResync for the calls that wait for the group's secrets. They share window, so that the
+// device has one external commit in flight however many messages wait.
+func (g *group) attemptSharedResync(ctx context.Context, window *sendWindow, retryCount int) error {
+	if err := window.resyncMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer window.resyncMutex.unlock()
+	isNeeded := func() bool { view := g.getView(); return !view.IsActive() && !view.NeedsJoin() }
+	if !isNeeded() {
+		return nil
+	} else if err := waitBeforeResync(ctx, window.resyncConflict, retryCount); err != nil || !isNeeded() {
+		return err
+	}
+	result, err := g.attemptResync(withResyncPriority(ctx, window.resyncConflict))
+	window.resyncConflict = result.conflict
+	return err
+}
+
+// withResyncPriority keeps the requests that follow conflict, which may be nil, from queueing behind those of the
+// members who wait for the turn.
+func withResyncPriority(ctx context.Context, conflict *korvelv1.Conflict) context.Context {
+	if conflict == nil {
+		return ctx
+	} else if conflict.ReservedMs > 0 {
+		ctx = withRetryPriority(ctx)
+	}
+	return withConflict(ctx)
 }
 
 // waitBeforeResync backs off, unless conflict has reserved the epoch, for which other members wait.
@@ -137,11 +174,11 @@ func waitBeforeResync(ctx context.Context, conflict *korvelv1.Conflict, attemptC
 // external_pub of the current epoch. No member could follow a resync against a wrong key. An empty
 // publishedKey is not checked.
 func (t *transaction) verifyExternalKey(publishedKey []byte) {
-	if len(publishedKey) == 0 || rand.N(t.memberCount) >= externalKeyVerifierCount {
+	if len(publishedKey) == 0 || rand.N(t.MemberCount) >= externalKeyVerifierCount {
 		return
 	}
 	if expectedKey, err := t.mls.ExternalPublicKey(); err == nil && !bytes.Equal(publishedKey, expectedKey) {
-		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.epoch)
-		t.repairTime = t.computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.memberCount, externalKeyVerifierCount))))
+		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.Epoch)
+		t.RepairTime = t.computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.MemberCount, externalKeyVerifierCount))))
 	}
 }

@@ -27,11 +27,14 @@ type resyncBase struct {
 func (g *group) findResyncBase(ctx context.Context) (base resyncBase) {
 	_ = g.compute(ctx, func(t *transaction) error {
 		if tree := t.mls.Tree(); tree.MemberCount() >= treepatch.MinMemberCount {
-			base = resyncBase{t.epoch, tree.Hash(), func() ([]byte, error) { return treepatch.BuildDictionary(tree, g.device.User()) }}
+			base = resyncBase{
+				t.Epoch, tree.Hash(),
+				func() ([]byte, error) { return treepatch.BuildDictionary(tree, g.device.User()) },
+			}
 		}
 		return nil
 	})
-	if g.getView().status != statusLost || g.device.writer == nil {
+	if !g.getView().IsLost() || g.device.writer == nil {
 		return base
 	}
 	lost, _ := g.readLostTree()
@@ -68,11 +71,11 @@ func (g *group) readLostTree() (*storepb.LostTree, error) {
 // encodeLostTree keeps the public tree of the last state for as long as the group is lost.
 func (e *stateEncoder) encodeLostTree() {
 	g := e.group
-	previous := g.state.mls
-	if e.status != statusLost && g.getView().status == statusLost {
+	previous := g.secrets.mls
+	if !e.IsLost() && g.getView().IsLost() {
 		e.changes = append(e.changes, store.Change{Key: lostTreePrefix + g.id.String()})
 	}
-	if e.status != statusLost || previous == nil || previous.Tree().MemberCount() < treepatch.MinMemberCount {
+	if !e.IsLost() || previous == nil || previous.Tree().MemberCount() < treepatch.MinMemberCount {
 		return
 	}
 	if dictionary, err := treepatch.BuildDictionary(previous.Tree(), g.device.User()); err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -61,7 +62,7 @@ func (g *group) readSeenRemovals() (map[string]uint64, error) {
 
 // repeatLostRemovals does nothing unless cursor has passed a restore since its last success.
 func (g *group) repeatLostRemovals(ctx context.Context, cursor uint64) error {
-	if !isLaterIncarnation(cursor, g.removalsRepeatedAt.Load()) {
+	if !g.getView().NeedsRemovalCheck(cursor) {
 		return nil
 	} else if err := g.device.writer.Flush(ctx); err != nil {
 		return err
@@ -76,7 +77,7 @@ func (g *group) repeatLostRemovals(ctx context.Context, cursor uint64) error {
 		err = errors.Join(err, g.removeRemainingUsers(ctx, request))
 	}
 	if err == nil {
-		g.removalsRepeatedAt.Store(cursor)
+		g.handleEvent(groupstate.RemovalsRepeated{Cursor: cursor})
 	}
 	return err
 }

@@ -2,11 +2,14 @@ package deviceengine
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // A message key is unused if a sibling has passed its generation and the applied log has no message
@@ -26,8 +29,21 @@ type sendWindow struct {
 	slots *semaphore.Weighted
 	// turn is held to encrypt, and for a sync or commit that the other calls would repeat.
 	turn *semaphore.Weighted
-	// commitTurn serialises commits in the order of their calls. Refreshes and repairs do not wait for it.
+	// commitTurn serialises commits in the order of their calls. Refreshes, repairs and edits do not wait for it.
 	commitTurn *semaphore.Weighted
+	// edits maps a nonce to the *pendingEdit of each call that holds one of editSlots.
+	edits     sync.Map
+	editSlots *semaphore.Weighted
+	// unsealMutex lets one sender at a time wait for a seal's end. unsealCount counts the replies that reported one.
+	unsealMutex contextMutex
+	unsealCount atomic.Uint64
+	deposits    senderDeposits
+	// sealWaitStarts has a *time.Time as the key for each sender in awaitUnseal.
+	sealWaitStarts sync.Map
+	leafUpdates    leafUpdates
+	// resyncMutex is held for one external commit, and guards the conflict of the previous one.
+	resyncMutex    contextMutex
+	resyncConflict *korvelv1.Conflict
 	// startedSyncs numbers the syncs. completedSync is guarded by turn.
 	startedSyncs  atomic.Uint64
 	completedSync uint64
@@ -41,6 +57,7 @@ func (g *group) openSendWindow() *sendWindow {
 	if g.sendWindow == nil {
 		g.sendWindow = &sendWindow{
 			slots: semaphore.NewWeighted(maxConcurrentSends), turn: semaphore.NewWeighted(1), commitTurn: semaphore.NewWeighted(1),
+			editSlots: semaphore.NewWeighted(maxConcurrentEdits),
 		}
 	}
 	g.sendWindow.callCount++
@@ -69,7 +86,7 @@ func (m *outgoingMessage) syncGroup(ctx context.Context) error {
 	}
 	number := w.startedSyncs.Add(1)
 	err := m.group.sync(ctx)
-	if err == nil {
+	if err == nil || errors.Is(err, ErrNotMember) { // The other calls then find the group inactive.
 		w.completedSync = number
 	}
 	return err

@@ -49,8 +49,8 @@ func (g *group) shareCommits(records []*korvelv1.Record) (isFirst bool) {
 // takeSharedCommits queues the shared commits that continue the log up to the known head, if there are any.
 func (g *group) takeSharedCommits(commits *sharedCommits) bool {
 	var records []*korvelv1.Record
-	for view := g.getView(); view.sequence < view.head; view.sequence++ {
-		record, isShared := commits.records.Peek(recordKey{g.id, view.sequence + 1})
+	for view := g.getView(); view.Sequence < view.Head; view.Sequence++ {
+		record, isShared := commits.records.Peek(recordKey{g.id, view.Sequence + 1})
 		if !isShared {
 			break
 		}
@@ -66,14 +66,14 @@ func (g *group) obtainRecords(ctx context.Context) error {
 	if commits == nil {
 		return g.fetchKnownRecords(ctx)
 	}
-	key, done := recordKey{g.id, g.getView().sequence + 1}, make(chan struct{})
+	key, done := recordKey{g.id, g.getView().Sequence + 1}, make(chan struct{})
 	if other, isInFlight := commits.fetches.LoadOrStore(key, done); !isInFlight {
 		defer close(done)
 		defer commits.fetches.Delete(key)
 	} else if err := waitForChannel(ctx, other.(chan struct{})); err != nil {
 		return err
 	}
-	if g.takeSharedCommits(commits) || !g.getView().needsRecords() {
+	if g.takeSharedCommits(commits) || !g.getView().NeedsRecords() {
 		return nil
 	}
 	return g.fetchKnownRecords(ctx)

@@ -31,7 +31,7 @@ type GroupState struct {
 // ListGroups returns the user's groups, sorted, as far as the device knows them.
 func (d *Device) ListGroups() (ids []GroupID) {
 	for _, g := range d.getGroups() {
-		if g.getView().isMember() {
+		if g.getView().IsMember() {
 			ids = append(ids, g.id)
 		}
 	}
@@ -42,7 +42,7 @@ func (d *Device) ListGroups() (ids []GroupID) {
 // readGroup calls read with the state of a group of the user.
 func (d *Device) readGroup(id GroupID, read func(*transaction) error) error {
 	g := d.findGroup(id)
-	if g == nil || !g.getView().isMember() {
+	if g == nil || !g.getView().IsMember() {
 		return &missingLeafError{d.User(), id}
 	}
 	return g.update(read)
@@ -51,7 +51,9 @@ func (d *Device) readGroup(id GroupID, read func(*transaction) error) error {
 // GetGroup returns the local state of a group, with no request.
 func (d *Device) GetGroup(id GroupID) (state GroupState, err error) {
 	err = d.readGroup(id, func(t *transaction) error {
-		state = GroupState{ID: id, Sequence: t.sequence, Epoch: t.epoch, RevocationCount: t.revocationCount, NeedsResync: t.mls == nil}
+		state = GroupState{
+			ID: id, Sequence: t.Sequence, Epoch: t.Epoch, RevocationCount: t.RevocationCount, NeedsResync: t.mls == nil,
+		}
 		if t.mls != nil {
 			state.EpochAuthenticator, state.MemberCount = slices.Clone(t.mls.EpochAuthenticator()), t.mls.Tree().MemberCount()
 		}
@@ -115,7 +117,7 @@ func (d *Device) ExportSecrets() (*Secrets, error) {
 	d.account.mutex.Unlock()
 	for _, g := range d.getGroups() {
 		err := g.updateActive(func(t *transaction) (err error) {
-			secrets.Groups[g.id] = GroupSecrets{t.mls, t.sequence}
+			secrets.Groups[g.id] = GroupSecrets{t.mls, t.Sequence}
 			if t.tree != nil {
 				// This loads every subtree, so that the copy no longer reads the store.
 				_, err = t.mls.Tree().MarshalSnapshot()

@@ -3,6 +3,7 @@ package deviceengine
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // maxLoadedTrees bounds the states that hold what a commit has loaded: many subtrees and the tree's index.
@@ -12,75 +13,85 @@ const maxLoadedTrees = 16
 // maxPreloadedCiphertexts keeps preloadStates from loading a large blank tree.
 const maxPreloadedCiphertexts = 128
 
-// stateCache lists the groups whose state is in memory, oldest first.
-type stateCache struct {
-	mutex  sync.Mutex
-	groups []*group
-	// committed lists the groups that have applied the latest commits, oldest first.
-	committed []*group
+// secretSlot holds a group's secrets while they are in memory. With a store, an empty slot is filled on first use.
+type secretSlot struct {
+	// mutex is held during a transaction, never during a network call. It precedes stateCache.mutex.
+	mutex sync.Mutex
+	secretState
+	// isReused reports a use since the slot's entry in stateCache.slots was appended.
+	isReused atomic.Bool
+	isListed bool
 }
 
-// cacheState lists g, whose stateMutex is held, and unloads old states beyond MaxLoadedGroups.
-func (g *group) cacheState() {
-	g.isReused.Store(g.isCached)
-	if g.isCached || g.state.mls == nil || g.device.writer == nil {
+// tryUnload frees the secrets, which must be in the store, unless they are in use. staysListed reports that
+// stateCache keeps its entry.
+func (s *secretSlot) tryUnload(staysListed bool) bool {
+	if !s.mutex.TryLock() {
+		return false
+	}
+	defer s.mutex.Unlock()
+	if s.pendingCommit != nil || s.proposed != nil {
+		return false
+	}
+	s.secretState, s.isListed = secretState{}, staysListed && s.isListed
+	return true
+}
+
+func (s *secretSlot) isEmpty() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.mls == nil
+}
+
+// stateCache lists the slots that are in memory, oldest first.
+type stateCache struct {
+	mutex sync.Mutex
+	slots []*secretSlot
+	// committed lists the slots that have applied the latest commits, oldest first.
+	committed []*secretSlot
+}
+
+// cacheSecrets lists slot, whose mutex is held, and unloads old slots beyond MaxLoadedGroups.
+func (d *Device) cacheSecrets(slot *secretSlot) {
+	slot.isReused.Store(slot.isListed)
+	if slot.isListed || slot.mls == nil || d.writer == nil {
 		return
 	}
-	c := &g.device.stateCache
+	c := &d.stateCache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// Two candidates per insertion let the list shrink again after busy groups have kept it long.
-	for range min(len(c.groups)+1-g.device.config.MaxLoadedGroups, 2) {
-		c.rotateReusedGroups()
-		oldest := c.groups[0]
-		if c.groups = c.groups[1:]; !oldest.tryUnload(false) {
-			c.groups = append(c.groups, oldest)
+	for range min(len(c.slots)+1-d.config.MaxLoadedGroups, 2) {
+		c.rotateReusedSlots()
+		oldest := c.slots[0]
+		if c.slots = c.slots[1:]; !oldest.tryUnload(false) {
+			c.slots = append(c.slots, oldest)
 		}
 	}
-	g.isCached, c.groups = true, append(c.groups, g)
+	slot.isListed, c.slots = true, append(c.slots, slot)
 }
 
-// rotateReusedGroups moves the leading groups that were used again to the end, so that a burst over
+// rotateReusedSlots moves the leading slots that were used again to the end, so that a burst over
 // many groups does not evict the busy ones.
-func (c *stateCache) rotateReusedGroups() {
-	for count := 0; count < len(c.groups) && c.groups[0].isReused.Swap(false); count++ {
-		c.groups = append(c.groups[1:], c.groups[0])
+func (c *stateCache) rotateReusedSlots() {
+	for count := 0; count < len(c.slots) && c.slots[0].isReused.Swap(false); count++ {
+		c.slots = append(c.slots[1:], c.slots[0])
 	}
 }
 
-// cacheTree follows a commit in g, whose stateMutex is held, and unloads the states beyond maxLoadedTrees.
-func (g *group) cacheTree() {
-	if g.device.writer == nil {
+// cacheTree follows a commit in slot, whose mutex is held, and unloads the slots beyond maxLoadedTrees.
+func (d *Device) cacheTree(slot *secretSlot) {
+	if d.writer == nil {
 		return
 	}
-	c := &g.device.stateCache
+	c := &d.stateCache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.committed = append(slices.DeleteFunc(c.committed, func(listed *group) bool { return listed == g }), g)
+	c.committed = append(slices.DeleteFunc(c.committed, func(listed *secretSlot) bool { return listed == slot }), slot)
 	if len(c.committed) > maxLoadedTrees {
 		c.committed[0].tryUnload(true)
 		c.committed = slices.Delete(c.committed, 0, 1)
 	}
-}
-
-// tryUnload frees the state unless it is in use. staysListed reports that stateCache keeps its entry.
-func (g *group) tryUnload(staysListed bool) bool {
-	if g.device.writer == nil || !g.stateMutex.TryLock() {
-		return false
-	}
-	defer g.stateMutex.Unlock()
-	if g.state.pendingCommit != nil || g.state.proposed != nil {
-		return false
-	}
-	g.state, g.isCached = groupState{}, staysListed && g.isCached
-	return true
-}
-
-// isUnloaded reports that the state is only in the store.
-func (g *group) isUnloaded() bool {
-	g.stateMutex.Lock()
-	defer g.stateMutex.Unlock()
-	return g.device.writer != nil && g.state.mls == nil
 }
 
 // preloadStates starts loading what a commit needs in each group, if the cache can hold them all. It uses the

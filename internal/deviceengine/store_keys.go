@@ -4,8 +4,8 @@ import "korvel.example/korvel/device/store"
 
 // Keys and key prefixes of the store. storepb describes the values.
 const (
-	// Version 2 only adds keys and fields, so a store of version 1 is raised by its next write.
-	storeFormatVersion = 2
+	// Each version only adds keys and fields, so an earlier store is raised by its next write.
+	storeFormatVersion = 3
 
 	accountKey          = "account"
 	pendingPrefix       = "pending/"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/deviceengine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -40,6 +41,7 @@ func (d *Device) prefetchHeads() {
 		c.spawn(func() {
 			if _, _, err := d.compareHeads(transport.WithPriority(c.ctx), false); err == nil {
 				c.markHeadsKnown()
+				d.scheduleDownloads()
 			}
 		})
 	}
@@ -53,7 +55,7 @@ func (d *Device) callSubscribe(ctx context.Context, request *korvelv1.SubscribeR
 // compareHeads learns the heads of the confirmed groups by one request. The node does not follow the
 // unconfirmed ones, or is behind the device in them.
 func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirmed, unconfirmed []*group, err error) {
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().isMember() })
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() })
 	summary, sequences := korvelv1.NewGroupSummary(rand.Uint64(), len(groups)), make([]uint64, len(groups))
 	for index, g := range groups {
 		sequences[index] = g.getReceivedSequence()
@@ -78,6 +80,11 @@ func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirm
 		} else {
 			unconfirmed = append(unconfirmed, g)
 		}
+		delete(heads, string(g.id[:]))
+	}
+	// The node no longer pushes the held commits of any group that it has listed, even one joined since the request.
+	for id, head := range heads {
+		d.handleGroupUpdate(&korvelv1.GroupUpdate{GroupId: []byte(id), HeadSequence: head})
 	}
 	return confirmed, unconfirmed, nil
 }
@@ -90,8 +97,8 @@ func (d *Device) subscribe(ctx context.Context, groups []*group) {
 func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
 	var cursors []*korvelv1.GroupCursor
 	for _, g := range groups {
-		if view := g.getView(); view.isMember() {
-			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.head})
+		if view := g.getView(); view.IsMember() {
+			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.Head})
 		}
 	}
 	batches := slices.Collect(slices.Chunk(cursors, subscribeBatchSize))
@@ -105,18 +112,15 @@ func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
 // up to those heads pushed.
 func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool, err error) {
 	confirmed, unconfirmed, err := d.compareHeads(ctx, true)
-	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.getView().status == statusActive }) {
+	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.getView().IsActive() }) {
 		if err = d.sendCursors(ctx, unconfirmed); err == nil {
 			confirmed, _, err = d.compareHeads(ctx, true)
 		}
 	}
 	isConfirmed = make(map[*group]bool, len(confirmed))
 	for _, g := range confirmed {
-		g.updateView(func(view *groupView) {
-			if view.status == statusActive {
-				view.isUnverified, isConfirmed[g] = false, true
-			}
-		})
+		view := g.handleEvent(groupstate.HeadVerified{OnlyIfActive: true})
+		isConfirmed[g] = view.IsActive()
 	}
 	if err != nil {
 		return nil, err

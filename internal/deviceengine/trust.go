@@ -12,6 +12,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// signatureCacheEntries holds the three signatures of each Replacement that one commit can carry.
+const signatureCacheEntries = 4096
+
 // trustDomain is a set of issuer keys, and the results that were validated against them. The devices
 // of a Shared are in one domain if their Config.IssuerKeys are equal.
 type trustDomain struct {
@@ -41,12 +44,16 @@ func (s *Shared) getTrustDomain(pinnedKeys []ed25519.PublicKey) *trustDomain {
 
 func (t *trustDomain) buildMLSConfig(clock *serviceClock, hasStore bool) *mls.Config {
 	config := &mls.Config{
-		AcceptsAbridgedCommits: true,
-		Identity:               ReadIdentity, ValidateCredential: t.validateLeaf, MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
+		MinAbridgedRecipients: minAbridgedRecipientCount,
+		Identity:              ReadIdentity, ValidateCredential: t.validateLeaf,
+		MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
 	}
 	// The tree of a device with a store loads from that store, so it cannot be shared.
 	if !hasStore {
 		config.Cache = t.cache
+	}
+	if config.Cache == nil {
+		config.SignatureCache = mls.NewCache(signatureCacheEntries)
 	}
 	return config
 }

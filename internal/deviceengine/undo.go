@@ -11,7 +11,10 @@ import (
 
 // NewUndoClient returns a client for the membership changes that the revoked device id made from since on.
 func (d *Device) NewUndoClient(id ID, since time.Time) undo.Client {
-	return undo.Client{DeviceKey: id[:], Since: since, CallList: d.callListChanges, CallUndo: d.callUndoChanges}
+	return undo.Client{
+		DeviceKey: id[:], Since: since,
+		CallList: d.callListChanges, CallUndo: d.callUndoChanges, CallListMessages: d.callListMessages,
+	}
 }
 
 func (d *Device) callListChanges(
@@ -29,4 +32,14 @@ func (d *Device) callUndoChanges(ctx context.Context, request *korvelv1.UndoMemb
 	body := &korvelv1.Request_UndoMembershipChanges{UndoMembershipChanges: request}
 	_, err := d.account.call(ctx, &korvelv1.Request{Body: body})
 	return err
+}
+
+func (d *Device) callListMessages(
+	ctx context.Context, request *korvelv1.ListSentMessagesRequest,
+) (*korvelv1.ListSentMessagesResponse, error) {
+	response, err := d.account.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListSentMessages{ListSentMessages: request}})
+	if err == nil && response.GetSentMessages() == nil {
+		err = fmt.Errorf("%w: no ListSentMessagesResponse", errInvalidResponse)
+	}
+	return response.GetSentMessages(), err
 }

@@ -23,13 +23,17 @@ func TestTypedErrors(t *testing.T) {
 	h.requireNoError(closed.Close())
 	h.requireNoError(corrupt.Write([]store.Change{{Key: "account", Value: []byte{8, 99}}}))
 	for name, test := range map[string]struct{ actual, expected error }{
-		"no client":          {getError(deviceengine.Open(deviceengine.Config{})), deviceengine.ErrInvalidArgument},
-		"empty store":        {getError(deviceengine.Open(h.BuildConfig("", ""))), deviceengine.ErrNotEnrolled},
-		"unknown version":    {getError(deviceengine.Open(deviceengine.Config{Client: d.Config.Client, Store: corrupt})), deviceengine.ErrStorage},
-		"used store":         {getError(deviceengine.Enrol(h.ctx, closed.Config)), deviceengine.ErrAlreadyEnrolled},
-		"existing account":   {getError(deviceengine.Enrol(h.ctx, h.BuildConfig(d.User(), "new"))), deviceengine.ErrAlreadyEnrolled},
-		"unknown group":      {getError(d.Send(h.ctx, deviceengine.NewGroupID(), nil)), deviceengine.ErrNotMember},
-		"oversized message":  {getError(d.Send(h.ctx, group, make([]byte, deviceengine.MaxPlaintextBytes+1))), deviceengine.ErrInvalidArgument},
+		"no client":   {getError(deviceengine.Open(deviceengine.Config{})), deviceengine.ErrInvalidArgument},
+		"empty store": {getError(deviceengine.Open(h.BuildConfig("", ""))), deviceengine.ErrNotEnrolled},
+		"unknown version": {
+			getError(deviceengine.Open(deviceengine.Config{Client: d.Config.Client, Store: corrupt})), deviceengine.ErrStorage,
+		},
+		"used store":       {getError(deviceengine.Enrol(h.ctx, closed.Config)), deviceengine.ErrAlreadyEnrolled},
+		"existing account": {getError(deviceengine.Enrol(h.ctx, h.BuildConfig(d.User(), "new"))), deviceengine.ErrAlreadyEnrolled},
+		"unknown group":    {getError(d.Send(h.ctx, deviceengine.NewGroupID(), nil)), deviceengine.ErrNotMember},
+		"oversized message": {
+			getError(d.Send(h.ctx, group, make([]byte, deviceengine.MaxPlaintextBytes+1))), deviceengine.ErrInvalidArgument,
+		},
 		"unknown user":       {getError(d.AddMembers(h.ctx, group, "nobody")), deviceengine.ErrNoKeyPackage},
 		"repeated member":    {getError(member.AddMembers(h.ctx, group, d.User())), deviceengine.ErrAlreadyMember},
 		"absent member":      {getError(d.RemoveMembers(h.ctx, group, "nobody")), deviceengine.ErrNotMember},
@@ -96,7 +100,9 @@ func TestForgedInnerExternalCommitIsRefused(t *testing.T) {
 	proxy.setResponseEditor(func(response *korvelv1.Response) {
 		if update := response.GetAccount(); update != nil {
 			update.HeadSequence++
-			record := &korvelv1.AccountRecord{Sequence: update.HeadSequence, Kind: korvelv1.AccountRecord_INNER_COMMIT, Body: forged.Message.Marshal()}
+			record := &korvelv1.AccountRecord{
+				Sequence: update.HeadSequence, Kind: korvelv1.AccountRecord_INNER_COMMIT, Body: forged.Message.Marshal(),
+			}
 			update.Records = append(update.Records, record)
 		}
 	})

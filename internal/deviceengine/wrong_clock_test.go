@@ -14,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const day = 24 * time.Hour
@@ -142,4 +143,30 @@ func TestClockJumpDeletesNoIdempotencyKey(t *testing.T) {
 	if err != nil || position != expected {
 		t.Errorf("the repeated send has position %v and error %v, expected %v", position, err, expected)
 	}
+}
+
+func TestWrongNodeClockDeletesNoIdempotencyKeyOrSecret(t *testing.T) {
+	h := newHarness(t)
+	proxy := h.startProxy()
+	colleague, phone := h.enrolUser(), h.enrolUser(proxy.configureDevice)
+	h.requireNoError(errors.Join(h.linkDevice(phone).Close(), phone.Sync(h.ctx), phone.AdvanceEpochAges(h.ctx, 0)))
+	group := h.createGroup(phone, colleague)
+	expected, err := sendWithKey(h.ctx, phone, group)
+	h.requireNoError(err)
+	for _, offset := range []time.Duration{120 * day, 0} {
+		phone.Disconnect()
+		proxy.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+			for _, response := range frame.Responses {
+				if authentication := response.GetAuthenticate(); authentication != nil {
+					authentication.UnixMs += offset.Milliseconds()
+				}
+			}
+		})
+		phone.Connect()
+		h.requireNoError(errors.Join(phone.AdvanceEpochAges(h.ctx, 0), phone.CleanSendLog(h.ctx)))
+	}
+	if position, err := sendWithKey(h.ctx, phone, group); err != nil || position != expected {
+		t.Errorf("the repeated send has position %v and error %v, expected %v", position, err, expected)
+	}
+	h.createGroup(colleague, phone) // Its Welcome is for a KeyPackage of the first derivation epoch.
 }

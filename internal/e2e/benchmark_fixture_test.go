@@ -44,9 +44,14 @@ func mustSucceed(err error) {
 func newBenchmarkFixture(b *testing.B, offlineUserCount, keyPackageCount int) *benchmarkFixture {
 	ctx, cancel := context.WithTimeout(b.Context(), 10*time.Minute)
 	b.Cleanup(cancel)
-	f := &benchmarkFixture{Fixture: mustGet(fixture.Start(ctx, localcluster.Options{})), ctx: ctx, b: b, offlineUsers: make([]string, offlineUserCount)}
+	f := &benchmarkFixture{
+		Fixture: mustGet(fixture.Start(ctx, localcluster.Options{})), ctx: ctx, b: b, offlineUsers: make([]string, offlineUserCount),
+	}
 	b.Cleanup(func() { mustSucceed(f.Close()) })
-	template := deviceengine.Config{Client: f.Dial(transport.Config{}), Shared: deviceengine.NewShared(1 << 14), KeyPackageCount: -1, SelfUpdateInterval: -1, HandleEvent: func(deviceengine.Event) {}}
+	template := deviceengine.Config{
+		Client: f.Dial(transport.Config{}), Shared: deviceengine.NewShared(1 << 14), KeyPackageCount: -1,
+		SelfUpdateInterval: -1, HandleEvent: func(deviceengine.Event) {},
+	}
 	enrolUser := func(user string) *fixture.Device {
 		config := template
 		config.User, config.Name, config.SignIn = user, "phone", f.Cluster.SignIn(user)

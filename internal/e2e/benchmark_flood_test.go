@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,12 +53,11 @@ type flood struct {
 	name string
 	// groupSize is that of the groups that the thief creates. With 0 it creates none.
 	groupSize int
-	// replacesLeaves: the thief gives every other member of the user's groups a new leaf.
+	// replacesLeaves: the thief gives the other members of the user's groups new leaves, until the quota is spent.
 	replacesLeaves bool
-	// hijacksLeaves: the thief then commits a leaf that the phone cannot derive, with paddingBytes in it and in
-	// the GroupInfo. With isPhoneLockedOut the phone has applied those commits.
-	hijacksLeaves, isPhoneLockedOut bool
-	paddingBytes                    int
+	// hijacksLeaves: the thief then commits a leaf that the phone cannot derive, and with isPadded fills it and
+	// the GroupInfo to their limits. With isPhoneDesynchronized the phone has applied those commits.
+	hijacksLeaves, isPadded, isPhoneDesynchronized bool
 	// resyncs: an external commit precedes the backlog, so the phone cannot skip it.
 	resyncs bool
 	// computeBacklog, if set, returns the number of bytes that the thief sends to one of the user's groups.
@@ -75,12 +76,7 @@ func computeBacklogAfterResync(memberCount int) int {
 }
 
 // computeReplayedBacklog stays just below the size from which the phone resyncs instead of downloading it.
-func computeReplayedBacklog(memberCount int) int {
-	if memberCount > 512 {
-		return computeConflictBacklog(memberCount)
-	}
-	return 1500 + 98*memberCount
-}
+func computeReplayedBacklog(memberCount int) int { return 1500 + 49*memberCount }
 
 var floods = []flood{
 	{name: "none"},
@@ -91,19 +87,42 @@ var floods = []flood{
 	{name: "conflict_backlog", groupSize: 20, computeBacklog: computeConflictBacklog},
 	{name: "resync_and_backlog", groupSize: 20, resyncs: true, computeBacklog: computeBacklogAfterResync},
 	{name: "tree_sized_backlog", groupSize: 20, computeBacklog: func(memberCount int) int { return 390 * memberCount }},
-	{name: "hijacked_leaves", groupSize: 20, hijacksLeaves: true, isPhoneLockedOut: true},
+	{name: "hijacked_leaves", groupSize: 20, hijacksLeaves: true, isPhoneDesynchronized: true},
 	{name: "replaced_leaves", groupSize: 500, replacesLeaves: true},
-	{name: "padded_leaves", groupSize: 1, hijacksLeaves: true, paddingBytes: 1600},
-	{name: "replaced_and_padded", groupSize: 20, replacesLeaves: true, hijacksLeaves: true, paddingBytes: 1600},
+	{name: "padded_leaves", groupSize: 1, hijacksLeaves: true, isPadded: true},
+	{name: "replaced_and_padded", groupSize: 20, replacesLeaves: true, hijacksLeaves: true, isPadded: true},
+}
+
+// floodedUser describes the owner's groups before the flood.
+type floodedUser struct {
+	name       string
+	groupCount int
+	// hasLargeGroups selects the sizes of drawGroupSize instead of those of workloads/phones.toml.
+	hasLargeGroups bool
+	// onlinePercent is the share of the colleagues' devices that stay connected.
+	onlinePercent int
+}
+
+var floodedUsers = []floodedUser{
+	{name: "groups=150", groupCount: 150},
+	{name: "groups=3000", groupCount: 3000},
+	{name: "large=300", groupCount: 300, hasLargeGroups: true},
+	{name: "large=3000", groupCount: 3000, hasLargeGroups: true},
+	{name: "large=3000,online=30", groupCount: 3000, hasLargeGroups: true, onlinePercent: 30},
+}
+
+// isColleagueOnline spreads the online colleagues evenly over the indexes.
+func (u floodedUser) isColleagueOnline(index int) bool {
+	return (index+1)*u.onlinePercent/100 > index*u.onlinePercent/100
 }
 
 // BenchmarkRevocationAfterFlood times P3 on a phone after a thief has had a full quota and a day's refill.
-// No other member is online to commit for the phone. Run it with -benchtime 1x.
+// Run it with -benchtime 1x.
 func BenchmarkRevocationAfterFlood(b *testing.B) {
-	for _, groupCount := range []int{150, 3000} {
+	for _, user := range floodedUsers {
 		for _, flood := range floods {
-			b.Run(fmt.Sprintf("groups=%d/%s", groupCount, flood.name), func(b *testing.B) {
-				p := buildFloodPopulation(b, groupCount, flood)
+			b.Run(user.name+"/"+flood.name, func(b *testing.B) {
+				p := buildFloodPopulation(b, user, flood)
 				p.runFlood()
 				p.timeRevocation()
 			})
@@ -111,8 +130,28 @@ func BenchmarkRevocationAfterFlood(b *testing.B) {
 	}
 }
 
-// listGroupSizes returns those of a revoked user with groupCount groups in workloads/phones.toml.
-func (p *floodPopulation) listGroupSizes(groupCount int) (sizes []int) {
+// drawGroupSize draws from the sizes of workloads/phones.toml in proportion to size. The mean is about 190.
+func drawGroupSize(random *rand.Rand) int {
+	percentile := random.IntN(100)
+	for _, class := range []struct{ percent, low, high float64 }{
+		{11, 2, 3}, {14, 3, 11}, {31, 11, 61}, {33, 61, 401}, {11, 401, 2001},
+	} {
+		if percentile -= int(class.percent); percentile < 0 {
+			return int(class.low * math.Pow(class.high/class.low, random.Float64()))
+		}
+	}
+	panic("the percentages sum to less than 100")
+}
+
+// listGroupSizes returns the member count of each group of user.
+func (p *floodPopulation) listGroupSizes(user floodedUser) (sizes []int) {
+	groupCount := user.groupCount
+	if user.hasLargeGroups {
+		for index := range uint64(groupCount) {
+			sizes = append(sizes, drawGroupSize(rand.New(rand.NewPCG(1, index))))
+		}
+		return sizes
+	}
 	phones, err := workload.Load("../../workloads/phones.toml")
 	p.requireNoError(err)
 	planned := plan.New(phones)
@@ -124,8 +163,8 @@ func (p *floodPopulation) listGroupSizes(groupCount int) (sizes []int) {
 	return sizes
 }
 
-func buildFloodPopulation(b *testing.B, groupCount int, flood flood) *floodPopulation {
-	ctx := b.Context()
+func buildFloodPopulation(b *testing.B, user floodedUser, flood flood) *floodPopulation {
+	ctx, groupCount := b.Context(), user.groupCount
 	started, err := fixture.Start(ctx, localcluster.Options{})
 	p := &floodPopulation{Fixture: started, b: b, flood: flood}
 	p.requireNoError(err)
@@ -141,7 +180,7 @@ func buildFloodPopulation(b *testing.B, groupCount int, flood flood) *floodPopul
 	p.requireNoError(err)
 	p.laptop, err = enrolUser("owner")
 	p.requireNoError(err)
-	sizes := p.listGroupSizes(groupCount)
+	sizes := p.listGroupSizes(user)
 	p.keyPackages = make([]*deviceengine.KeyPackage, slices.Max(sizes))
 	p.sizes, p.replacements = sizes, make([]chan *deviceengine.KeyPackage, len(p.keyPackages))
 	p.requireNoError(fixture.RunParallel(ctx, len(p.keyPackages), func(ctx context.Context, index int) error {
@@ -152,6 +191,9 @@ func buildFloodPopulation(b *testing.B, groupCount int, flood flood) *floodPopul
 		p.keyPackages[index], err = creator.ClaimKeyPackage(ctx, colleague.User())
 		if err == nil && flood.replacesLeaves {
 			err = p.claimReplacements(ctx, colleague, index)
+		}
+		if user.isColleagueOnline(index) {
+			return err
 		}
 		return errors.Join(err, colleague.Close())
 	}))
@@ -212,7 +254,7 @@ func (p *floodPopulation) runFlood() {
 		MembershipsPerDay: new(uint64(2 * account.DefaultMembershipsPerDay)),
 	}))
 	var createdCount atomic.Int64
-	for groupSize := p.flood.groupSize; groupSize > 0; groupSize /= 2 {
+	for groupSize := min(p.flood.groupSize, len(p.keyPackages)); groupSize > 0; groupSize /= 2 {
 		p.requireNoError(fixture.RunParallel(ctx, max(1, 32/groupSize), func(context.Context, int) error {
 			for ; ; createdCount.Add(1) {
 				if _, err := p.createGroup(p.laptop, groupSize-1); errors.Is(err, deviceengine.ErrQuotaExceeded) {
@@ -228,8 +270,8 @@ func (p *floodPopulation) runFlood() {
 	if p.flood.hijacksLeaves {
 		p.hijackLeaves()
 	}
-	if p.flood.isPhoneLockedOut {
-		p.lockOutPhone()
+	if p.flood.isPhoneDesynchronized {
+		p.desynchronizePhone()
 	}
 }
 
@@ -240,8 +282,10 @@ func (p *floodPopulation) floodGroup(ctx context.Context, index int) error {
 			keyPackage := <-keyPackages
 			change.Add, change.Remove = append(change.Add, keyPackage), append(change.Remove, keyPackage.User)
 		}
-		_, err := p.laptop.Commit(ctx, p.groups[index], change)
-		return err
+		if _, err := p.laptop.Commit(ctx, p.groups[index], change); !errors.Is(err, deviceengine.ErrQuotaExceeded) {
+			return err
+		}
+		return nil
 	} else if p.flood.computeBacklog == nil {
 		return nil
 	}
@@ -262,9 +306,11 @@ func (p *floodPopulation) hijackLeaves() {
 	ctx := p.b.Context()
 	secrets, err := p.laptop.ExportSecrets()
 	p.requireNoError(errors.Join(err, p.laptop.Close()))
-	thief, err := stolen.Load(stolen.Config{
-		Secrets: secrets, Caller: p.OpenSession("owner", secrets.DeviceKey), GroupPercent: 100, PaddingBytes: p.flood.paddingBytes,
-	})
+	config := stolen.Config{Secrets: secrets, Caller: p.OpenSession("owner", secrets.DeviceKey), GroupPercent: 100}
+	if p.flood.isPadded {
+		config.LeafPaddingBytes, config.InfoPaddingBytes = 590, 200
+	}
+	thief, err := stolen.Load(config)
 	p.requireNoError(err)
 	outcome, err := thief.Perform(ctx, stolen.ActionHijackLeaf)
 	if err != nil || outcome.AcceptedCount < len(p.groups) {
@@ -272,8 +318,8 @@ func (p *floodPopulation) hijackLeaves() {
 	}
 }
 
-// lockOutPhone stops the phone after it has lost its state in every group, and before it has resynced any.
-func (p *floodPopulation) lockOutPhone() {
+// desynchronizePhone stops the phone after it has lost its state in every group, and before it has resynced any.
+func (p *floodPopulation) desynchronizePhone() {
 	ctx := p.b.Context()
 	disk, err := store.OpenSQLite(p.phone.StorePath, p.phone.StoreKey)
 	p.requireNoError(err)

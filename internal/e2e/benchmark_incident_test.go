@@ -72,6 +72,8 @@ func BenchmarkIncident(b *testing.B) {
 			groups := f.createMixedGroups(groupCount)
 			mustSucceed(laptop.Sync(f.ctx))
 			f.runParallel(groupCount, func(index int) { mustGet(laptop.AddMembers(f.ctx, groups[index], accomplice)) })
+			theftTime := time.Now()
+			mustGet(fixture.SendProbe(f.ctx, groups, laptop))
 			mustSucceed(laptop.Close())
 			mustSucceed(phone.Sync(f.ctx))
 			f.measureIdempotentSend(phone, groups[0])
@@ -79,6 +81,7 @@ func BenchmarkIncident(b *testing.B) {
 			phone = f.measureWake(groups)
 			defer closeMeasuredDevice(phone)
 			f.measureRejoin(phone, laptop.ID(), groups)
+			f.measureMessageList(phone.NewUndoClient(laptop.ID(), theftTime), groupCount)
 			f.measureUndo(phone, laptop.ID(), groupCount)
 			f.measureRestore(phone, groups)
 		})
@@ -113,6 +116,14 @@ func (f *benchmarkFixture) measureRejoin(phone *fixture.Device, stolenID devicee
 	f.measureOperation("rejoin_and_read_escrow", func(*testing.B) {
 		phone.Connect()
 		f.waitUntil(func() bool { return f.messageCount.Load() == expected })
+	})
+}
+
+func (f *benchmarkFixture) measureMessageList(client undo.Client, expectedCount int) {
+	f.measureOperation("list_sent_messages", func(b *testing.B) {
+		if messages := mustGet(client.ListSentMessages(f.ctx)); len(messages) != expectedCount {
+			b.Fatalf("the list has %d messages, expected %d", len(messages), expectedCount)
+		}
 	})
 }
 

@@ -33,12 +33,13 @@ type refreshCostFixture struct {
 // BenchmarkRefreshCost measures what a refresh costs the other members. Its metrics are means for one group.
 func BenchmarkRefreshCost(b *testing.B) {
 	for _, fillCount := range []int{0, 6} {
-		for _, isDelegated := range []bool{false, true} {
-			b.Run(fmt.Sprintf("filled_paths=%d/delegated=%t", fillCount, isDelegated), func(b *testing.B) {
+		for _, isReplaced := range []bool{false, true} {
+			b.Run(fmt.Sprintf("filled_paths=%d/replaced=%t", fillCount, isReplaced), func(b *testing.B) {
 				f := &refreshCostFixture{benchmarkFixture: newBenchmarkFixture(b, 57, 1)}
 				f.enrolMembers()
 				config := f.BuildConfig(measuredUser, "phone")
-				config.SelfUpdateInterval, config.Hooks.DelegateRefreshes = -1, isDelegated
+				config.SelfUpdateInterval, config.Hooks.DisableReplacement = -1, !isReplaced
+				disableHedging(&config)
 				phone := mustGet(f.StartDevice(f.ctx, deviceengine.Enrol, config))
 				f.createGroups(fillCount)
 				f.measureRefresh(phone)
@@ -50,10 +51,28 @@ func BenchmarkRefreshCost(b *testing.B) {
 	}
 }
 
+// BenchmarkSiblingCost measures what a refresh costs the reporting sibling. Its bytes are means for one group.
+func BenchmarkSiblingCost(b *testing.B) {
+	for name, hooks := range map[string]deviceengine.Hooks{
+		"own_commits": {DisableReplacement: true}, "replacement": {DisableHedging: true}, "hedged": {},
+	} {
+		b.Run(name, func(b *testing.B) {
+			f, meter := &refreshCostFixture{benchmarkFixture: newBenchmarkFixture(b, 57, 1)}, &readMeter{}
+			f.enrolMembers()
+			config := f.BuildConfig(measuredUser, "phone")
+			config.SelfUpdateInterval, config.Hooks, config.Client = -1, hooks, f.dialRemotely(meter)
+			phone := mustGet(f.StartDevice(f.ctx, deviceengine.Enrol, config))
+			f.createGroups(6)
+			f.measureSibling(phone, meter)
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
 // readMeter counts received bytes, and withholds them while gate is locked.
 type readMeter struct {
-	gate      sync.RWMutex
-	byteCount atomic.Int64
+	gate                     sync.RWMutex
+	byteCount, sentByteCount atomic.Int64
 }
 
 type meteredConn struct {
@@ -67,6 +86,20 @@ func (c meteredConn) Read(buffer []byte) (int, error) {
 	defer c.meter.gate.RUnlock()
 	c.meter.byteCount.Add(int64(count))
 	return count, err
+}
+
+func (c meteredConn) Write(data []byte) (int, error) {
+	c.meter.sentByteCount.Add(int64(len(data)))
+	return c.Conn.Write(data)
+}
+
+// dialRemotely returns a client of the members' gateway, with a round trip of 50 ms and 50 Mbit/s.
+func (f *refreshCostFixture) dialRemotely(meter *readMeter) *transport.Client {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := link.New(50*time.Millisecond, 50).DialContext(ctx, network, address)
+		return meteredConn{socket, meter}, err
+	}
+	return f.Dial(transport.Config{Addresses: f.Cluster.Profile().Addresses[:1], DialContext: dial})
 }
 
 func (f *refreshCostFixture) enrolMembers() {
@@ -89,11 +122,7 @@ func (f *refreshCostFixture) enrolMembers() {
 		f.members = append(f.members, enrolUser(fmt.Sprint("member-", index)))
 	}
 	enrolRemoteUser := func(user string, meter *readMeter) *fixture.Device {
-		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-			socket, err := link.New(50*time.Millisecond, 50).DialContext(ctx, network, address)
-			return meteredConn{socket, meter}, err
-		}
-		template.Client = f.Dial(transport.Config{Addresses: addresses, DialContext: dial})
+		template.Client = f.dialRemotely(meter)
 		template.Shared, template.DisableSharedRefresh = nil, true
 		return enrolUser(user)
 	}
@@ -149,6 +178,25 @@ func (f *refreshCostFixture) measureRefresh(phone *fixture.Device) {
 	mustSucceed(f.reader.Sync(f.ctx))
 	f.reportMean((readProcessCPUTime() - readerTime).Microseconds(), "reader-µs")
 	f.reportMean(f.readerMeter.byteCount.Load(), "reader-B")
+}
+
+// measureSibling sends one message at done. The bytes include that, and the joins of all groups.
+func (f *refreshCostFixture) measureSibling(phone *fixture.Device, meter *readMeter) {
+	laptop := f.linkIdleDevice(phone)
+	mustSucceed(laptop.Close())
+	for _, member := range append(slices.Clone(f.members), phone) {
+		mustSucceed(member.Sync(f.ctx))
+	}
+	receivedBytes, sentBytes, start := meter.byteCount.Load(), meter.sentByteCount.Load(), time.Now()
+	mustGet(phone.Revoke(f.ctx, laptop.ID()))
+	mustGet(phone.WatchRevocation(f.ctx, laptop.ID(), nil))
+	doneTime := time.Now()
+	mustGet(phone.Send(f.ctx, f.groups[len(f.groups)-1], make([]byte, 400)))
+	f.b.ReportMetric(float64(time.Since(doneTime).Milliseconds()), "first-send-ms")
+	f.b.ReportMetric(float64(doneTime.Sub(start).Milliseconds()), "done-ms")
+	f.waitUntil(func() bool { return phone.AreGroupsUsable(1) })
+	f.reportMean(meter.byteCount.Load()-receivedBytes, "received-B")
+	f.reportMean(meter.sentByteCount.Load()-sentBytes, "sent-B")
 }
 
 func (f *refreshCostFixture) measureSends() {

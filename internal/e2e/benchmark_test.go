@@ -106,8 +106,9 @@ func (f *benchmarkFixture) measureStart(groups []deviceengine.GroupID) {
 }
 
 func (f *benchmarkFixture) measureRecovery(groups []deviceengine.GroupID) {
+	recoverAccount := fixture.RecoverWithApproval(f.connectAdmin())
 	f.measureOperation("recover", func(b *testing.B) {
-		recovered := f.startMeasuredDevice(deviceengine.Recover, rand.Text())
+		recovered := f.startMeasuredDevice(recoverAccount, rand.Text())
 		for _, listed := range mustGet(recovered.ListDevices(f.ctx)) {
 			if id := deviceengine.ID(listed.Key); id != recovered.ID() {
 				mustGet(recovered.WatchRevocation(f.ctx, id, nil))
@@ -117,7 +118,7 @@ func (f *benchmarkFixture) measureRecovery(groups []deviceengine.GroupID) {
 	})
 	config := f.BuildConfig(measuredUser, "idle")
 	config.Hooks.DisableRefresh = true
-	idle := mustGet(f.StartDevice(f.ctx, deviceengine.Recover, config))
+	idle := mustGet(f.StartDevice(f.ctx, recoverAccount, config))
 	devices := mustGet(idle.ListDevices(f.ctx))
 	f.measureOperation("status_all_pending", func(b *testing.B) {
 		if status := mustGet(idle.GetRevocation(f.ctx, deviceengine.ID(devices[len(devices)-2].Key))); len(status.Pending) != len(groups) {

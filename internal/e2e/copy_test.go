@@ -87,6 +87,7 @@ func (s *scenario) verifyConvergence(siblings ...*fixture.Device) {
 	s.t.Helper()
 	s.requireSuccess(siblings[0].WatchRevocation(s.ctx, s.laptop.ID(), nil))
 	s.waitForResyncs(siblings...)
+	s.verifyRevocation(siblings...) // The first message after a resync costs a confirmation.
 	epochsBefore := s.sumEpochs()
 	for _, sibling := range siblings {
 		s.updateLeaves(sibling, 1)

@@ -144,7 +144,8 @@ func (s *scenario) verifyCrashRecovery(stepCount int64, hasSuccessor bool) (hasC
 	s.user = s.laptop.User()
 	var survivors []*fixture.Device
 	if hasSuccessor {
-		survivors = append(survivors, s.linkDevice("tablet", func(config *deviceengine.Config) { config.TakeoverTimeout = 300 * time.Millisecond }))
+		survivors = append(survivors,
+			s.linkDevice("tablet", func(config *deviceengine.Config) { config.TakeoverTimeout = 300 * time.Millisecond }))
 	}
 	state := s.prepareMixedRefresh()
 	s.stealLaptop()

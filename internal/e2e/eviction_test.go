@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -27,7 +28,9 @@ func (s *scenario) hasUser(group deviceengine.GroupID) bool {
 }
 
 func withEvictionDelay(delay time.Duration) *localcluster.Options {
-	return &localcluster.Options{Configure: func(config *node.Config) { config.Service.EvictionDelay = node.Duration{Duration: delay} }}
+	return &localcluster.Options{
+		Configure: func(config *node.Config) { config.Service.EvictionDelay = node.Duration{Duration: delay} },
+	}
 }
 
 func TestStaleLeafIsEvictedAndUserRejoins(t *testing.T) {
@@ -103,7 +106,7 @@ func TestMessagesThatAnEvictedUserCannotGetAreAGap(t *testing.T) {
 				s.requireSuccess(s.colleague.RemoveMembers(s.ctx, s.groups[0], s.user))
 				phone.Connect()
 			} else {
-				phone = s.startDevice(deviceengine.Recover, s.user, "new phone", nil)
+				phone = s.startDevice(fixture.RecoverWithApproval(s.dialAdmin()), s.user, "new phone", nil)
 			}
 			var gap deviceengine.Event
 			for gap.LastSequence < missed {

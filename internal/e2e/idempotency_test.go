@@ -29,3 +29,21 @@ func TestIdempotencyKeyRepeatsOnlyAMessageThatARestoreLost(t *testing.T) {
 	}
 	s.waitForTexts([]string{"kept", "lost"}, s.colleague)
 }
+
+func TestIdempotencyKeyRepeatsAMessageLostWithARejoin(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone, rollBack := s.rejoinAfterBackup()
+	sendText := func(text string) { s.requireSuccess(phone.SendWithKey(s.ctx, s.groups[0], []byte(text), text)) }
+	texts := []string{"repeated before the next rejoin", "repeated after it"}
+	s.colleague.Disconnect()
+	for _, text := range texts {
+		sendText(text)
+	}
+	rollBack()
+	s.resumeShards(restore.Options{})
+	s.colleague.Connect()
+	for _, text := range texts {
+		sendText(text)
+	}
+	s.waitForTexts(texts, s.colleague)
+}

@@ -121,7 +121,9 @@ func TestRenamedUserKeepsTheAccount(t *testing.T) {
 
 	_, err := s.tryStartDevice(deviceengine.Enrol, secondName, acme.buildSignIn("1", secondName))
 	s.requireErrorIs(err, deviceengine.ErrAlreadyEnrolled)
-	s.verifyDelivery(s.startAs(deviceengine.Recover, acme, "1", secondName, firstName), s.colleague)
+	_, helpDesk := s.dialAdmin()
+	recoverAccount := fixture.RecoverWithApproval(s.signInAsAdministrator(acme), helpDesk)
+	s.verifyDelivery(s.startAs(recoverAccount, acme, "1", secondName, firstName), s.colleague)
 	s.requireResolution(s.colleague, strings.ToUpper(secondName), firstName)
 	s.requireResolution(s.colleague, firstName, firstName)
 	s.requireSearchResult(s.signInAsAdministrator(acme), &korvelv1.FindUsersRequest{Prefix: "Mensah"}, firstName)
@@ -153,13 +155,19 @@ func TestNewHolderOfAnAddressGetsANewAccount(t *testing.T) {
 	if !errors.Is(err, deviceengine.ErrInvalidArgument) || !strings.Contains(err.Error(), name+"#2") {
 		t.Fatalf("the claim of an ambiguous name returned %v, expected a list of the users", err)
 	}
+	s.requireSearchResult(s.signInAsAdministrator(acme), &korvelv1.FindUsersRequest{Prefix: name}, name+"#2", name)
 	s.requireResolution(s.colleague, name+"#1", name)
 	s.requireResolution(s.colleague, name+"#2", name+"#2")
 	s.requireSuccess(s.colleague.ReplaceMembers(s.ctx, s.groups[0], name))
 	s.verifyDelivery(s.colleague, phone)
 
+	s.requireAmbiguousToHelpDesk(acme, name, phone)
 	_, client := s.dialAdmin()
-	s.requireSuccess(client.DeactivateAccount(s.signInAsAdministrator(acme), &korvelv1.DeactivateAccountRequest{User: name}))
+	summary, err := client.DeactivateAccount(s.signInAsAdministrator(acme), &korvelv1.DeactivateAccountRequest{User: name + "#1"})
+	if err != nil || summary.User != name || !summary.Deactivated || !summary.IsNameReassigned {
+		t.Fatalf("the deactivation returned {%v} and %v, expected the former holder", summary, err)
+	}
+	s.requireAmbiguousToHelpDesk(acme, name, phone)
 	s.requireResolution(s.colleague, name, name+"#2")
 	for _, laterName := range []string{"Ama@acme.example", "contractor@acme.example"} {
 		_, err = s.tryStartDevice(deviceengine.Enrol, laterName, acme.buildSignIn("former", laterName))
@@ -184,8 +192,8 @@ func TestNamesMatchInAnyCaseAndUnicodeForm(t *testing.T) {
 
 	ctx, client := s.dialAdmin()
 	for prefix, expected := range map[string][]string{
-		"Kofi": {"Kofi.Mensah", "kofi"}, "Mensah": {"Kofi.Mensah"}, "kofi men": {"Kofi.Mensah"}, "RENE\u0301": {"Ren\u00e9e"},
-		"ensah": nil, "@": nil,
+		"Kofi": {"kofi", "Kofi.Mensah"}, "Mensah": {"Kofi.Mensah"}, "kofi men": {"Kofi.Mensah"}, "RENE\u0301": {"Ren\u00e9e"},
+		"renee": {"Ren\u00e9e"}, "Mensah, Kofi": {"Kofi.Mensah"}, "ensah": nil, "@": nil,
 	} {
 		s.requireSearchResult(ctx, &korvelv1.FindUsersRequest{Prefix: prefix}, expected...)
 	}
@@ -208,6 +216,45 @@ func TestBindingVersionMovesAccountsToAnotherProvider(t *testing.T) {
 	s.startAs(deviceengine.Recover, next, "3", name, name+"#2")
 }
 
+func TestSubjectClaimSurvivesANewClientID(t *testing.T) {
+	const name = "ama@acme.example"
+	s, acme := newMailScenario(t)
+	requireAccount := func(start fixture.StartFunc, subject, objectID, email, expectedID string) *fixture.Device {
+		t.Helper()
+		claims := map[string]any{"email": email, "email_verified": true, "oid": objectID}
+		started, err := s.tryStartDevice(start, email, func(_ context.Context, nonce string) (string, error) {
+			return acme.issuer.IssueTokenWithClaims(subject, nonce, claims)
+		})
+		if err != nil || started.User() != expectedID {
+			t.Fatalf("the device of %q is %v with error %v, expected user ID %q", email, started, err, expectedID)
+		}
+		return started
+	}
+	laptop := requireAccount(deviceengine.Enrol, "first client", "ama", name, name)
+	s.reconfigureNodes(func(config *node.Config) { config.AdditionalSignIn[0].SubjectClaim = "oid" })
+	_, err := s.tryStartDevice(laptop.LinkSibling, name, acme.buildSignIn("first client", name))
+	s.requireRefusal(err, korvelv1.Error_PERMISSION_DENIED)
+	requireAccount(laptop.LinkSibling, "first client", "ama", "mensah@acme.example", name)
+
+	s.reconfigureNodes(func(config *node.Config) {
+		config.AdditionalSignIn[0].SubjectClaim, config.AdditionalSignIn[0].BindingVersion = "oid", 2
+	})
+	requireAccount(deviceengine.Recover, "other", "new holder", "mensah@acme.example", "mensah@acme.example")
+	requireAccount(deviceengine.Recover, "second client", "ama", "renamed@acme.example", name)
+}
+
+func TestAdministratorRevokesAfterARestartWhileTheProviderIsDown(t *testing.T) {
+	const name = "ama@acme.example"
+	s, acme := newMailScenario(t)
+	laptop := s.startAs(deviceengine.Enrol, acme, "1", name, name)
+	s.startAs(laptop.LinkSibling, acme, "1", name, name)
+	ctx := s.signInAsAdministrator(acme)
+	s.requireNoError(acme.issuer.Close())
+	s.reconfigureNodes(func(*node.Config) {})
+	_, client := s.dialAdmin()
+	s.requireSuccess(client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: name, DeviceKey: new(laptop.ID())[:]}))
+}
+
 func TestRestoreKeepsBindings(t *testing.T) {
 	const name = "ama@acme.example"
 	plain, acme := newMailScenario(t)
@@ -219,4 +266,58 @@ func TestRestoreKeepsBindings(t *testing.T) {
 	s.resumeShards(restore.Options{})
 	s.startAs(deviceengine.Recover, acme, "third", name, name+"#3")
 	s.startAs(deviceengine.Recover, acme, "former", "renamed@acme.example", name)
+}
+
+// requireAmbiguousToHelpDesk requires the Admin service to refuse name, and to list both of its holders.
+func (s *scenario) requireAmbiguousToHelpDesk(provider *mailProvider, name string, formerDevice *fixture.Device) {
+	s.t.Helper()
+	_, client := s.dialAdmin()
+	ctx, key := s.signInAsAdministrator(provider), formerDevice.ID()
+	_, readError := client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: name})
+	_, revokeError := client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: name, DeviceKey: key[:]})
+	_, deactivateError := client.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: name})
+	for _, err := range []error{readError, revokeError, deactivateError} {
+		if err == nil || !strings.Contains(err.Error(), name+"#1") || !strings.Contains(err.Error(), name+"#2") {
+			s.t.Fatalf("the call for %q returned %v, expected a list of the users", name, err)
+		}
+	}
+}
+
+func TestHelpDeskRefusesTheReusedAddressOfARenamedUser(t *testing.T) {
+	const name, newName = "ama@acme.example", "ama.owusu@acme.example"
+	s, acme := newMailScenario(t)
+	laptop := s.startAs(deviceengine.Enrol, acme, "former", name, name)
+	s.startAs(laptop.LinkSibling, acme, "former", newName, name)
+	_, client := s.dialAdmin()
+	s.requireSuccess(client.GetAccount(s.signInAsAdministrator(acme), &korvelv1.GetAccountRequest{User: name}))
+	s.startAs(deviceengine.Enrol, acme, "new", name, name+"#2")
+	s.requireAmbiguousToHelpDesk(acme, name, laptop)
+}
+
+func TestHelpDeskRefusesAnAddressToWhichAnotherUserWasRenamed(t *testing.T) {
+	s, acme := newMailScenario(t)
+	_, client := s.dialAdmin()
+	for _, action := range []string{"link", "revoke"} {
+		name, oldName := action+"@acme.example", action+".old@acme.example"
+		former := s.startAs(deviceengine.Enrol, acme, "former "+action, name, name)
+		renamed := s.startAs(deviceengine.Enrol, acme, "renamed "+action, oldName, oldName)
+		if action == "link" {
+			s.startAs(renamed.LinkSibling, acme, "renamed link", name, oldName)
+		} else {
+			sibling := s.startAs(renamed.LinkSibling, acme, "renamed revoke", oldName, oldName)
+			s.requireNoError(renamed.Close())
+			renamed = s.openDevice("renamed", renamed.Config.Store, func(config *deviceengine.Config) {
+				config.SignIn = acme.buildSignIn("renamed revoke", name)
+			})
+			s.requireSuccess(renamed.Revoke(s.ctx, sibling.ID()))
+			s.waitUntil("the former holder is marked", func() bool {
+				summary, _ := client.GetAccount(s.signInAsAdministrator(acme), &korvelv1.GetAccountRequest{User: name + "#1"})
+				return summary.GetIsNameReassigned()
+			})
+		}
+		_, err := client.DeactivateAccount(s.signInAsAdministrator(acme), &korvelv1.DeactivateAccountRequest{User: name})
+		if err == nil || !strings.Contains(err.Error(), former.User()+"#1") || !strings.Contains(err.Error(), oldName) {
+			t.Errorf("after the %s, deactivating %q returned %v, expected a list of both users", action, name, err)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/binary"
@@ -36,11 +37,31 @@ func computeOneTimeCode() string {
 	return fmt.Sprintf("%06d", binary.BigEndian.Uint32(digest[digest[len(digest)-1]&15:])<<1>>1%1_000_000)
 }
 
-// submitKeycloakForms acts as a browser whose user fills in the password form and the one-time code form.
-func submitKeycloakForms(authorizationURL string) error {
-	jar, _ := cookiejar.New(nil)
-	browser := &http.Client{Jar: jar}
-	response, err := browser.Get(authorizationURL)
+var errOneTimeCodeRequired = errors.New("the provider asks for a one-time code")
+
+// keycloakBrowser fills in the password form and, if its user has the second factor, the one-time code form.
+type keycloakBrowser struct {
+	cookies         http.CookieJar
+	hasSecondFactor bool
+	// parameters replace those of the authorization request. An empty value deletes one.
+	parameters map[string]string
+}
+
+func (b keycloakBrowser) submitForms(authorizationURL string) error {
+	request, err := url.Parse(authorizationURL)
+	if err != nil {
+		return err
+	}
+	query := request.Query()
+	for name, value := range b.parameters {
+		query.Set(name, value)
+		if value == "" {
+			query.Del(name)
+		}
+	}
+	request.RawQuery = query.Encode()
+	browser := &http.Client{Jar: b.cookies}
+	response, err := browser.Get(request.String())
 	for formCount := 0; err == nil; formCount++ {
 		page, readErr := io.ReadAll(response.Body)
 		response.Body.Close()
@@ -49,6 +70,9 @@ func submitKeycloakForms(authorizationURL string) error {
 			return readErr
 		} else if action == nil || formCount == 2 {
 			return errors.Join(readErr, fmt.Errorf("unexpected page with status %s: %s", response.Status, page))
+		}
+		if !b.hasSecondFactor && bytes.Contains(page, []byte(`name="otp"`)) {
+			return errOneTimeCodeRequired
 		}
 		fields := url.Values{"username": {"ama"}, "password": {"test-password"}, "otp": {computeOneTimeCode()}}
 		response, err = browser.PostForm(html.UnescapeString(string(action[1])), fields)
@@ -67,15 +91,32 @@ func TestRevocationStepsUpAtKeycloak(t *testing.T) {
 	s := newScenario(t, &localcluster.Options{Configure: func(config *node.Config) {
 		config.AdditionalSignIn = []node.SignInConfig{provider}
 	}})
-	passwordOnly := browsersignin.Flow{IssuerURL: provider.IssuerURL, ClientID: provider.ClientID, OpenURL: submitKeycloakForms}
-	stepUp := passwordOnly
-	stepUp.RequiredACR = provider.RequiredACR
+	cookies, err := cookiejar.New(nil)
+	s.requireNoError(err)
+	stepUp := browsersignin.Flow{
+		IssuerURL: provider.IssuerURL, ClientID: provider.ClientID, RequiredACR: provider.RequiredACR,
+		OpenURL: keycloakBrowser{cookies: cookies, hasSecondFactor: true}.submitForms,
+	}
 	laptop, err := s.tryStartDevice(deviceengine.Enrol, name, stepUp.FetchToken)
 	s.requireNoError(err)
 	phone, err := s.tryStartDevice(laptop.LinkSibling, name, stepUp.FetchToken)
 	s.requireNoError(err)
-	_, err = s.tryStartDevice(deviceengine.Recover, name, passwordOnly.FetchToken)
-	s.requireRefusal(err, korvelv1.Error_PERMISSION_DENIED)
+	for _, level := range []string{"mfa", "password", ""} {
+		for _, freshness := range [][2]string{{"login", "0"}, {"login", ""}, {"", "0"}, {"", ""}} {
+			s.requireSuccess(stepUp.FetchToken(s.ctx, "the owner's sign-in"))
+			time.Sleep(2 * time.Second) // Keycloak measures the age of a level in whole seconds.
+			parameters := map[string]string{"acr_values": level, "prompt": freshness[0], "max_age": freshness[1]}
+			// The first request may renew auth_time with the password, and the second then uses only the cookie.
+			for _, parameters := range []map[string]string{parameters, {"prompt": "", "max_age": ""}} {
+				thief := stepUp
+				thief.OpenURL = keycloakBrowser{cookies: cookies, parameters: parameters}.submitForms
+				_, err := s.tryStartDevice(laptop.LinkSibling, name, thief.FetchToken)
+				if !errors.Is(err, errOneTimeCodeRequired) && korvelv1.GetErrorCode(err) != korvelv1.Error_PERMISSION_DENIED {
+					t.Errorf("a link with the cookie, the password and %v returned %v, expected a refusal", parameters, err)
+				}
+			}
+		}
+	}
 	s.requireSuccess(phone.Revoke(s.ctx, laptop.ID()))
 	s.requireSuccess(phone.WatchRevocation(s.ctx, laptop.ID(), nil))
 }

@@ -44,7 +44,7 @@ func TestFollowedCopyGetsARevocationWithoutAPeriodicCopy(t *testing.T) {
 		firstResult := make(chan error, 1)
 		follower.Go(func() {
 			defer close(firstResult)
-			restore.FollowLedgers(ctx, client, copied, func(err error) {
+			restore.FollowLedgers(ctx, s.Cluster.RunAsOperator, copied, func(err error) {
 				firstResult <- err
 				<-ctx.Done() // Only the long polls continue.
 			})
@@ -61,4 +61,20 @@ func TestFollowedCopyGetsARevocationWithoutAPeriodicCopy(t *testing.T) {
 	rollBack((*localcluster.Node).EraseLedger)
 	s.resumeShards(restore.Options{Sources: sources, Policy: restore.TrustNewestCopy})
 	s.requireNoError(s.VerifyLockout(s.ctx, s.secrets, s.groups[0]))
+}
+
+func TestSiblingRepeatsAnInnerRemoveThatTheCopyLacks(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	s.stealLaptop()
+	phone.Disconnect()
+	s.revokeAsAdministrator(s.laptop)
+	rollBack, copied := s.createBackup(), s.copyLedgers()
+	phone.Connect()
+	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	rollBack((*localcluster.Node).EraseLedger)
+	s.resumeShards(restore.Options{Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy})
+	s.verifyConvergence(s.groups[0], phone, s.colleague)
+	s.verifyRevocation(phone)
 }

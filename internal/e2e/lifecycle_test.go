@@ -84,7 +84,8 @@ func TestReturnAfterRetentionReportsGap(t *testing.T) {
 	s.requireNoError(err)
 	session := s.OpenSession(secrets.User, secrets.DeviceKey)
 	s.waitUntil("the message has expired", func() bool {
-		response, err := session.Call(s.ctx, &korvelv1.Request{GroupId: s.groups[0][:], Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{}}})
+		response, err := session.Call(s.ctx,
+			&korvelv1.Request{GroupId: s.groups[0][:], Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{}}})
 		s.requireNoError(err)
 		return response.GetFetch().FirstSequence > missed
 	})

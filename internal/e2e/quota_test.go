@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
@@ -37,7 +39,7 @@ func sendUntilQuota(
 		cancel()
 		if err == nil {
 			sentBytes += len(message)
-		} else if strings.Contains(err.Error(), "quota of bytes") {
+		} else if errors.Is(err, deviceengine.ErrQuotaExceeded) {
 			break
 		}
 	}
@@ -58,7 +60,15 @@ func TestByteQuotaStopsAFloodButNotARevocation(t *testing.T) {
 			t.Fatalf("the service stored %d bytes, expected %d to %d", sentBytes, quotaBytes, maxBytes)
 		}
 	}
+	_, err := s.colleague.Send(s.ctx, s.groups[0], nil)
+	s.requireErrorIs(err, deviceengine.ErrQuotaExceeded)
+	_, err = s.colleague.RemoveMembers(s.ctx, s.groups[0], phone.User())
+	s.requireErrorIs(err, deviceengine.ErrQuotaExceeded)
 	s.requireNoError(setQuota(s.ctx, s.Cluster, &servicepb.SetQuotaRequest{User: s.colleague.User(), BytesPerDay: new(uint64(1 << 30))}))
+	s.waitUntil("the gateway has charged the excess to the new quota", func() bool {
+		_, err := s.colleague.UpdateLeaf(s.ctx, s.groups[0])
+		return !errors.Is(err, deviceengine.ErrQuotaExceeded)
+	})
 	s.stealLaptop()
 	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
 	s.verifyRevocation(phone)
@@ -85,6 +95,51 @@ func TestMembershipQuotaCoversLastResortKeyPackagesAndRestarts(t *testing.T) {
 	// Replacements, resyncs and refreshes create no membership.
 	s.requireSuccess(phone.ReplaceMembers(s.ctx, group, users...))
 	s.requireNoError(phone.ResyncGroup(s.ctx, group))
+	s.stealLaptop()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.verifyRevocation(phone)
+}
+
+func TestThiefReplacesFewLeavesAndOwnerAnyNumber(t *testing.T) {
+	const membershipsPerDay, allowedGroupCount = 1, 2
+	s := newScenario(t, nil)
+	phone := s.linkDevice("phone")
+	_, users := s.enrolUsers(4)
+	groups := make([]deviceengine.GroupID, 5)
+	for index := range groups {
+		var err error
+		groups[index], err = s.laptop.CreateGroupWith(s.ctx, users...)
+		s.requireNoError(err)
+	}
+	s.requireNoError(setQuota(s.ctx, s.Cluster, &servicepb.SetQuotaRequest{
+		User: phone.User(), MembershipsPerDay: new(uint64(membershipsPerDay)),
+	}))
+	for _, group := range groups[:allowedGroupCount] {
+		s.requireSuccess(s.laptop.ReplaceMembers(s.ctx, group, users...))
+	}
+	_, err := s.laptop.ReplaceMembers(s.ctx, groups[2], users...)
+	s.requireErrorIs(err, deviceengine.ErrQuotaExceeded)
+	s.requireSuccess(s.laptop.RemoveMembers(s.ctx, groups[3], users...))
+	_, err = s.laptop.AddMembers(s.ctx, groups[3], users...)
+	s.requireErrorIs(err, deviceengine.ErrQuotaExceeded)
+
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.requireNoError(phone.Sync(s.ctx))
+	s.requireSuccess(phone.AddMembers(s.ctx, groups[3], users...))
+	for _, group := range groups {
+		s.requireSuccess(phone.ReplaceMembers(s.ctx, group, users...))
+	}
+}
+
+func TestLeavesOfTheLongestUserNameFitTheirLimit(t *testing.T) {
+	s := newScenario(t, nil)
+	s.user += strings.Repeat("x", credential.MaxUserLength-len(s.user))
+	s.laptop = s.startDevice(deviceengine.Enrol, s.user, "laptop", nil)
+	phone := s.linkDevice("phone")
+	_, users := s.enrolUsers(8) // A commit for this many has a binding in its leaf.
+	s.createGroups(1, users...)
+	s.requireSuccess(phone.UpdateLeaf(s.ctx, s.groups[0]))
+	s.requireNoError(phone.ResyncGroup(s.ctx, s.groups[0]))
 	s.stealLaptop()
 	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
 	s.verifyRevocation(phone)

@@ -83,7 +83,9 @@ func TestRandomDeviceLifecycles(t *testing.T) {
 // checkOutcome accepts the refusals that a concurrent eviction, rejoin or revocation can cause.
 func (l *lifecycle) checkOutcome(_ any, err error) {
 	l.t.Helper()
-	refusals := []error{deviceengine.ErrNotMember, deviceengine.ErrAlreadyMember, deviceengine.ErrNoKeyPackage, deviceengine.ErrKeyPackageRejected}
+	refusals := []error{
+		deviceengine.ErrNotMember, deviceengine.ErrAlreadyMember, deviceengine.ErrNoKeyPackage, deviceengine.ErrKeyPackageRejected,
+	}
 	if !slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
 		l.requireNoError(err)
 	}
@@ -94,7 +96,7 @@ func (l *lifecycle) selectGroup() deviceengine.GroupID { return l.groups[l.rando
 // selectSibling connects and returns a random sibling. A user who has none recovers the account.
 func (l *lifecycle) selectSibling() *trackedSibling {
 	if len(l.siblings) == 0 {
-		l.addSibling(deviceengine.Recover)
+		l.addSibling(fixture.RecoverWithApproval(l.dialAdmin()))
 	}
 	selected := l.siblings[l.random.IntN(len(l.siblings))]
 	selected.Connect()
@@ -250,7 +252,8 @@ func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
 	for _, message := range l.messages[sibling.firstMessageIndex:] {
 		matches := slices.DeleteFunc(slices.Clone(events), func(event deviceengine.Event) bool {
 			isDelivery := event.Kind == deviceengine.EventMessage && event.Sequence == message.Sequence
-			isGap := event.Kind == deviceengine.EventGap && event.Sequence <= message.Sequence && message.Sequence <= event.LastSequence
+			isGap := event.Kind == deviceengine.EventGap && event.Sequence <= message.Sequence &&
+				message.Sequence <= event.LastSequence
 			return event.Group != message.Group || !isDelivery && !isGap
 		})
 		if len(matches) != 1 || !l.allowsGaps && matches[0].Kind == deviceengine.EventGap {

@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/restore"
 )
 
@@ -35,19 +36,26 @@ func TestSendToAFencedShardNamesTheFence(t *testing.T) {
 	}
 }
 
-// The group answers an evicted user with the end of its membership, which is behind the lost rejoin.
-func TestSyncGroupDuringARestoreThatLosesARejoin(t *testing.T) {
-	s := newRestoreScenario(t)
-	phone := s.linkDevice("phone")
+// rejoinAfterBackup creates a backup while the user is evicted from a new group, and then has phone rejoin.
+func (s *restoreScenario) rejoinAfterBackup() (phone *fixture.Device, rollBack func(...func(*localcluster.Node) error)) {
+	phone = s.linkDevice("phone")
 	s.createGroups(1)
 	group := s.groups[0]
 	s.requireNoError(phone.Sync(s.ctx))
 	phone.Disconnect()
 	s.revokeUntilSealed(s.laptop)
 	s.sendMessages(s.colleague, group, "evicting", 1)
-	rollBack := s.createBackup()
+	rollBack = s.createBackup()
 	phone.Connect()
 	s.verifyConvergence(group, phone, s.colleague)
+	return phone, rollBack
+}
+
+// The group answers an evicted user with the end of its membership, which is behind the lost rejoin.
+func TestSyncGroupDuringARestoreThatLosesARejoin(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone, rollBack := s.rejoinAfterBackup()
+	group := s.groups[0]
 	rollBack()
 	result := make(chan error)
 	go func() { result <- phone.SyncGroup(s.ctx, group) }()

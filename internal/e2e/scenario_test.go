@@ -263,7 +263,8 @@ func (s *scenario) revokeAsAdministrator(target *fixture.Device) func() *korvelv
 	key := target.ID()
 	s.requireSuccess(admin.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.User(), DeviceKey: key[:]}))
 	return func() *korvelv1.RevocationStatus {
-		status, err := admin.GetRevocation(ctx, &korvelv1.GetDeviceRevocationRequest{User: target.User(), DeviceKey: key[:], ListPending: true})
+		status, err := admin.GetRevocation(ctx,
+			&korvelv1.GetDeviceRevocationRequest{User: target.User(), DeviceKey: key[:], ListPending: true})
 		s.requireNoError(err)
 		return status
 	}

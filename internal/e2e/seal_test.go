@@ -12,7 +12,9 @@ import (
 )
 
 func withSiblingTimeout(timeout time.Duration) *localcluster.Options {
-	return &localcluster.Options{Configure: func(config *node.Config) { config.Service.SiblingTimeout = node.Duration{Duration: timeout} }}
+	return &localcluster.Options{
+		Configure: func(config *node.Config) { config.Service.SiblingTimeout = node.Duration{Duration: timeout} },
+	}
 }
 
 // revokeUntilSealed is revokeAsAdministrator, and waits until every group is sealed.
@@ -104,20 +106,4 @@ func TestEvictionCostsNoMessage(t *testing.T) {
 	s.requireHistory(tablet, probes)
 	s.requireNoError(s.VerifySecrecy(s.ctx, s.thief, phone, s.control, probes[1]))
 	s.verifyRevocation(phone, tablet)
-}
-
-func TestWaitingSendersGroupIsRefreshedFirst(t *testing.T) {
-	s := newScenario(t, withSiblingTimeout(time.Hour))
-	phone := s.linkDevice("phone", func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
-	tablet := s.linkDevice("tablet", func(config *deviceengine.Config) { config.TakeoverTimeout = time.Hour })
-	s.createGroups(3)
-	s.requireNoError(tablet.Sync(s.ctx))
-	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
-	getStatus := s.revokeUntilSealed(s.laptop)
-	s.groups = s.groups[1:2]
-	s.verifyDelivery(s.colleague, tablet)
-	s.waitUntil("the refresh is reported", func() bool { return getStatus().RefreshedCount > 0 })
-	if status := getStatus(); status.PendingCount != 2 {
-		t.Fatalf("status is %v, expected that the 2 groups without a sender are pending", status)
-	}
 }

@@ -65,7 +65,9 @@ func TestFrameThatOutlastsTheReadTimeoutIsAnswered(t *testing.T) {
 			secrets, err := s.laptop.ExportSecrets()
 			s.requireNoError(err)
 			client := s.Dial(transport.Config{OpenStream: openStream, DialContext: link.New(0, slowLinkMbit).DialContext})
-			request := &korvelv1.Request{GroupId: make([]byte, 60_000), Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{}}}
+			request := &korvelv1.Request{
+				GroupId: make([]byte, 60_000), Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{}},
+			}
 			_, err = client.OpenSession(s.user, secrets.DeviceKey, transport.Handler{}).CallOnce(s.ctx, request)
 			if korvelv1.GetErrorCode(err) != korvelv1.Error_INVALID_ARGUMENT {
 				t.Fatalf("the error is %v, expected the node's refusal of group_id", err)
@@ -79,7 +81,9 @@ func TestClientThatOffersHTTP2ConnectsAndResumesTLS(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, nil)
 			var hasResumed atomic.Bool
-			config := transport.Config{OpenStream: openStream, Addresses: s.Cluster.ClientAddresses()[:1], TLS: s.Cluster.ClientTLSConfig().Clone()}
+			config := transport.Config{
+				OpenStream: openStream, Addresses: s.Cluster.ClientAddresses()[:1], TLS: s.Cluster.ClientTLSConfig().Clone(),
+			}
 			config.TLS.NextProtos = []string{"h2", "http/1.1"}
 			config.TLS.VerifyConnection = func(state tls.ConnectionState) error {
 				hasResumed.Store(state.DidResume)

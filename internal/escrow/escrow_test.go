@@ -3,10 +3,12 @@ package escrow
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
+	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -35,6 +37,26 @@ func TestOnlyAListedDeviceDecryptsADeposit(t *testing.T) {
 	}
 }
 
+func TestOnlyAVerifiedSigningKeyDecryptsTheInnerLayer(t *testing.T) {
+	evicted, other := suite.GenerateSigningKey(), suite.GenerateSigningKey()
+	lowOrderKey := append([]byte{1}, make([]byte, 31)...)
+	ciphertext, userKeys, err := EncryptForUsers(testGroupID, 7, testKeys, [][]byte{nil, lowOrderKey, evicted.Public})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, userKey := range userKeys {
+		keys, err := DecryptForUser(testGroupID, 7, []ciphersuite.KeyPair{other, evicted}, userKey, ciphertext)
+		isZero := bytes.Equal(userKey, make([]byte, UserKeyBytes))
+		if bytes.Equal(keys, testKeys) != (index == 2) || isZero == (index == 2) {
+			t.Errorf("user key %d is %x and gave error %v, expected zeros except for index 2", index, userKey, err)
+		}
+		other.Public = evicted.Public
+		if _, err := DecryptForUser(testGroupID, 7, []ciphersuite.KeyPair{other}, userKey, ciphertext); err == nil {
+			t.Errorf("user key %d: another private key decrypted it", index)
+		}
+	}
+}
+
 func TestPaddingIsStableAndHidesTheDeviceCount(t *testing.T) {
 	var deviceKeys [][]byte
 	for range paddingMultiple {
@@ -44,7 +66,8 @@ func TestPaddingIsStableAndHidesTheDeviceCount(t *testing.T) {
 		isStable := slices.EqualFunc(recipients, ListRecipients(testSecret, "kofi", deviceKeys), bytes.Equal)
 		slices.SortFunc(recipients, bytes.Compare)
 		if count := len(slices.CompactFunc(recipients, bytes.Equal)); count != paddingMultiple || !isStable {
-			t.Fatalf("%d devices have %d distinct recipients (stable: %t), expected %d", len(deviceKeys), count, isStable, paddingMultiple)
+			t.Fatalf("%d devices have %d distinct recipients (stable: %t), expected %d",
+				len(deviceKeys), count, isStable, paddingMultiple)
 		}
 	}
 }
@@ -67,12 +90,14 @@ func BenchmarkDeposit(b *testing.B) {
 			b.ReportMetric(float64(recipients.SizeVT()), "bytes")
 		})
 		b.Run(fmt.Sprint("sender/users=", userCount), func(b *testing.B) {
-			isAdmitted := slices.Repeat([]bool{true}, userCount)
+			signingKeys := slices.Repeat([][]byte{publicKey}, userCount)
 			for b.Loop() {
-				request, err := EncryptDepositForUsers(testGroupID, 7, testKeys, recipients, isAdmitted)
-				if err != nil {
+				innerLayer, userKeys, innerErr := EncryptForUsers(testGroupID, 7, testKeys, signingKeys)
+				request, err := EncryptDeposit(testGroupID, 7, innerLayer, recipients)
+				if err := errors.Join(innerErr, err); err != nil {
 					b.Fatal(err)
 				}
+				request.UserKeys = userKeys
 				b.ReportMetric(float64(request.SizeVT()), "bytes")
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -123,6 +124,36 @@ func TestDefaultLimitsAdmitRefreshOfLargeAccount(t *testing.T) {
 		synctest.Wait()
 		if len(b.listServed()) != groupCount {
 			t.Fatalf("%d commits are in flight, expected %d", len(b.listServed()), groupCount)
+		}
+	})
+}
+
+func TestRefreshesPipelinedBehindAuthenticationHavePriority(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const commitCount = 4 * traffic.InitialWindowCount
+		b.revokeDevice("kofi", []byte("stolen"))
+		for user, expectedCount := range map[string]int64{"kofi": commitCount, "ama": 0} {
+			s := connectClient(t, g).newSession(user)
+			held := b.holdReplies(servicepb.MethodGetDeviceState)
+			authenticationID := s.sendRequest(s.buildAuthentication())
+			for range commitCount {
+				s.sendRequest(buildCommit(testGroup, 1))
+			}
+			synctest.Wait()
+			var priorityCount atomic.Int64
+			b.interceptReply.Store(new(func(request shard.Request, send func()) {
+				if request.Method != servicepb.MethodDeviceRequest {
+					send()
+				} else if request.Class == traffic.Revocation {
+					priorityCount.Add(1)
+				}
+			}))
+			(<-held)()
+			s.expectResponseCode(authenticationID, codeSuccess)
+			synctest.Wait()
+			if count := priorityCount.Load(); count != expectedCount {
+				t.Errorf("%d commits of %s are in flight with priority, expected %d", count, user, expectedCount)
+			}
 		}
 	})
 }

@@ -223,6 +223,8 @@ func (b *backend) serveDevice(request *servicepb.DeviceRequest) *korvelv1.Respon
 	b.served = append(b.served, request)
 	if request.Request.GetFetch() != nil {
 		return buildLargeFetchResponse()
+	} else if request.Request.GetCommit().GetCanPropose() {
+		return &korvelv1.Response{Body: &korvelv1.Response_Commit{Commit: &korvelv1.CommitResponse{Conflict: &korvelv1.Conflict{}}}}
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Send{Send: &korvelv1.SendResponse{Sequence: uint64(len(b.served))}}}
 }
@@ -234,7 +236,13 @@ func (b *backend) getDeviceState(caller *servicepb.Caller) *servicepb.DeviceStat
 	if caller.User == unenrolledUser {
 		return &servicepb.DeviceState{}
 	}
-	return &servicepb.DeviceState{State: korvelv1.Device_ACTIVE}
+	state := &servicepb.DeviceState{State: korvelv1.Device_ACTIVE}
+	for _, device := range b.revoked {
+		if device.User == caller.User {
+			state.RevocationCount = device.RevocationCount
+		}
+	}
+	return state
 }
 
 func (b *backend) renewLease(request *servicepb.LeaseRequest) *servicepb.LeaseGrant {
@@ -275,7 +283,8 @@ func (b *backend) readRecords(request *servicepb.ReadRecordsRequest) *servicepb.
 	response := &servicepb.ReadRecordsResponse{}
 	for _, cursor := range request.Cursors[:min(len(request.Cursors), maxRunCount)] {
 		group, run := b.groups[groupID(cursor.GroupId)], &servicepb.RecordRun{}
-		for _, record := range group.records[cursor.Sequence:min(cursor.Sequence+maxRunLength, group.head)] {
+		records := group.records[min(cursor.Sequence, uint64(len(group.records))):] // empty with omitsHistory
+		for _, record := range records[:min(len(records), maxRunLength)] {
 			if record.SizeVT() > servicepb.MaxPushedRecordBytes {
 				break
 			}

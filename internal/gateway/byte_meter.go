@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -20,7 +21,21 @@ const (
 	dailyFreeBytes   = 512 << 20
 	chargeRetryDelay = 2 * time.Second
 	maxByteMeters    = 1 << 16
+	// depositChargeDivisor reduces the charge for the part of a deposit whose size the service dictates. It is also
+	// the factor by which deposits let a user exceed the quota. See journal/quotas.md.
+	depositChargeDivisor = 32
 )
+
+var fieldDepositMessageKeys = wirefield.FindNumber(&korvelv1.DepositEscrowRequest{}, "message_keys")
+
+// computeChargedBytes returns the amount by which r counts towards the byte quota.
+func computeChargedBytes(r request) int {
+	if r.kind.name != "deposit_escrow" {
+		return len(r.encoded)
+	}
+	keyBytes := len(findEncodedField(r.body, fieldDepositMessageKeys).bytes)
+	return keyBytes + (len(r.encoded)-keyBytes)/depositChargeDivisor
+}
 
 var errByteQuota = &korvelv1.Error{
 	Code: korvelv1.Error_OVERLOADED, RetryAfterMs: uint32(chargeRetryDelay.Milliseconds()),
@@ -72,7 +87,9 @@ func (m *byteMeter) addBytes(g *Gateway, byteCount int) {
 func (m *byteMeter) chargeAccount(g *Gateway) {
 	defer m.isCharging.Store(false)
 	for m.unchargedBytes.Load() >= chargeThresholdBytes {
-		request := &servicepb.ChargeRequest{User: m.user, DeviceKey: []byte(m.deviceKey), ByteCount: uint64(m.unchargedBytes.Load())}
+		request := &servicepb.ChargeRequest{
+			User: m.user, DeviceKey: []byte(m.deviceKey), ByteCount: uint64(m.unchargedBytes.Load()),
+		}
 		response, err := servicepb.Charge.Call(g.ctx, g.router, servicepb.LocateAccount(g.layout, m.user), request)
 		if response.GetError() != nil { // The device is revoked.
 			return

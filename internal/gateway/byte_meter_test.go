@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,5 +27,22 @@ func TestOnlyAPendingRevocationExemptsFromTheByteQuotaAndNotWithoutBound(t *test
 		s.expectCode(buildCommit(testGroup, 10_000), codeSuccess)
 		meter.takeFreeBytes(int(meter.freeBytes.Tokens()))
 		s.expectCode(buildCommit(testGroup, 10_000), korvelv1.Error_OVERLOADED)
+	})
+}
+
+func TestDepositForManyEvictedUsersIsChargedMostlyForItsMessageKeys(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, _ *backend, g *Gateway) {
+		const keyBytes, maxRecipientCharge = 50_000, 20_000
+		s := connectClient(t, g).openSession("kofi")
+		deposit := &korvelv1.DepositEscrowRequest{
+			MessageKeys: make([]byte, keyBytes), WrappedKeys: slices.Repeat([][]byte{make([]byte, 64)}, 8*1000),
+		}
+		request := buildCommit(testGroup, 0)
+		request.Body = &korvelv1.Request_DepositEscrow{DepositEscrow: deposit}
+		s.expectCode(request, codeSuccess)
+		meter, _ := g.meters.Peek(meterKey{"kofi", string(s.getPublicKey())})
+		if charged := meter.unchargedBytes.Load(); charged <= keyBytes || charged > keyBytes+maxRecipientCharge {
+			t.Errorf("the deposit counts as %d bytes, expected %d to %d", charged, keyBytes+1, keyBytes+maxRecipientCharge)
+		}
 	})
 }

@@ -31,14 +31,15 @@ type clientSession struct {
 }
 
 // openAndFollow opens s, subscribes it to its account if its device is active, and calls finish.
-func (s *clientSession) openAndFollow(finish func(*korvelv1.AuthenticateResponse, error)) {
-	s.Open(s.connection.ctx, func(state *servicepb.DeviceState, err error) {
+func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finish func(*korvelv1.AuthenticateResponse, error)) {
+	s.Open(s.connection.ctx, input, func(state *servicepb.DeviceState, err error) {
 		if err != nil {
 			finish(nil, err)
 			return
 		}
 		response := &korvelv1.AuthenticateResponse{
 			State: state.State, RevocationCount: state.RevocationCount, UnixMs: time.Now().UnixMilli(),
+			HistoryReceipt: state.HistoryReceipt, RetentionClockMs: state.RetentionClockMs,
 		}
 		if !s.IsActive() {
 			finish(response, nil)
@@ -59,6 +60,9 @@ func (s *clientSession) observeResponse(response []byte) {
 func (s *clientSession) SendEnd(cause *korvelv1.Error) {
 	end := wirefield.EncodeMessage(&korvelv1.SessionEnd{SessionId: s.id, Error: cause})
 	s.connection.outbox.sendField(fieldSessionEnds, end, nil)
+	if cause.GetCode().IsRetryable() {
+		s.connection.unusedTimer.Reset(reauthenticationTimeout)
+	}
 }
 
 // HandleEnd implements session.Owner.

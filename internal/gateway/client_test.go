@@ -28,10 +28,12 @@ type testClient struct {
 	// readPermit is empty while the client does not read.
 	readPermit chan struct{}
 
-	mutex     sync.Mutex
-	hello     *korvelv1.Hello
-	responses map[uint64]*korvelv1.Response
-	sessions  map[uint32]receivedPushes
+	mutex sync.Mutex
+	hello *korvelv1.Hello
+	// observeFrame, unless it is nil, is called for each frame.
+	observeFrame func(*korvelv1.ServerFrame)
+	responses    map[uint64]*korvelv1.Response
+	sessions     map[uint32]receivedPushes
 }
 
 // receivedPushes is what one session has received, of all its groups.
@@ -97,6 +99,9 @@ func (c *testClient) WriteFrame(encoded []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordFrame(&frame)
+	if c.observeFrame != nil {
+		c.observeFrame(&frame)
+	}
 	return nil
 }
 
@@ -217,7 +222,9 @@ func buildSubscribe(groups ...groupID) *korvelv1.Request {
 }
 
 func buildSend(id groupID, byteCount int) *korvelv1.Request {
-	return &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Send{Send: &korvelv1.SendRequest{Message: make([]byte, byteCount)}}}
+	return &korvelv1.Request{
+		GroupId: id[:], Body: &korvelv1.Request_Send{Send: &korvelv1.SendRequest{Message: make([]byte, byteCount)}},
+	}
 }
 
 func buildFetch(id groupID) *korvelv1.Request {
@@ -229,7 +236,10 @@ func buildGetJoin(id groupID) *korvelv1.Request {
 }
 
 func buildCommit(id groupID, byteCount int) *korvelv1.Request {
-	return &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Commit{Commit: &korvelv1.CommitRequest{Commit: make([]byte, byteCount)}}}
+	return &korvelv1.Request{
+		GroupId: id[:],
+		Body:    &korvelv1.Request_Commit{Commit: &korvelv1.CommitRequest{Commit: make([]byte, byteCount)}},
+	}
 }
 
 func buildPing() *korvelv1.Request {

@@ -24,10 +24,15 @@ import (
 // it includes the session.
 const authenticationBytes = 8 << 10
 
-const authenticationTimeout = 30 * time.Second
+const (
+	authenticationTimeout = 30 * time.Second
+	// reauthenticationTimeout applies after the node has ended a connection's last session. After a partition
+	// most such clients have left, and their sockets would keep others out until TCP notices.
+	reauthenticationTimeout = 5 * time.Second
+)
 
 var (
-	errNoSession      = fmt.Errorf("no session was authenticated within %v", authenticationTimeout)
+	errNoSession      = errors.New("no session was authenticated before the timeout")
 	errMalformedFrame = errors.New("malformed ClientFrame")
 	errHelloOutdated  = errors.New("the service's keys have changed: reconnect")
 	errSlowReader     = errors.New("the client reads too slowly")
@@ -77,7 +82,14 @@ func (g *Gateway) AcceptStream(stream Stream) {
 	c.ctx, c.cancel = context.WithCancelCause(g.ctx)
 	c.outbox.connection, c.reads.outbox, c.reads.responseBytes = c, &c.outbox, initialResponseBytes
 	c.outbox.pushes = g.hub.NewQueue(&c.outbox)
-	c.unusedTimer = time.AfterFunc(authenticationTimeout, func() { c.cancel(errNoSession) })
+	if webSocket, ok := stream.(*webSocketStream); ok {
+		webSocket.addWritePath(&c.outbox.writePath)
+	}
+	c.unusedTimer = time.AfterFunc(authenticationTimeout, func() {
+		if c.sessionCount.Load() == 0 {
+			c.cancel(errNoSession)
+		}
+	})
 	cancelExpiry := context.AfterFunc(g.generation.Load(), func() {
 		time.AfterFunc(mathrand.N(connectionExpiryPeriod), func() { c.cancel(errHelloOutdated) })
 	})
@@ -99,10 +111,10 @@ func (c *connection) sendHello() {
 	hello := c.gateway.buildHello()
 	hello.AcceptsFragments = true
 	hello.Challenge, hello.NodeId = c.challenge[:], uint64(c.gateway.router.NodeID())
-	if c.gateway.refusesClients.Load() {
-		// No writer runs yet, so this shares the frame of the Hello, and the client opens no session.
+	if isolation := c.gateway.isolation.Load(); isolation != nil {
+		// No writer runs yet, so this shares the frame of the Hello, and a client that leaves opens no session.
 		c.outbox.mutex.Lock()
-		c.outbox.appendField(traffic.Control, fieldIsolation, nil, nil)
+		c.outbox.appendField(traffic.Control, fieldIsolation, wirefield.EncodeMessage(isolation), nil)
 		c.outbox.mutex.Unlock()
 	}
 	c.outbox.sendFieldInClass(traffic.Control, fieldHello, wirefield.EncodeMessage(hello), nil)
@@ -134,6 +146,9 @@ func (c *connection) handleFrame(frame []byte, readError error) {
 func (c *connection) handleField(field wireField) error {
 	if field.number == fieldAcknowledgedOffset {
 		c.outbox.acknowledgeOutput(field.varint)
+	}
+	if field.number == fieldIsBackground {
+		c.outbox.setBackground(field.varint != 0)
 	}
 	if field.number == fieldFragment {
 		return c.handleFragment(field.bytes)
@@ -185,7 +200,8 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 	case r.kind == nil:
 		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "the request's body is absent or of an unknown type")
 	case len(r.encoded) > r.kind.maxBytes:
-		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the %s request has %d bytes, the limit is %d", r.kind.name, len(r.encoded), r.kind.maxBytes)
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the %s request has %d bytes, the limit is %d",
+			r.kind.name, len(r.encoded), r.kind.maxBytes)
 	case r.kind.name == "ping":
 		c.outbox.sendResponseInClass(traffic.Control, r.id, nil)
 		return nil
@@ -235,6 +251,7 @@ func decodeBody(r request, body interface{ UnmarshalVT([]byte) error }) *korvelv
 
 // authenticate replaces the session r.sessionID.
 func (c *connection) authenticate(r request) *korvelv1.Error {
+	shard.GrowStack(0)
 	c.closeSession(r.sessionID)
 	var input korvelv1.AuthenticateRequest
 	if refusal := decodeBody(r, &input); refusal != nil {
@@ -253,7 +270,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 		return refusal
 	}
 	requestID := r.id
-	s.openAndFollow(func(response *korvelv1.AuthenticateResponse, err error) {
+	s.openAndFollow(&input, func(response *korvelv1.AuthenticateResponse, err error) {
 		ticket.Release(err == nil)
 		if err != nil {
 			s.End(convertReadError(err))

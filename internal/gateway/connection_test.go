@@ -74,8 +74,8 @@ func TestIsolationIsAnnouncedButSlowShardsAreNot(t *testing.T) {
 func TestSlowNodeMovesItsClientsGradually(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount = 10
-		var isSlow atomic.Bool
-		g := newBackend(t).startGateway(t, Config{IsSlow: isSlow.Load})
+		var isSlow, isOverloaded atomic.Bool
+		g := newBackend(t).startGateway(t, Config{IsSlow: func() (bool, bool) { return isSlow.Load(), isOverloaded.Load() }})
 		var clients []*testClient
 		for index := range clientCount {
 			clients = append(clients, connectClient(t, g).openSession(fmt.Sprint("user", index)).testClient)
@@ -86,9 +86,15 @@ func TestSlowNodeMovesItsClientsGradually(t *testing.T) {
 			return len(clients)
 		}
 		isSlow.Store(true)
+		isOverloaded.Store(true)
 		if count := countRemaining(500 * time.Millisecond); count == 0 || count == clientCount {
 			t.Errorf("%d of %d clients remain after 0.5 s, expected some", count, clientCount)
 		}
+		isOverloaded.Store(false)
+		if expected, count := countRemaining(time.Millisecond), countRemaining(time.Minute); count != expected {
+			t.Errorf("%d clients remain on a node that keeps up with them, expected %d", count, expected)
+		}
+		isOverloaded.Store(true)
 		clients = append(clients, connectClient(t, g))
 		if count := countRemaining(2 * time.Second); count != 0 {
 			t.Errorf("%d clients remain after 2.5 s, expected 0", count)

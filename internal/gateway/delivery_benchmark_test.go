@@ -25,6 +25,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/internal/push"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -61,7 +62,9 @@ func TestMain(m *testing.M) {
 
 // drawGroupSize follows the distribution of workloads/peak.toml.
 func drawGroupSize(random *rand.Rand) int {
-	bands := []struct{ minimum, maximum, cumulativeWeight float64 }{{2, 2, 6000}, {3, 10, 8600}, {11, 60, 9750}, {61, 400, 9950}, {401, 2000, 9962}}
+	bands := []struct{ minimum, maximum, cumulativeWeight float64 }{
+		{2, 2, 6000}, {3, 10, 8600}, {11, 60, 9750}, {61, 400, 9950}, {401, 2000, 9962},
+	}
 	weight := random.Float64() * bands[len(bands)-1].cumulativeWeight
 	for weight >= bands[0].cumulativeWeight {
 		bands = bands[1:]
@@ -170,7 +173,8 @@ func BenchmarkDelivery(b *testing.B) {
 func measureDelivery(b *testing.B, transport string) {
 	groups := planGroups()
 	model := newPopulatedBackend(b, groups)
-	g := model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay, CoreCount: runtime.GOMAXPROCS(0)})
+	limits := Limits{MaxHandshakesPerSecond: 1_000_000} // The benchmark's clients do not repeat a refused dial.
+	g := model.startGateway(b, Config{MaxPushDelay: *benchmarkDelay, CoreCount: runtime.GOMAXPROCS(0), Limits: limits})
 	e, _ := json.Marshal(startServer(b, g, transport))
 	idleBytes := measureLiveBytes()
 	if !*isIndexCold {
@@ -191,6 +195,8 @@ func measureDelivery(b *testing.B, transport string) {
 	b.ReportMetric((measureCPUSeconds(b)-idleCPU)*1e6/float64(*deviceCount), "µs/connect")
 	stopProfile()
 	runtime.GC()
+	// The streams send only headers until their next reads, and the model keeps no records to read.
+	time.Sleep(2 * push.ReadTimeout)
 
 	// The first call warms up connections and the push delay. The second replaces its figure.
 	deliveryCount := generateTraffic(b, model, groups, 2*benchmarkDuration) + generateTraffic(b, model, groups, benchmarkDuration)

@@ -2,36 +2,39 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/wakeup"
+	"korvel.example/korvel/internal/prefetch"
 	"korvel.example/korvel/internal/shard"
 )
 
-// flushInterval is the resolution of delayed writes.
-const flushInterval = fanout.FlushInterval
+const (
+	// flushInterval is the resolution of delayed writes.
+	flushInterval = fanout.FlushInterval
+	// maxBatchWrites take about a third of flushInterval.
+	maxBatchWrites = 256
+	// prefetchedWrites is the number of connections whose cache misses overlap.
+	prefetchedWrites = 16
+)
 
-// flusher writes the delayed output of all connections in ticks, because waking a thread costs more
-// than the write that it is woken for. See journal/push-transport.md.
+// flusher writes the output of many connections in one goroutine, because waking a thread costs more
+// than the write that it is woken for. See journal/push-transport.md and journal/gateway-cpu.md.
 type flusher struct {
 	wake  wakeup.Signal
 	mutex sync.Mutex
 	// due is indexed by a multiple of flushInterval in readClock time.
 	due map[time.Duration][]*outbox
+	// prompt holds the outboxes that wait for no tick. Unless it is empty, flushPrompt is about to run.
+	prompt []*outbox
 }
 
 func newFlusher() *flusher {
 	return &flusher{wake: make(wakeup.Signal, 1), due: map[time.Duration][]*outbox{}}
-}
-
-// flushBatch is the work of one tick.
-type flushBatch struct {
-	outboxes  []*outbox
-	now       time.Duration
-	nextIndex atomic.Int64
 }
 
 // scheduleFlush calls o.flushIfDue at flushTime.
@@ -44,36 +47,74 @@ func (f *flusher) scheduleFlush(o *outbox, flushTime time.Duration) {
 	f.due[flushTime] = append(f.due[flushTime], o)
 }
 
-// run gives each batch to one goroutine. If that blocks on a slow reader or has too much work, the
-// next tick gives each remaining outbox a goroutine of its own.
+// schedulePromptFlush calls o.flushIfDue now, in a goroutine that it shares with a record's other recipients.
+func (f *flusher) schedulePromptFlush(o *outbox) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.prompt = append(f.prompt, o); len(f.prompt) == 1 {
+		go f.flushPrompt()
+	}
+}
+
+func (f *flusher) flushPrompt() {
+	f.mutex.Lock()
+	outboxes := f.prompt
+	f.prompt = nil
+	f.mutex.Unlock()
+	flushOutboxes(outboxes, readClock())
+}
+
 func (f *flusher) run(ctx context.Context) {
-	for batch := new(flushBatch); shard.SleepContext(ctx, flushInterval-readClock()%flushInterval); {
-		for o := batch.takeOutbox(); o != nil; o = batch.takeOutbox() {
-			go o.flushIfDue(batch.now)
-		}
-		if next := f.takeBatch(readClock()); next == nil {
+	for shard.SleepContext(ctx, flushInterval-readClock()%flushInterval) {
+		now := readClock()
+		if outboxes, isIdle := f.takeDueOutboxes(now); isIdle {
 			f.wake.Wait(ctx, nil)
-		} else if batch = next; len(batch.outboxes) > 0 {
-			go batch.flushAll()
+		} else if len(outboxes) > 0 {
+			go flushOutboxes(outboxes, now)
 		}
 	}
 }
 
-// takeBatch returns nil if nothing is scheduled.
-func (f *flusher) takeBatch(now time.Duration) *flushBatch {
+func (f *flusher) takeDueOutboxes(now time.Duration) (taken []*outbox, isIdle bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.due) == 0 {
-		return nil
-	}
-	batch := &flushBatch{now: now}
+	isIdle = len(f.due) == 0
 	for flushTime, outboxes := range f.due {
 		if flushTime <= now {
-			batch.outboxes = append(batch.outboxes, outboxes...)
+			taken = append(outboxes, taken...)
 			delete(f.due, flushTime)
 		}
 	}
-	return batch
+	return taken, isIdle
+}
+
+// flushOutboxes writes the last batch of outboxes itself, and starts a goroutine for each other one.
+func flushOutboxes(outboxes []*outbox, now time.Duration) {
+	for len(outboxes) > maxBatchWrites {
+		go flushOutboxes(outboxes[:maxBatchWrites], now)
+		outboxes = outboxes[maxBatchWrites:]
+	}
+	batch := &flushBatch{outboxes: outboxes, now: now}
+	if len(outboxes) > 1 {
+		defer time.AfterFunc(flushInterval, batch.flushConcurrently).Stop()
+	}
+	for chunk := range slices.Chunk(outboxes, prefetchedWrites) {
+		prefetchOutboxes(chunk)
+		for range chunk {
+			o := batch.takeOutbox()
+			if o == nil {
+				return
+			}
+			o.flushIfDue(now)
+		}
+	}
+}
+
+// flushBatch is the work of one goroutine.
+type flushBatch struct {
+	outboxes  []*outbox
+	now       time.Duration
+	nextIndex atomic.Int64
 }
 
 func (b *flushBatch) takeOutbox() *outbox {
@@ -83,8 +124,26 @@ func (b *flushBatch) takeOutbox() *outbox {
 	return nil
 }
 
-func (b *flushBatch) flushAll() {
+// flushConcurrently gives each remaining outbox a goroutine, because a write may be blocked on a slow reader.
+func (b *flushBatch) flushConcurrently() {
 	for o := b.takeOutbox(); o != nil; o = b.takeOutbox() {
-		o.flushIfDue(b.now)
+		go o.flushIfDue(b.now)
+	}
+}
+
+// prefetchOutboxes has a loop for each level of pointers.
+func prefetchOutboxes(outboxes []*outbox) {
+	for _, o := range outboxes {
+		prefetch.LoadObject(o)
+	}
+	for _, o := range outboxes {
+		prefetch.LoadObject(o.pushes)
+	}
+	for _, o := range outboxes {
+		o.writePath.Load()
+		o.pushes.PrefetchPushes()
+	}
+	for _, o := range outboxes {
+		o.pushes.PrefetchRecords()
 	}
 }

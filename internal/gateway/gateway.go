@@ -24,7 +24,6 @@ import (
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/gateway/session"
-	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/traffic"
 
 	"korvel.example/korvel/internal/servicepb"
@@ -43,8 +42,6 @@ const (
 // Config configures a Gateway.
 type Config struct {
 	Router shard.Router
-	// Pacer, which may be nil, batches the reads of busy connections.
-	Pacer *pacing.Pacer
 	// Link, which may be nil, is the budget of what the node sends.
 	Link *traffic.Link
 	// BuildHello returns a new Hello with the service's public keys.
@@ -52,10 +49,12 @@ type Config struct {
 	Limits     Limits
 	// IsIsolated, if set, reports whether the node is cut off from most of its peers.
 	IsIsolated func() bool
-	// IsSlow, if set, reports whether clients should move because the node is much slower than its peers.
-	IsSlow func() bool
-	// ExchangePushLag and IsPreempted are those of flowcontrol.Config.
-	IsPreempted     func(shard.ID) bool
+	// IsSlow, if set, reports whether the node is much slower than its peers, and whether it is also too slow for its
+	// present clients.
+	IsSlow func() (isSlow, isOverloaded bool)
+	// GetProcessorDelay, if set, returns traffic.ProcessorMeter.GetDelay of the node.
+	GetProcessorDelay func() time.Duration
+	// ExchangePushLag is that of flowcontrol.Config.
 	ExchangePushLag func(time.Duration) time.Duration
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
 	MaxPushDelay time.Duration
@@ -75,7 +74,6 @@ type Gateway struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
-	pacer      *pacing.Pacer
 	router     shard.Router
 	layout     shard.Layout
 	buildHello func() *korvelv1.Hello
@@ -84,34 +82,38 @@ type Gateway struct {
 	link       *traffic.Link
 	hub        *fanout.Hub
 	directory  *affinity.Directory
+	handshakes *handshakeLimiter
 	flusher    *flusher
+	heartbeats heartbeatTable
 	chunks     *chunkCache
 	metrics    *metrics
 
 	sessions *session.Table
 	meters   *lru.Cache[meterKey, *byteMeter]
 
-	generation     atomic.Pointer[connectionGeneration]
-	isDraining     atomic.Bool
-	refusesClients atomic.Bool
-	socketCount    atomic.Int64
-	inputBytes     atomic.Int64
-	outputBytes    atomic.Int64
+	generation atomic.Pointer[connectionGeneration]
+	isDraining atomic.Bool
+	// isolation, unless it is nil, accompanies each Hello.
+	isolation   atomic.Pointer[korvelv1.Isolation]
+	socketCount atomic.Int64
+	inputBytes  atomic.Int64
+	outputBytes atomic.Int64
 }
 
 // Start returns a running Gateway.
 func Start(config Config) *Gateway {
 	g := &Gateway{
-		id: rand.Uint64(), router: config.Router, pacer: config.Pacer, layout: config.Router.Layout(), buildHello: config.BuildHello,
+		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
 		limits: config.Limits.WithDefaults(), link: config.Link,
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.flow = flowcontrol.NewController(flowcontrol.Config{
 		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, Link: g.link,
 		CountPushes: func() (int64, int64) { return g.hub.CountPushes() }, ExchangePushLag: config.ExchangePushLag,
-		IsPreempted: config.IsPreempted,
+		CountSessions: func() int64 { return g.sessions.CountSessions() },
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
+	g.handshakes = newHandshakeLimiter(g.limits.MaxHandshakesPerSecond, config.GetProcessorDelay)
 	g.meters, _ = lru.New[meterKey, *byteMeter](maxByteMeters)
 	g.generation.Store(newConnectionGeneration())
 	g.sessions = session.NewTable(session.Config{
@@ -123,7 +125,7 @@ func Start(config Config) *Gateway {
 	g.hub = fanout.StartHub(g.ctx, fanout.Config{
 		Router: g.router, ReadClock: readClock, MaxPushDelay: config.MaxPushDelay, CoreCount: config.CoreCount,
 		MaxMemberships: int(g.limits.MaxConnections) * membershipsPerConnection,
-		CacheBytes:     int(g.limits.MaxOutputBytes / 2), Retention: config.Retention, Link: g.link,
+		CacheBytes:     int(2 * g.limits.MaxOutputBytes), Retention: config.Retention, Link: g.link,
 	})
 	g.goroutines.Go(g.hub.Wait)
 	g.directory = affinity.NewDirectory(affinity.Config{
@@ -133,6 +135,7 @@ func Start(config Config) *Gateway {
 	g.goroutines.Go(func() { g.directory.Run(g.ctx) })
 	g.goroutines.Go(func() { g.monitorNode(config) })
 	g.goroutines.Go(func() { g.flusher.run(g.ctx) })
+	g.goroutines.Go(func() { g.heartbeats.run(g.ctx) })
 	g.goroutines.Go(func() { g.flow.Run(g.ctx) })
 	return g
 }

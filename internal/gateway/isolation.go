@@ -7,22 +7,24 @@ import (
 
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
 	controlInterval = 100 * time.Millisecond
 	// minIsolationDuration exceeds the time to dial a live peer.
 	minIsolationDuration = 400 * time.Millisecond
-	// moveIntervalCount is the time over which a slow node, which still serves its clients, spreads their handshakes.
-	moveIntervalCount = int(2 * time.Second / controlInterval)
+	// moveDivisor is the part of its clients that a slow node asks to move in one controlInterval.
+	moveDivisor = 16
 )
 
-// monitorNode tells clients to move once the node is cut off from its peers, before their requests and
-// leases time out, or is much slower than its peers. Slow shards are no reason: moving every client would
-// add to their load. See journal/reconnects.md and journal/slow-nodes.md.
+// monitorNode tells all clients to move once the node is cut off from its peers, before their requests and leases
+// time out. A node that is much slower than its peers asks a few at a time, until it keeps up with the others. Slow
+// shards are no reason: moving clients would add to their load. See journal/reconnects.md and journal/recovery.md.
 func (g *Gateway) monitorNode(config Config) {
 	var isolationDuration time.Duration
-	// remaining have yet to be told. Later connections are told with their Hello.
+	// remaining have yet to be asked. Later connections are told with their Hello.
 	var remaining []*connection
 	var batchSize int
 	for shard.SleepContext(g.ctx, controlInterval) {
@@ -30,25 +32,37 @@ func (g *Gateway) monitorNode(config Config) {
 		if config.IsIsolated == nil || !config.IsIsolated() {
 			isolationDuration = 0
 		}
-		isRefusing := isolationDuration >= minIsolationDuration || config.IsSlow != nil && config.IsSlow()
-		wasRefusing := g.refusesClients.Swap(isRefusing)
+		var isSlow, isOverloaded bool
+		if config.IsSlow != nil {
+			isSlow, isOverloaded = config.IsSlow()
+		}
+		var isolation *korvelv1.Isolation
+		if isCutOff := isolationDuration >= minIsolationDuration; isCutOff || isSlow {
+			isolation = &korvelv1.Isolation{IsServing: !isCutOff}
+		}
+		g.isolation.Store(isolation)
 		switch {
-		case !isRefusing:
-			remaining = nil
 		case isolationDuration == minIsolationDuration:
 			g.metrics.isolations.Inc()
-			remaining = g.listConnections()
-			batchSize = len(remaining)
-		case !wasRefusing:
-			remaining = g.listConnections()
-			batchSize = len(remaining)/moveIntervalCount + 1
+			sendIsolation(g.listConnections(), &korvelv1.Isolation{})
+		case !isSlow:
+			remaining = nil
+		case isOverloaded:
+			if len(remaining) == 0 {
+				remaining = g.listConnections()
+				batchSize = len(remaining)/moveDivisor + 1
+			}
+			count := min(batchSize, len(remaining))
+			sendIsolation(remaining[:count], &korvelv1.Isolation{IsServing: true})
+			remaining = slices.Delete(remaining, 0, count)
 		}
-		batch := remaining[:min(batchSize, len(remaining))]
-		for _, c := range batch {
-			c.outbox.sendFieldInClass(traffic.Control, fieldIsolation, nil, nil)
-		}
-		clear(batch)
-		remaining = remaining[len(batch):]
+	}
+}
+
+func sendIsolation(connections []*connection, isolation *korvelv1.Isolation) {
+	encoded := wirefield.EncodeMessage(isolation)
+	for _, c := range connections {
+		c.outbox.sendFieldInClass(traffic.Control, fieldIsolation, encoded, nil)
 	}
 }
 

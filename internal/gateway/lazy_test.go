@@ -171,9 +171,14 @@ func TestInvitationGoesToTheFirstAvailablePreferredMember(t *testing.T) {
 				Update: &korvelv1.GroupUpdate{GroupId: id[:]}, ExcludedUsers: []string{sessions[3].user},
 				PreferredUsers: []string{"offline", sessions[3].user, sessions[7].user, sessions[2].user},
 			}
-			if user := b.publisher.PushToOneMember(t.Context(), servicepb.LocateGroup(testLayout, id[:]), request); user != sessions[7].user {
+			if user := b.publisher.PushToOneMember(t.Context(), servicepb.LocateGroup(testLayout, id[:]), request, 0); user != sessions[7].user {
 				t.Errorf("%q was invited, expected %q", user, sessions[7].user)
 			}
+			// A member who has just been invited is not preferred.
+			if user := b.publisher.PushToOneMember(t.Context(), servicepb.LocateGroup(testLayout, id[:]), request, 0); user != sessions[2].user {
+				t.Errorf("%q was invited second, expected %q", user, sessions[2].user)
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"korvel.example/korvel/internal/gateway/flowcontrol"
-	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -28,7 +27,7 @@ func (c *localCall) respondWhenPermitted(response []byte) {
 		})
 	}
 	isMetered := len(response) > maxUnmeteredResponseBytes && !s.IsRefreshing()
-	if !isMetered || s.connection.gateway.link.RequestWrite(traffic.QueueResponse, len(response), send) {
+	if !isMetered || s.connection.gateway.link.RequestWrite(selectResponseQueue(true, response), len(response), send) {
 		send()
 	}
 }

@@ -7,12 +7,15 @@ import (
 
 type metrics struct {
 	sentBytes        prometheus.Counter
+	handshakes       prometheus.Counter
 	isolations       prometheus.Counter
 	leaseFailures    prometheus.Counter
 	shedRequests     *prometheus.CounterVec
 	failedRequests   *prometheus.CounterVec
 	durations        *prometheus.HistogramVec
 	requestDurations map[*requestKind]prometheus.Observer
+	responseSizes    *prometheus.CounterVec
+	responseBytes    map[*requestKind]prometheus.Counter
 }
 
 const metricPrefix = "korvel_gateway_"
@@ -23,6 +26,7 @@ func newMetrics() *metrics {
 	}
 	m := &metrics{
 		sentBytes:      prometheus.NewCounter(describe("sent_bytes_total", "Bytes of the frames written to clients.")),
+		handshakes:     prometheus.NewCounter(describe("handshakes_total", "TLS handshakes that were admitted.")),
 		isolations:     prometheus.NewCounter(describe("isolations_total", "Times that the node told its clients to move because it did not hear most of its peers.")),
 		leaseFailures:  prometheus.NewCounter(describe("lease_failures_total", "Lease renewals that failed or timed out.")),
 		shedRequests:   prometheus.NewCounterVec(describe("shed_requests_total", "Requests refused as overload, by the limit reached."), []string{"limit"}),
@@ -32,11 +36,14 @@ func newMetrics() *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}, []string{"request"}),
 		requestDurations: map[*requestKind]prometheus.Observer{},
+		responseSizes:    prometheus.NewCounterVec(describe("response_bytes_total", "Bytes of the responses from shards."), []string{"request"}),
+		responseBytes:    map[*requestKind]prometheus.Counter{},
 	}
 	m.shedRequests.WithLabelValues("node") // exports the metric before the first refusal
 	for _, kind := range requestKinds {
 		if kind != nil && kind.destination != destinationGateway {
 			m.requestDurations[kind] = m.durations.WithLabelValues(string(kind.name))
+			m.responseBytes[kind] = m.responseSizes.WithLabelValues(string(kind.name))
 		}
 	}
 	return m
@@ -53,7 +60,7 @@ func (g *Gateway) ListCollectors() []prometheus.Collector {
 	}
 	m := g.metrics
 	return append(g.hub.ListCollectors(),
-		m.sentBytes, m.isolations, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations,
+		m.sentBytes, m.handshakes, m.isolations, m.leaseFailures, m.shedRequests, m.failedRequests, m.durations, m.responseSizes,
 		newGauge("connections", "Open client connections.", g.socketCount.Load),
 		newGauge("input_bytes", "Partly received large frames.", g.inputBytes.Load),
 		newGauge("sessions", "Open device sessions.", g.sessions.CountSessions),

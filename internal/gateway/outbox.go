@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"korvel.example/korvel/internal/gateway/fanout"
+	"korvel.example/korvel/internal/prefetch"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/wirefield"
@@ -36,20 +37,25 @@ type outbox struct {
 	// uploadTime is when a long frame, behind which acknowledgements wait, last made progress.
 	uploadTime atomic.Int64
 
-	mutex      sync.Mutex
+	// The fields that ScheduleWrite uses come first, because routing prefetches only the start of an outbox.
+	mutex     sync.Mutex
+	isWriting bool
+	isClosed  bool
+	// flushTime is when the flusher starts a writer, or 0.
+	flushTime  time.Duration
 	fullFrames [][]byte
 	frame      []byte
 	// urgentFrames pass the other frames and the window.
 	urgentFrames [][]byte
 	window       outputWindow
-	isWriting    bool
-	isClosed     bool
-	// flushTime is when the flusher starts a writer, or 0.
-	flushTime time.Duration
-	credits   [len(pushQueues)]pushCredit
+	heartbeat    heartbeat
+	credits      [len(pushQueues)]pushCredit
 	// chargedCredit and needsMemory belong to the running drainPushes.
 	chargedCredit *pushCredit
 	needsMemory   bool
+
+	// writePath holds the objects that a write to the stream reads. It is constant once the Hello is queued.
+	writePath prefetch.Set
 }
 
 // exceedsBacklog reports whether more than limit bytes are queued.
@@ -135,10 +141,14 @@ func (o *outbox) startWriter() {
 func (o *outbox) ScheduleWrite(now, delay time.Duration) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if delay > 0 {
-		o.scheduleWriter(now, delay)
-	} else {
+	switch {
+	case delay == 0:
 		o.startWriter()
+	case delay >= flushInterval:
+		o.scheduleWriter(now, delay)
+	case !o.isWriting && (o.flushTime == 0 || o.flushTime > now):
+		o.flushTime = now
+		o.connection.gateway.flusher.schedulePromptFlush(o)
 	}
 }
 
@@ -184,9 +194,10 @@ func (o *outbox) takeFrame() (frame []byte, releasedBytes int) {
 	needsRetry := o.drainPushes(now)
 	if len(o.urgentFrames) > 0 {
 		frame, o.urgentFrames[0], o.urgentFrames = o.urgentFrames[0], nil, o.urgentFrames[1:]
-		return frame, len(frame)
+		return o.heartbeat.stampFrame(frame, now), len(frame)
 	}
 	frame, releasedBytes = o.takeOrdinaryFrame(now)
+	frame = o.heartbeat.stampFrame(frame, now)
 	o.isWriting = frame != nil
 	if needsRetry {
 		o.scheduleWriter(now, fanout.RetryDelay)
@@ -205,5 +216,7 @@ func (o *outbox) close() {
 		o.addBytes(-len(frame))
 	}
 	o.urgentFrames, o.fullFrames, o.isClosed = nil, nil, true
+	o.connection.gateway.heartbeats.releaseSlot(o.heartbeat.slot)
+	o.heartbeat.slot = nil
 	o.pushes.Close()
 }

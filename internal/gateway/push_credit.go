@@ -26,7 +26,9 @@ func (o *outbox) drainPushes(now time.Duration) (needsRetry bool) {
 	o.needsMemory = false
 	needsRetry = o.pushes.Drain(now)
 	for index, credit := range o.credits {
-		if credit.isGranted {
+		// The records of a read would otherwise wait for another turn on the link, and leave the cache meanwhile.
+		isKept := pushQueues[index] == traffic.QueueCatchUp && credit.unusedBytes > 0 && o.pushes.IsReading()
+		if credit.isGranted && !isKept {
 			o.connection.gateway.link.CorrectWrite(pushQueues[index], -credit.unusedBytes)
 			o.credits[index] = pushCredit{}
 		}
@@ -76,6 +78,7 @@ func (o *outbox) AppendPush(number protowire.Number, body, suffix []byte) {
 		class = traffic.Revocation
 	}
 	o.appendField(class, number, body, suffix)
+	o.heartbeat.hasPushes = true
 	if o.chargedCredit != nil {
 		o.chargedCredit.unusedBytes -= len(body) + len(suffix)
 	}

@@ -183,7 +183,7 @@ func TestSubscriptionThatOvertakesTheStreamCausesNoFetch(t *testing.T) {
 // The gateway falls behind by more than the leader keeps of the records, so it reads them once.
 func TestLaggingGatewayReadsEachRecordOnce(t *testing.T) {
 	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
-		const recordCount, recordBytes, sessionCount = 200, 40 << 10, 10
+		const recordCount, recordBytes, sessionCount = 400, 40 << 10, 10
 		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
 		var sessions []*testSession
 		for range sessionCount {
@@ -297,7 +297,8 @@ func TestOnlySustainedPushesToOneDeviceAreBatched(t *testing.T) {
 		}
 		maxBatchCount := pushBurstCount + int(recordCount*recordInterval/devicePushInterval)
 		if batchCounts[0] > maxBatchCount || batchCounts[1] != recordCount {
-			t.Errorf("batch counts are %v, expected at most %d for the device and %d for the shared connection", batchCounts, maxBatchCount, recordCount)
+			t.Errorf("batch counts are %v, expected at most %d for the device and %d for the shared connection",
+				batchCounts, maxBatchCount, recordCount)
 		}
 	})
 }

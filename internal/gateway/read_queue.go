@@ -13,8 +13,8 @@ const (
 	readBacklogBytes = 2 << 20
 	// The expected size of a response is a moving average over about responseSampleCount reads.
 	initialResponseBytes, minResponseBytes, responseSampleCount = 128 << 10, 2 << 10, 8
-	// A read that takes one to two reservationIntervals, as on an unavailable shard, delays no other.
-	reservationInterval = 500 * time.Millisecond
+	// A read that takes one to two readCreditIntervals, as on an unavailable shard, delays no other.
+	readCreditInterval = 500 * time.Millisecond
 	// On a congested node, a connection has congestedReadCount reads in flight, or one for each session.
 	congestedReadCount = 4
 	// Above maxQueuedReadBytes for each session, no request is read.
@@ -52,7 +52,7 @@ func (q *readQueue) tryStart() func(responseBytes int) {
 	if len(q.reads) > 0 {
 		return nil
 	}
-	return q.reserveOutput()
+	return q.acquireReadCredit()
 }
 
 // enqueueRead calls start in another goroutine. byteCount counts towards isFull.
@@ -75,7 +75,7 @@ func (q *readQueue) dispatchReads(wake wakeup.Signal) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for ctx := q.outbox.connection.ctx; len(q.reads) > 0 && ctx.Err() == nil; q.mutex.Lock() {
-		read, finish := q.reads[0], q.reserveOutput()
+		read, finish := q.reads[0], q.acquireReadCredit()
 		if finish == nil {
 			q.mutex.Unlock()
 			wake.Wait(ctx, time.After(backlogPollInterval))
@@ -88,9 +88,9 @@ func (q *readQueue) dispatchReads(wake wakeup.Signal) {
 	q.reads, q.queuedBytes, q.wake = nil, 0, nil
 }
 
-// reserveOutput returns nil if the connection has no capacity for another response.
-func (q *readQueue) reserveOutput() (finish func(responseBytes int)) {
-	interval := readClock() / reservationInterval
+// acquireReadCredit returns nil if the connection has no capacity for another response.
+func (q *readQueue) acquireReadCredit() (finish func(responseBytes int)) {
+	interval := readClock() / readCreditInterval
 	for range min(interval-q.interval, 2) {
 		q.activeCounts = [2]int{0, q.activeCounts[0]}
 	}
@@ -101,7 +101,8 @@ func (q *readQueue) reserveOutput() (finish func(responseBytes int)) {
 	}
 	// On a congested node, reads wait here, where they hold none of its budget and need no retry.
 	activeCount, isCongested := q.activeCounts[0]+q.activeCounts[1], g.flow.IsCongested()
-	if isCongested && activeCount >= max(congestedReadCount, int(q.outbox.connection.sessionCount.Load())) || q.outbox.byteCount.Load()+int64(activeCount*q.responseBytes) > limit {
+	if isCongested && activeCount >= max(congestedReadCount, int(q.outbox.connection.sessionCount.Load())) ||
+		q.outbox.byteCount.Load()+int64(activeCount*q.responseBytes) > limit {
 		return nil
 	}
 	q.activeCounts[0]++

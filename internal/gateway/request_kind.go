@@ -67,11 +67,13 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "revoke", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, hasPriority: true, outlivesSession: true},
 	{name: "get_revocation", destination: destinationOwnAccount, hasPriority: true},
 	{name: "list_devices", destination: destinationOwnAccount, hasPriority: true},
+	{name: "approve_recovery", destination: destinationOwnAccount, outlivesSession: true},
 	{name: "reserve_generations", destination: destinationOwnAccount},
 	{name: "upload_key_packages", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, isStored: true},
 	{name: "claim_key_package", destination: destinationClaimedAccount},
 	{name: "count_key_packages", destination: destinationOwnAccount},
 	{name: "list_membership_changes", destination: destinationOwnAccount, flowKind: traffic.KindRead},
+	{name: "list_sent_messages", destination: destinationOwnAccount, flowKind: traffic.KindRead},
 	{name: "undo_membership_changes", destination: destinationOwnAccount},
 
 	{name: "send", flowKind: traffic.KindMessage, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true, isStored: true},
@@ -85,8 +87,11 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "leave", destination: destinationGroup},
 	{name: "cancel_rejoin", destination: destinationGroup},
 	{name: "lease_repair", destination: destinationGroup},
+	{name: "report_verified_epochs", destination: destinationGroup},
 	{name: "await_unseal", destination: destinationGroup, flowKind: traffic.KindLongPoll},
 	{name: "deposit_escrow", destination: destinationGroup, maxBytes: largeRequestBytes, isStored: true},
+	{name: "get_evictions", destination: destinationGroup, flowKind: traffic.KindRead},
+	{name: "get_commit_history", destination: destinationGroup, flowKind: traffic.KindRead},
 	{name: "get_escrow", destination: destinationGroup, flowKind: traffic.KindRead},
 })
 

@@ -15,6 +15,9 @@ import (
 // maxUnmeteredResponseBytes lets acknowledgements and refusals pass a full link.
 const maxUnmeteredResponseBytes = 512
 
+// maxSmallReadBytes separates the responses that are mostly round trips from those that are mostly bytes.
+const maxSmallReadBytes = 16 << 10
+
 // maxUnmeteredSyncBytes covers the memberships of a reporter in 3,000 groups.
 const maxUnmeteredSyncBytes = 256 << 10
 
@@ -36,6 +39,8 @@ type forwardedCall struct {
 	storedBytes int
 	// isServed means that the shard replied with something other than an error.
 	isServed bool
+	// awaitsDeposit marks a message whose latency depends on its sender's next request.
+	awaitsDeposit bool
 }
 
 // submitRead forwards r once its connection has capacity for the response.
@@ -65,8 +70,10 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	if refusal != nil {
 		return refusal
 	}
+	wasOpen := s.IsOpen()
 	flowKind := s.selectFlowKind(r)
 	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, class: flowKind.GetPolicy().Class, finish: finish}
+	call.awaitsDeposit = r.followsConflict && r.kind.name == "send" && findEncodedField(r.body, fieldSendDepositVersion).varint != 0
 	refusal = g.admitRequest(&call.ticket, flowcontrol.Request{
 		Kind: flowKind, Session: &s.usage, Shard: shardID, GroupID: r.groupID, ByteCount: len(r.encoded),
 		Timeout: r.timeout, Waited: r.waited,
@@ -76,16 +83,41 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	}
 	// Any device can claim the priority of a first step, so only a pending revocation exempts from the quota.
 	if r.kind.isStored && (flowKind != traffic.KindRevocation || !s.IsRefreshing() || !s.getMeter().takeFreeBytes(len(r.encoded))) {
-		call.storedBytes = len(r.encoded)
+		call.storedBytes = computeChargedBytes(r)
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.User)+64), fieldDeviceRequest, r.encoded, nil)
 	call.span = startRequestTrace(r, call.class)
-	call.ticket.Submit(call)
+	if !wasOpen && flowKind != traffic.KindRevocation && r.kind.canBeRefreshStep() {
+		s.CallWhenServable(call.submitPipelined)
+	} else {
+		call.ticket.Submit(call)
+	}
 	return nil
 }
 
-var fieldCommitInvited = wirefield.FindNumber(&korvelv1.CommitRequest{}, "invited")
+// submitPipelined follows the authentication, which tells whether the session is refreshing. A sibling that changes its
+// gateway pipelines all its unanswered refreshes.
+func (c *forwardedCall) submitPipelined(refusal *korvelv1.Error) {
+	switch {
+	case refusal != nil:
+		c.fail(refusal)
+	case c.session.IsRefreshing():
+		c.class = traffic.Revocation
+		c.StartRequest()
+	default:
+		c.ticket.Submit(c)
+	}
+}
+
+func (k *requestKind) canBeRefreshStep() bool {
+	return k.flowKind != traffic.KindMessage && k.flowKind != traffic.KindLongPoll
+}
+
+var (
+	fieldCommitInvited      = wirefield.FindNumber(&korvelv1.CommitRequest{}, "invited")
+	fieldSendDepositVersion = wirefield.FindNumber(&korvelv1.SendRequest{}, "deposit_version")
+)
 
 // selectFlowKind limits the priority of a session without a pending revocation to a few small requests.
 // An invited commit may carry another user's refresh.
@@ -93,8 +125,7 @@ func (s *clientSession) selectFlowKind(r request) traffic.Kind {
 	isInvited := r.kind.name == "commit" && findEncodedField(r.body, fieldCommitInvited).varint != 0
 	isFirstStep := (r.kind.hasPriority || isInvited) &&
 		len(r.encoded) <= mediumRequestBytes && s.usage.IsWithinFairShare(traffic.KindRevocation)
-	isRefreshStep := r.kind.flowKind != traffic.KindMessage && r.kind.flowKind != traffic.KindLongPoll && s.IsRefreshing()
-	if isFirstStep || isRefreshStep {
+	if isFirstStep || r.kind.canBeRefreshStep() && s.IsRefreshing() {
 		return traffic.KindRevocation
 	} else if r.followsConflict && r.kind.destination == destinationGroup {
 		return s.usage.SelectRepeatKind(r.kind.flowKind)
@@ -133,7 +164,8 @@ func (s *clientSession) locateShard(r request) (shard.ID, *korvelv1.Error) {
 
 func checkGroupID(id []byte) *korvelv1.Error {
 	if len(id) != korvelv1.GroupIDBytes {
-		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "group_id has %d bytes, expected %d", len(id), korvelv1.GroupIDBytes)
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "group_id has %d bytes, expected %d",
+			len(id), korvelv1.GroupIDBytes)
 	}
 	return nil
 }
@@ -160,10 +192,6 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	g := s.connection.gateway
 	c.span.AddEvent("forwarded")
 	ctx := traffic.WithDeadline(traffic.WithClass(c.span.AddToContext(g.ctx), c.class), c.ticket.GetDeadline())
-	// Every device also synchronises its account in this class.
-	if c.class == traffic.Revocation && (c.kind.name == "revoke" || s.IsRefreshing()) {
-		ctx = traffic.WithPreemption(ctx)
-	}
 	if c.kind.isChunked {
 		g.callChunked(traffic.WithLargeReplies(ctx), c.shardID, servicepb.MethodChunkedRequest, payload, c.receiveReply)
 	} else {
@@ -178,12 +206,21 @@ func (c *forwardedCall) receiveReply(response []byte, err error) {
 	isGranted := len(response) <= maxUnmeteredResponseBytes ||
 		c.class == traffic.Revocation && (len(response) <= maxUnmeteredSyncBytes || c.session.IsRefreshing())
 	if !isGranted {
-		link := c.session.connection.gateway.link
-		isGranted = link.RequestWrite(traffic.QueueResponse, len(response), func() { c.handleReply(response, err) })
+		link, queue := c.session.connection.gateway.link, selectResponseQueue(c.kind.flowKind == traffic.KindRead, response)
+		isGranted = link.RequestWrite(queue, len(response), func() { c.handleReply(response, err) })
 	}
 	if isGranted {
 		c.handleReply(response, err)
 	}
+}
+
+// selectResponseQueue lets the reply to a write pass the downloads, because a whole group may wait for the device
+// that it gives a turn. See journal/fault-test.md.
+func selectResponseQueue(isRead bool, response []byte) traffic.Queue {
+	if isRead && len(response) > maxSmallReadBytes {
+		return traffic.QueueDownload
+	}
+	return traffic.QueueResponse
 }
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
@@ -215,6 +252,16 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 
 var fieldErrorMissed = wirefield.FindNumber(&korvelv1.Error{}, "missed")
 
+var (
+	fieldResponseCommit = wirefield.FindNumber(&korvelv1.Response{}, "commit")
+	fieldCommitConflict = wirefield.FindNumber(&korvelv1.CommitResponse{}, "conflict")
+)
+
+// isConflict reports a reply that has waited for a turn in its group. Its latency would close the whole shard's window.
+func isConflict(response []byte) bool {
+	return findEncodedField(findEncodedField(response, fieldResponseCommit).bytes, fieldCommitConflict).isBytes
+}
+
 func hasMissedRecords(response []byte) bool {
 	return findEncodedField(findEncodedField(response, fieldResponseError).bytes, fieldErrorMissed).isBytes
 }
@@ -235,8 +282,9 @@ func (c *forwardedCall) refuse(refusal *korvelv1.Error) {
 func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
 	connection.gateway.metrics.requestDurations[c.kind].Observe(c.ticket.GetAge().Seconds())
+	connection.gateway.metrics.responseBytes[c.kind].Add(float64(len(response)))
 	connection.outbox.sendResponseInClass(c.class, c.id, response)
-	c.ticket.Release(c.isServed)
+	c.ticket.Release(c.isServed && !c.awaitsDeposit && !isConflict(response))
 	c.span.End(!c.isServed)
 	if c.finish != nil {
 		c.finish(len(response))

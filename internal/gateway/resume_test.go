@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"korvel.example/korvel/internal/push"
@@ -199,6 +200,29 @@ func TestAllGatewaysOfASmallClusterFollowUndirectedSessions(t *testing.T) {
 				expectMetric(t, other, "memberships", expected)
 			}
 			s.disconnect()
+		}
+	})
+}
+
+func TestRejoinSurvivesTheLossOfItsEventBehindALaggingStream(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		s := connectClient(t, g).openSession("kofi", testGroup)
+		release, body := b.holdStreams(), make([]byte, push.MaxReadBytes*2/3)
+		b.appendRecord(testGroup, body, nil, nil)
+		b.appendRecord(testGroup, body, nil, []string{"kofi"}) // The next read ends with this event.
+		joinSequence := b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
+		s.sendRequest(buildSubscribeAfter(joinSequence, 0))
+		releaseLaterReads := b.holdStreams()
+		release()
+		synctest.Wait()
+		b.changeLeader(testGroupShard, true)
+		releaseLaterReads()
+		time.Sleep(4 * push.ReadTimeout)
+		expected := b.appendRecord(testGroup, nil, nil, nil)
+		time.Sleep(4 * push.ReadTimeout)
+		if head := s.getPushes().head; head != expected {
+			t.Errorf("the session has head %d, expected %d", head, expected)
 		}
 	})
 }

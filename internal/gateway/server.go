@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -19,8 +18,11 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// A connection that is silent for keepaliveInterval is probed with TCP keepalives.
 	keepaliveInterval = time.Minute
-	acceptRetryDelay  = 50 * time.Millisecond
-	maxHeaderBytes    = 64 << 10
+	// unreachableTimeout closes the socket of a vanished client. An unacknowledged heartbeat or push suspends the
+	// keepalives, and the kernel would retransmit it for 15 minutes.
+	unreachableTimeout = 2 * time.Minute
+	acceptRetryDelay   = 50 * time.Millisecond
+	maxHeaderBytes     = 64 << 10
 )
 
 // Server serves a Gateway on one TLS port. ALPN selects gRPC (HTTP/2) or WebSocket (HTTP/1.1).
@@ -44,6 +46,9 @@ func NewServer(g *Gateway, listener net.Listener, tlsConfig *tls.Config) *Server
 	}
 	s.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	s.tlsConfig.DynamicRecordSizingDisabled = true // each record is a system call
+	s.tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, g.screenClientHello(hello)
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+korvelv1.WebSocketPath, g.serveWebSocket)
 	s.httpServer = &http.Server{Handler: mux, ReadTimeout: handshakeTimeout, MaxHeaderBytes: maxHeaderBytes}
@@ -55,9 +60,6 @@ func (s *Server) Serve() {
 	// Both servers return only when Shutdown closes their queues.
 	go func() { _ = s.GRPC.Serve(s.grpcQueue) }()
 	go func() { _ = s.httpServer.Serve(s.httpQueue) }()
-	limits := s.gateway.limits
-	handshakes := rate.NewLimiter(rate.Limit(limits.MaxHandshakesPerSecond), int(limits.MaxHandshakesPerSecond/10+1))
-	// During a reconnect storm, connections wait in the kernel's backlog and cost no CPU. See journal/zone-failover.md.
 	for s.gateway.ctx.Err() == nil {
 		switch raw, err := s.listener.Accept(); {
 		case errors.Is(err, net.ErrClosed):
@@ -65,21 +67,18 @@ func (s *Server) Serve() {
 		case err != nil:
 			s.gateway.metrics.shedRequests.WithLabelValues("file_descriptors").Inc()
 			time.Sleep(acceptRetryDelay)
-		case s.gateway.socketCount.Load() >= limits.MaxConnections:
+		case s.gateway.socketCount.Load() >= s.gateway.limits.MaxConnections:
 			s.gateway.metrics.shedRequests.WithLabelValues("connections").Inc()
-			_ = raw.Close()
-		case isAbandoned(raw):
-			s.gateway.metrics.shedRequests.WithLabelValues("handshakes").Inc()
 			_ = raw.Close()
 		default:
 			go s.completeHandshake(newSocket(s.gateway, raw, s.tlsConfig))
-			_ = handshakes.Wait(s.gateway.ctx)
 		}
 	}
 }
 
 // completeHandshake has its own goroutine, so the connection does not keep the handshake's large stack.
 func (s *Server) completeHandshake(socket *socket) {
+	growHandshakeStack(0)
 	ctx, cancel := context.WithTimeout(s.gateway.ctx, handshakeTimeout)
 	defer cancel()
 	switch {
@@ -90,6 +89,14 @@ func (s *Server) completeHandshake(socket *socket) {
 	default:
 		s.httpQueue.enqueueConnection(socket)
 	}
+}
+
+// growHandshakeStack is shard.GrowStack for the stack that ML-KEM needs.
+//
+//go:noinline
+func growHandshakeStack(index int) byte {
+	var frame [40 << 10]byte
+	return frame[index]
 }
 
 // Shutdown answers the requests in flight, unless ctx ends first, and closes the Gateway.

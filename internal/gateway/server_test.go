@@ -27,18 +27,25 @@ var transportNames = []string{"grpc", "websocket"}
 type endpoint struct{ Address, CAFile, Transport string }
 
 func startServer(t testing.TB, g *Gateway, transport string) endpoint {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return endpoint{listener.Addr().String(), serveListener(t, g, listener), transport}
+}
+
+func serveListener(t testing.TB, g *Gateway, listener net.Listener) (caFile string) {
 	directory := t.TempDir()
 	secretsErr := errors.Join(pki.Directory(directory).Create(), pki.Directory(directory).ExportNodeSecrets(directory, []string{"127.0.0.1"}))
 	identity, identityErr := pki.LoadIdentity(directory)
-	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
-	if err := errors.Join(secretsErr, identityErr, listenErr); err != nil {
+	if err := errors.Join(secretsErr, identityErr); err != nil {
 		t.Fatal(err)
 	}
 	server := NewServer(g, listener, &tls.Config{Certificates: []tls.Certificate{identity.Certificate}})
 	grpc_health_v1.RegisterHealthServer(server.GRPC, health.NewServer())
 	go server.Serve()
 	t.Cleanup(func() { server.Shutdown(t.Context()) })
-	return endpoint{listener.Addr().String(), filepath.Join(directory, pki.TrustFile), transport}
+	return filepath.Join(directory, pki.TrustFile)
 }
 
 // networkClient is the client end of either transport.

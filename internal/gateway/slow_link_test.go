@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -97,7 +98,9 @@ func TestRecordsThatALaggingDeviceReadsAreNotPushedAgain(t *testing.T) {
 		}
 		sendFetch := func(after uint64) uint64 {
 			request := buildFetch(testGroup)
-			request.Body = &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{AfterSequence: after, MaxBytes: 2500, AllowCached: true}}
+			request.Body = &korvelv1.Request_Fetch{
+				Fetch: &korvelv1.FetchRequest{AfterSequence: after, MaxBytes: 2500, AllowCached: true},
+			}
 			return s.sendRequest(request)
 		}
 		cachedID, send := sendFetch(4), buildSend(testGroup, 1)
@@ -112,6 +115,35 @@ func TestRecordsThatALaggingDeviceReadsAreNotPushedAgain(t *testing.T) {
 		s.expectPushes(11, 4, 9, 10, 11)
 		if count := len(b.listServed()); count != 2 {
 			t.Errorf("the leader served %d requests, expected 2", count)
+		}
+	})
+}
+
+func TestWaitsForTurnsDoNotCloseTheCommitWindow(t *testing.T) {
+	runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
+		const commitCount, turnWait = 40, 2 * time.Second
+		s := connectClient(t, g).openSession("kofi")
+		s.expectCode(buildCommit(testGroup, 1), codeSuccess)
+		b.interceptReply.Store(new(func(request shard.Request, send func()) {
+			if request.Method == servicepb.MethodDeviceRequest {
+				time.AfterFunc(turnWait, send)
+			} else {
+				send()
+			}
+		}))
+		for round := range 8 {
+			start, ids := time.Now(), make([]uint64, commitCount)
+			for index := range ids {
+				request := buildCommit(testGroup, 1)
+				request.GetCommit().CanPropose = true // The backend answers it with a conflict.
+				ids[index] = s.sendRequest(request)
+			}
+			for _, id := range ids {
+				s.expectResponseCode(id, codeSuccess)
+			}
+			if elapsed := time.Since(start); elapsed < turnWait || elapsed > turnWait*3/2 {
+				t.Fatalf("round %d took %v, expected all commits to wait in the shard for the same %v", round, elapsed, turnWait)
+			}
 		}
 	})
 }

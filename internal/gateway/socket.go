@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/rawsocket"
 )
 
@@ -37,24 +36,23 @@ type socket struct {
 func newSocket(g *Gateway, raw net.Conn, config *tls.Config) *socket {
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAlivePeriod(keepaliveInterval)
+		_ = rawsocket.SetUserTimeout(tcp, unreachableTimeout)
 	}
 	g.socketCount.Add(1)
 	s := &socket{Conn: raw, gateway: g}
-	s.tls = tls.Server(&pacedConn{Conn: rawsocket.WrapConn(raw), pacer: g.pacer, upload: &s.upload}, config)
+	s.tls = tls.Server(&monitoredConn{Conn: rawsocket.WrapConn(raw), upload: &s.upload}, config)
 	return s
 }
 
-// pacedConn is the connection below a socket's TLS layer.
-type pacedConn struct {
+// monitoredConn is the connection below a socket's TLS layer.
+type monitoredConn struct {
 	net.Conn
-	pacer  *pacing.Pacer
-	reader pacing.Reader
 	upload *uploadMonitor
 }
 
-func (c *pacedConn) Read(buffer []byte) (int, error) {
+func (c *monitoredConn) Read(buffer []byte) (int, error) {
 	defer c.upload.recordInput()
-	return c.reader.ReadPaced(c.pacer, c.Conn, buffer)
+	return c.Conn.Read(buffer)
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {

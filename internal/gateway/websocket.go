@@ -6,6 +6,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"korvel.example/korvel/internal/prefetch"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -50,6 +51,13 @@ func (s *webSocketStream) WriteFrame(frame []byte) error {
 		frame = frame[korvelv1.FramePartBytes:]
 	}
 	return s.connection.WriteMessage(websocket.BinaryMessage, frame)
+}
+
+// addWritePath adds the objects that WriteFrame reads, and reports whether the libraries still have those fields.
+func (s *webSocketStream) addWritePath(set *prefetch.Set) (isComplete bool) {
+	return set.AddPath(s, "connection", "mu") &&
+		set.AddPath(s, "connection", "conn", "tls", "out", "cipher", "aead") &&
+		set.AddPath(s.connection.NetConn(), "tls", "conn", "Conn", "raw", "fd", "pfd", "pd", "runtimeCtx")
 }
 
 func (s *webSocketStream) Abort(error) { _ = s.connection.Close() }

@@ -16,15 +16,19 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// A resync downloads the GroupInfo and the user's last leaf. A thief chooses both in every group, so their limits are
+// close to real use (P3).
+const maxLeafBytes, maxGroupInfoBytes = 1 << 10, 512
+
 // Size limits, which keep a group of korvelv1.MaxGroupMembers within one frame.
 const (
-	maxLeafBytes              = 2 << 10
-	maxProposalBytes          = 4 << 10
-	maxGroupInfoBytes         = 2 << 10
-	maxAuthenticatedDataBytes = 1 << 10
-	maxPathCiphertextBytes    = 128
-	maxCommitBytes            = 8 << 20
-	maxWelcomeBytes           = 8 << 20
+	maxProposalBytes           = 4 << 10
+	maxAuthenticatedDataBytes  = 1 << 10
+	maxCarriedBytesPerProposal = 2*korvelv1.MaxNameBytes + 256
+	maxPathCiphertextBytes     = 128
+	maxCommitBytes             = 8 << 20
+	maxCreationTreeBytes       = 4 << 10
+	maxWelcomeBytes            = 8 << 20
 )
 
 // senderIdentity is the basic credential of the service as an external sender.
@@ -51,7 +55,10 @@ type Admitter struct {
 
 // NewAdmitter returns an Admitter that signs Remove proposals with senderKey.
 func NewAdmitter(issuerKeys CredentialVerifier, senderKey ed25519.PrivateKey) *Admitter {
-	a := &Admitter{issuerKeys: issuerKeys, senderKey: senderKey, externalSenders: EncodeExternalSenders(senderKey.Public().(ed25519.PublicKey))}
+	a := &Admitter{
+		issuerKeys: issuerKeys, senderKey: senderKey,
+		externalSenders: EncodeExternalSenders(senderKey.Public().(ed25519.PublicKey)),
+	}
 	a.config = &mls.Config{
 		Identity:           func(c mls.Credential) []byte { return []byte(parseCredential(c).User) },
 		ValidateCredential: a.validateCredential,
@@ -76,7 +83,8 @@ func (a *Admitter) validateCredential(leaf, previous *mls.LeafNode) error {
 	if err := checkSize("leaf", leaf.Marshal(), maxLeafBytes); err != nil {
 		return err
 	}
-	if previous != nil && bytes.Equal(leaf.Credential.Identity, previous.Credential.Identity) && bytes.Equal(leaf.SignatureKey, previous.SignatureKey) {
+	if previous != nil && bytes.Equal(leaf.Credential.Identity, previous.Credential.Identity) &&
+		bytes.Equal(leaf.SignatureKey, previous.SignatureKey) {
 		return nil
 	}
 	verified, err := a.issuerKeys.VerifyLeaf(leaf.Credential.Identity, leaf.SignatureKey)
@@ -120,24 +128,35 @@ type Admission struct {
 	Next    *Epoch
 	// Joins must be recorded by their accounts before Command is proposed (I5).
 	Joins []*servicepb.PrepareJoin
-	// Proposers lists the users whose held proposals the commit covers.
-	Proposers []string
+	// ReplacedUsers lists the users whom the committer removes and adds again, unless that refreshes their leaf.
+	ReplacedUsers []string
 	// removedByService holds the users whose Remove is a proposal of the service.
 	removedByService map[string]bool
+	// summary is nil for a creation.
+	summary *mls.CommitSummary
 }
 
 // newAdmission takes a nil previous for a creation.
-func newAdmission(previous *Epoch, public *mls.PublicGroup, record *korvelv1.Record, attemptHash, groupInfo []byte) (*Admission, error) {
-	next := &Epoch{Public: public, Row: &grouppb.Epoch{AttemptHash: attemptHash, PublicState: public.MarshalState(), GroupInfo: groupInfo}}
+func newAdmission(
+	previous *Epoch, public *mls.PublicGroup, record *korvelv1.Record, attemptHash, groupInfo []byte,
+) (*Admission, error) {
+	next := &Epoch{
+		Public: public,
+		Row:    &grouppb.Epoch{AttemptHash: attemptHash, PublicState: public.MarshalState(), GroupInfo: groupInfo},
+	}
 	tree, err := encodeTree(previous, next)
 	return &Admission{Next: next, Command: &grouppb.Commit{Record: record, Next: next.Row, Tree: tree}}, err
 }
 
 // addJoin records that a leaf with the credential joiner enters the group, and returns the change.
-func (a *Admission) addJoin(joiner *credential.Credential, kind korvelv1.GetJoinResponse_Kind, keyPackageRef []byte) *grouppb.MemberChange {
+func (a *Admission) addJoin(
+	joiner *credential.Credential, kind korvelv1.GetJoinResponse_Kind, keyPackageRef []byte,
+) *grouppb.MemberChange {
 	// The joiner has no keys of earlier epochs (P7).
 	a.Command.EndsMessageWindow = true
-	change := &grouppb.MemberChange{User: joiner.User, State: korvelv1.Membership_MEMBER, RevocationCount: joiner.RevocationCount, JoinKind: kind}
+	change := &grouppb.MemberChange{
+		User: joiner.User, State: korvelv1.Membership_MEMBER, RevocationCount: joiner.RevocationCount, JoinKind: kind,
+	}
 	a.Command.Changes = append(a.Command.Changes, change)
 	attempt := buildAttempt(ID(a.Next.Public.Context().GroupID), joiner.User, a.Command.Record.Epoch, BuildIntentID(a.Command))
 	a.Joins = append(a.Joins, &servicepb.PrepareJoin{Attempt: attempt, KeyPackageRef: keyPackageRef, RevocationCount: joiner.RevocationCount})
@@ -147,7 +166,7 @@ func (a *Admission) addJoin(joiner *credential.Credential, kind korvelv1.GetJoin
 // AdmitCreation validates a new group whose only leaf belongs to user. clock is from View.GetClock.
 func (a *Admitter) AdmitCreation(id ID, user string, request *korvelv1.CreateGroupRequest, clock uint32) (*Admission, error) {
 	info, err := parseGroupInfo(request.GroupInfo)
-	if err = cmp.Or(err, checkSize("tree", request.Tree, 2*maxLeafBytes)); err != nil {
+	if err = cmp.Or(err, checkSize("tree", request.Tree, maxCreationTreeBytes)); err != nil {
 		return nil, err
 	}
 	switch senders, _ := info.Context.Extensions.Find(mls.ExtensionExternalSenders); {

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // Handshake is a parsed commit or Update proposal whose signature has not been checked.
@@ -39,8 +40,12 @@ func parseHandshake(id ID, user, field string, encoded []byte, maxBytes int) (*H
 	case !bytes.Equal(message.Public.GroupID, id[:]):
 		return nil, newInvalidError("%s is for group %.32x, expected %x", field, message.Public.GroupID, id)
 	}
+	dataLimit := maxAuthenticatedDataBytes
+	if commit := message.Public.Commit; commit != nil {
+		dataLimit += maxCarriedBytesPerProposal * len(commit.Proposals)
+	}
 	return &Handshake{User: user, Epoch: message.Public.Epoch, message: message, encoded: encoded},
-		checkSize("authenticated_data", message.Public.AuthenticatedData, maxAuthenticatedDataBytes)
+		checkSize("authenticated_data", message.Public.AuthenticatedData, dataLimit)
 }
 
 // ParseCommit checks the shape of a commit request.
@@ -55,7 +60,8 @@ func ParseCommit(id ID, user string, request *korvelv1.CommitRequest) (*Handshak
 		return nil, newInvalidError("commit has content type %d", handshake.message.Public.ContentType)
 	}
 	if len(commit.Proposals) > 2*korvelv1.MaxGroupMembers {
-		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "commit has %d proposals, the limit is %d", len(commit.Proposals), 2*korvelv1.MaxGroupMembers)
+		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "commit has %d proposals, the limit is %d",
+			len(commit.Proposals), 2*korvelv1.MaxGroupMembers)
 	}
 	for _, entry := range commit.Proposals {
 		if p := entry.Proposal; p != nil && p.Type != mls.ProposalAdd && p.Type != mls.ProposalRemove && p.Type != mls.ProposalExternalInit {
@@ -109,13 +115,6 @@ func (h *Handshake) IsExternal() bool {
 	return h.message.Public.Sender.Type == mls.SenderNewMemberCommit
 }
 
-// MayReplaceLeaves is false for a member's commit that at most adds members and updates its sender's leaf.
-func (h *Handshake) MayReplaceLeaves() bool {
-	return slices.ContainsFunc(h.message.Public.Commit.Proposals, func(entry mls.ProposalOrRef) bool {
-		return entry.Proposal == nil || entry.Proposal.Type != mls.ProposalAdd
-	})
-}
-
 // GetClaimedCount returns the unverified revocation count of the sender's new leaf, or zero if it has none.
 func (h *Handshake) GetClaimedCount() uint64 {
 	if h.newLeaf == nil {
@@ -147,8 +146,8 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	record := &korvelv1.Record{Kind: korvelv1.Record_COMMIT, Epoch: h.Epoch, User: h.User, Body: h.encoded}
 	var proposals []*mls.Message
 	var proposers []string
-	covered := held.listCovered(h)
-	for _, proposal := range covered {
+	for _, proposal := range held.listCovered(h) {
+		record.Proposals = append(record.Proposals, proposal.Record.Body)
 		proposals, proposers = append(proposals, proposal.message), append(proposers, proposal.Record.User)
 	}
 	for _, removal := range removals {
@@ -163,12 +162,10 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	case err != nil:
 		return nil, convertValidationError("commit", err)
 	case public.Tree().MemberCount() > korvelv1.MaxGroupMembers:
-		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the group would have %d members, the limit is %d", public.Tree().MemberCount(), korvelv1.MaxGroupMembers)
+		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the group would have %d members, the limit is %d",
+			public.Tree().MemberCount(), korvelv1.MaxGroupMembers)
 	}
 	if err := checkSigner("the committer", summary.CommitterLeaf, h.User); err != nil {
-		return nil, err
-	}
-	if record.Proposals, err = encodeWithTags(covered, h.request.MembershipTags); err != nil {
 		return nil, err
 	}
 	groupInfo, err := admitGroupInfo(public, summary.Committer, h)
@@ -176,17 +173,21 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, err
 	}
 	record.ExternalPub, _ = groupInfo.ExternalPublicKey() // VerifyGroupInfo has validated the key.
-	admission, err := newAdmission(epoch, public, record, h.AttemptHash, groupInfo.Marshal())
-	if err != nil {
+	encodedInfo := groupInfo.Marshal()                    // The compact form is shorter than the one that a resync downloads.
+	admission, err := newAdmission(epoch, public, record, h.AttemptHash, encodedInfo)
+	if err = cmp.Or(err, checkSize("group_info", encodedInfo, maxGroupInfoBytes)); err != nil {
 		return nil, err
 	}
 	record.Body, admission.Command.LeafReferences = extractLeaves(record.Body, summary.Added, admission.Command.Tree)
 	if admission.Command.Next.AbridgementPlan, err = planAbridgement(public, summary, h.request.AbridgedSignature); err != nil {
 		return nil, err
 	}
-	admission.Proposers = proposers
-	admission.addChanges(summary)
-	return admission, admission.addWelcome(h.request.Welcome)
+	recordConfirmation(epoch.Row, admission.Command.Next, h)
+	admission.Command.Proposers, admission.summary = proposers, summary
+	if err := admission.addChanges(summary); err != nil {
+		return nil, err
+	}
+	return admission, admission.addWelcome(h.request.Welcome, summary.Added)
 }
 
 // admitGroupInfo checks that the sender of h signed a GroupInfo of the epoch public.
@@ -206,15 +207,18 @@ func admitGroupInfo(public *mls.PublicGroup, committer mls.LeafIndex, h *Handsha
 }
 
 // addChanges derives at most one change for each user from the leaves that the commit touches.
-func (a *Admission) addChanges(summary *mls.CommitSummary) {
+func (a *Admission) addChanges(summary *mls.CommitSummary) (err error) {
 	command, additions := a.Command, map[string]*grouppb.MemberChange{}
 	for index, change := range summary.Added {
 		joiner := parseCredential(change.New.Credential)
-		kind, keyPackageRef := korvelv1.GetJoinResponse_EXTERNAL_COMMIT, []byte(nil)
-		if change.KeyPackage != nil {
-			kind, keyPackageRef = korvelv1.GetJoinResponse_WELCOME, change.KeyPackage.Ref()
+		var addition *grouppb.MemberChange
+		if change.KeyPackage == nil {
+			addition = a.addJoin(joiner, korvelv1.GetJoinResponse_EXTERNAL_COMMIT, nil)
+		} else if !virtualclient.IsReplacement(change.KeyPackage) {
+			addition = a.addJoin(joiner, korvelv1.GetJoinResponse_WELCOME, change.KeyPackage.Ref())
+		} else if addition, err = a.addReplacement(change, summary); err != nil {
+			return err
 		}
-		addition := a.addJoin(joiner, kind, keyPackageRef)
 		addition.IsNewLeaf, addition.WelcomeIndex, additions[joiner.User] = true, uint32(index), addition
 	}
 	for _, change := range summary.Updated {
@@ -238,8 +242,11 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 		command.EndsMessageWindow = true
 		removed, isByService := parseCredential(change.Old.Credential), proposedByService[change.Index]
 		a.removedByService[removed.User] = isByService
-		if additions[removed.User] != nil {
-			additions[removed.User].IsNewLeaf = false
+		if addition := additions[removed.User]; addition != nil {
+			addition.IsNewLeaf = false
+			if addition.RevocationCount <= removed.RevocationCount && !summary.External {
+				a.ReplacedUsers = append(a.ReplacedUsers, removed.User)
+			}
 		} else {
 			a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount).IsRemovedByMember = !isByService
 		}
@@ -247,6 +254,7 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) {
 	for _, join := range a.Joins {
 		join.IsInvitation = len(join.KeyPackageRef) > 0 && additions[join.Attempt.User].IsNewLeaf
 	}
+	return nil
 }
 
 func (a *Admission) addChange(user string, state korvelv1.Membership_State, revocationCount uint64) *grouppb.MemberChange {
@@ -274,13 +282,15 @@ func (a *Admitter) SettleRemovals(admission *Admission, removals []*grouppb.Remo
 			return err
 		}
 		if leaf == nil {
-			if admission.removedByService[removal.User] && mayRejoin(removal) {
-				change.State = korvelv1.Membership_EVICTED
+			if admission.removedByService[removal.User] && (mayRejoin(removal) || removal.IsReinstated) {
+				change.State, change.IsReinstated = korvelv1.Membership_EVICTED, removal.IsReinstated
 			}
 			continue
 		}
 		count := parseCredential(leaf.Credential).RevocationCount
-		if mayRejoin(removal) && count >= removal.EvictBelowCount {
+		hasJoined := change.GetJoinKind() != korvelv1.GetJoinResponse_UNSPECIFIED
+		removal.AwaitsJoin = removal.AwaitsJoin && !hasJoined
+		if mayRejoin(removal) && count >= removal.EvictBelowCount && !removal.AwaitsJoin || removal.IsReinstated && hasJoined {
 			continue
 		}
 		if removal.IsExpelled && admission.removedByService[removal.User] { // The committer adds the user anew.
@@ -294,10 +304,11 @@ func (a *Admitter) SettleRemovals(admission *Admission, removals []*grouppb.Remo
 		switch {
 		case removal.IsExpelled && change != nil: // Replacing the leaf, as a repair does, restores no membership.
 			change.State = korvelv1.Membership_REMOVED
-		case removal.IsExpelled || mayRejoin(removal) || tree.MemberCount() > 1:
-		case change != nil: // No other member is left to commit the removal.
-			change.State = korvelv1.Membership_REMOVED
+		case removal.IsExpelled || !isLastMemberLeaving(tree, removal):
+		case change != nil:
+			removal.IsExpelled, change.State = true, korvelv1.Membership_REMOVED
 		default:
+			removal.IsExpelled = true
 			admission.addChange(removal.User, korvelv1.Membership_REMOVED, count)
 		}
 	}

@@ -78,7 +78,9 @@ func FuzzAdmission(f *testing.F) {
 		user, sibling := g.creator.User, g.authority.NewMember(g.creator.User)
 		creation := sibling.BuildCreation(g.id)
 		g.creator.IssueCredential(1)
-		state := &korvelv1.GetGroupInfoResponse{GroupInfo: g.creator.SignGroupInfo(), Tree: grouptest.Must(g.epoch.Public.Tree().Marshal())}
+		state := &korvelv1.GetGroupInfoResponse{
+			GroupInfo: g.creator.SignGroupInfo(), Tree: grouptest.Must(g.epoch.Public.Tree().Marshal()),
+		}
 		commit := g.creator.BuildCommit(nil, g.authority.NewMember("joiner").BuildAdd(), mls.NewRemoveProposal(1))
 		resync, update, message := g.creator.BuildExternalCommit(state, g.creator.BuildRemove()), g.creator.BuildUpdate(), g.creator.BuildMessage("text")
 		target := [fieldCount]*[]byte{
@@ -94,7 +96,7 @@ func FuzzAdmission(f *testing.F) {
 			}
 		}
 		requireTypedError(g.admitter.AdmitCreation(g.id, user, creation, 0))
-		requireTypedError(group.EncodeMessage(g.id, user, nil, message))
+		requireTypedError(group.EncodeMessage(g.id, user, nil, message, 1))
 		handshake, err := group.ParseUpdate(g.id, user, update.Proposal)
 		requireTypedError(nil, err)
 		if err == nil {

@@ -7,8 +7,6 @@ type Cache[V any] struct {
 	limitBytes   int
 	newerBytes   int
 	newer, older map[ID]cacheEntry[V]
-	// generation rises by one for each generation that is dropped.
-	generation uint64
 }
 
 type cacheEntry[V any] struct {
@@ -46,14 +44,7 @@ func (c *Cache[V]) Put(id ID, value V, size int) {
 	c.newerBytes += size - c.newer[id].size
 	if c.newerBytes > c.limitBytes/2 {
 		c.older, c.newer, c.newerBytes = c.newer, map[ID]cacheEntry[V]{}, size
-		c.generation++
 	}
 	delete(c.older, id)
 	c.newer[id] = cacheEntry[V]{value, size}
-}
-
-// dropEntries empties the cache.
-func (c *Cache[V]) dropEntries() {
-	c.older, c.newer, c.newerBytes = nil, map[ID]cacheEntry[V]{}, 0
-	c.generation += 2
 }

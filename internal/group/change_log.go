@@ -64,7 +64,7 @@ func (t *transaction) logChange(group *groupState, entry *servicepb.ChangeLogEnt
 		return
 	}
 	group.LastChangeNumber++
-	entry.Clock, t.loggedChange = t.loadCounters().Clock, entry
+	entry.Clock, t.loggedChanges = t.loadCounters().Clock, append(t.loggedChanges, entry)
 	t.saveRow(changeLogTable.buildNumberKey(group.id, group.LastChangeNumber), entry)
 	t.store.Set(buildExpiryKey(entry.Clock, group.id, changeLogTable), nil)
 	if actor := entry.Actor; actor != nil {
@@ -73,14 +73,18 @@ func (t *transaction) logChange(group *groupState, entry *servicepb.ChangeLogEnt
 	}
 }
 
-// logCommit precedes the commit's member changes. It omits replaced leaves, the return of an evicted
-// user, and the removals that the service proposed.
+// logCommit precedes the commit's member changes, and logs one entry for each author. It omits replaced leaves, the
+// return of an evicted user, and the removals that the service proposed.
 func (t *transaction) logCommit(group *groupState, commit *grouppb.Commit) {
 	if t.actor == nil {
 		return
 	}
-	entry := &servicepb.ChangeLogEntry{Actor: t.actor}
+	entries := []*servicepb.ChangeLogEntry{{Actor: t.actor}}
+	for _, edit := range commit.CarriedEdits {
+		entries = append(entries, &servicepb.ChangeLogEntry{Actor: edit.Actor})
+	}
 	for _, change := range commit.Changes {
+		entry := entries[1+findCarriedEdit(commit, change.User)]
 		isWelcomed := change.JoinKind == korvelv1.GetJoinResponse_WELCOME && change.State == korvelv1.Membership_MEMBER
 		isFirstLeaf := change.IsNewLeaf && group.LastRemovalSequence == 0 // It spares the read.
 		if change.IsRemovedByMember && hasMembership(t.GetMember(group.id, change.User)) {
@@ -89,13 +93,15 @@ func (t *transaction) logCommit(group *groupState, commit *grouppb.Commit) {
 			entry.AddedUsers = append(entry.AddedUsers, change.User)
 		}
 	}
-	t.logChange(group, entry)
+	for _, entry := range entries {
+		t.logChange(group, entry)
+	}
 }
 
 // NeedsActor is false for a commit that the change log ignores.
 func NeedsActor(commit *grouppb.Commit) bool {
 	return slices.ContainsFunc(commit.Changes, func(change *grouppb.MemberChange) bool {
-		return change.IsRemovedByMember || change.JoinKind == korvelv1.GetJoinResponse_WELCOME
+		return change.IsRemovedByMember || change.JoinKind == korvelv1.GetJoinResponse_WELCOME && !isReplacement(change)
 	})
 }
 
@@ -111,19 +117,23 @@ func (t *transaction) logRemoval(group *groupState, user string) {
 	}
 }
 
-// getLoggedRemovals returns the part of the command's entry that a restore repeats, or nil.
-func (t *transaction) getLoggedRemovals() *servicepb.ChangeLogEntry {
-	if len(t.loggedChange.GetRemovedUsers()) == 0 {
-		return nil
+// getLoggedRemovals returns the part of the command's entries that a restore repeats.
+func (t *transaction) getLoggedRemovals() (removals []*servicepb.ChangeLogEntry) {
+	for _, entry := range t.loggedChanges {
+		if len(entry.RemovedUsers) > 0 {
+			removals = append(removals, &servicepb.ChangeLogEntry{Actor: entry.Actor, RemovedUsers: entry.RemovedUsers})
+		}
 	}
-	return &servicepb.ChangeLogEntry{Actor: t.loggedChange.Actor, RemovedUsers: t.loggedChange.RemovedUsers}
+	return removals
 }
 
-// logRepeatedRemovals restores the entry, which may be nil, of removals that a rollback had lost.
-func (t *transaction) logRepeatedRemovals(entry *servicepb.ChangeLogEntry, repeated []*servicepb.MembershipReport) {
-	if entry != nil && len(repeated) > 0 {
+// logRepeatedRemovals restores the entries of removals that a rollback had lost.
+func (t *transaction) logRepeatedRemovals(entries []*servicepb.ChangeLogEntry, repeated []*servicepb.MembershipReport) {
+	if len(entries) > 0 && len(repeated) > 0 {
 		group := t.loadGroup(ID(repeated[0].Membership.GroupId))
-		t.logChange(group, entry)
+		for _, entry := range entries {
+			t.logChange(group, entry)
+		}
 		t.saveGroup(group)
 	}
 }

@@ -23,7 +23,9 @@ type changeTrace struct {
 	id    ID
 	// addedUsers holds the users whose latest membership stems from the device.
 	addedUsers map[string]bool
-	changes    map[changeKey]*korvelv1.MembershipChange
+	// reinstatedUsers holds the users whose removal through the device an undo has reversed.
+	reinstatedUsers map[string]bool
+	changes         map[changeKey]*korvelv1.MembershipChange
 	// changesAtExclusion is nil unless the device's user is out of the group for an unrelated reason.
 	// That user sees no later change, and undoes none.
 	changesAtExclusion map[changeKey]*korvelv1.MembershipChange
@@ -58,26 +60,49 @@ func (v *View) findFirstChange(query *servicepb.ChangeQuery, firstGroupID []byte
 	return first, found
 }
 
-// ListUndoableUsers returns the users whom query.Undo removes from the group.
-func (v *View) ListUndoableUsers(id ID, query *servicepb.ChangeQuery) (users []string) {
-	row, found := v.findFirstChange(query, id[:])
-	if !found || row.id != id {
-		return nil
-	}
-	for _, change := range v.traceChanges(query, row) {
-		isSelected := query.Undo.All ||
-			slices.ContainsFunc(query.Undo.ChangeIds, func(changeID []byte) bool { return bytes.Equal(changeID, change.Id) })
-		if isSelected && change.State == korvelv1.MembershipChange_UNDOABLE {
+// ListUsersToExpel returns the users whom query.Undo removes from the group.
+func (v *View) ListUsersToExpel(id ID, query *servicepb.ChangeQuery) (users []string) {
+	for _, change := range v.listUndoableChanges(id, query) {
+		if change.Kind == korvelv1.MembershipChange_ADDED && isSelected(change, query.Undo) {
 			users = append(users, change.User)
 		}
 	}
 	return users
 }
 
+// ListUsersToReinstate returns the users whom query.Undo lets rejoin the group. There are none while an added user
+// remains: a user who has left must not get back among those whom they once added.
+func (v *View) ListUsersToReinstate(id ID, query *servicepb.ChangeQuery) (users []string) {
+	for _, change := range v.listUndoableChanges(id, query) {
+		if change.Kind == korvelv1.MembershipChange_ADDED {
+			return nil
+		} else if isSelected(change, query.Undo) {
+			users = append(users, change.User)
+		}
+	}
+	slices.Sort(users)
+	return slices.Compact(users)
+}
+
+func (v *View) listUndoableChanges(id ID, query *servicepb.ChangeQuery) []*korvelv1.MembershipChange {
+	row, found := v.findFirstChange(query, id[:])
+	if !found || row.id != id {
+		return nil
+	}
+	return slices.DeleteFunc(v.traceChanges(query, row), func(change *korvelv1.MembershipChange) bool {
+		return change.State != korvelv1.MembershipChange_UNDOABLE
+	})
+}
+
+func isSelected(change *korvelv1.MembershipChange, undo *korvelv1.UndoMembershipChangesRequest) bool {
+	return undo.All || slices.ContainsFunc(undo.ChangeIds, func(id []byte) bool { return bytes.Equal(id, change.Id) })
+}
+
 // traceChanges returns the sorted changes of one group, from the device's entry first on.
 func (v *View) traceChanges(query *servicepb.ChangeQuery, first changeIndexRow) []*korvelv1.MembershipChange {
 	trace := &changeTrace{
-		query: query, id: first.id, addedUsers: map[string]bool{}, changes: map[changeKey]*korvelv1.MembershipChange{},
+		query: query, id: first.id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
+		changes: map[changeKey]*korvelv1.MembershipChange{},
 	}
 	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(first.id))
 	v.reader.Scan(changeLogTable.buildNumberKey(first.id, first.number), end, func(_, value []byte) bool {
@@ -100,6 +125,7 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 	}
 }
 
+// applyAddition takes a nil actor for a reinstatement.
 func (t *changeTrace) applyAddition(actor *servicepb.Actor, user string, isTraced bool) {
 	if user == t.query.User {
 		t.changesAtExclusion = nil
@@ -109,12 +135,31 @@ func (t *changeTrace) applyAddition(actor *servicepb.Actor, user string, isTrace
 		return
 	}
 	delete(t.addedUsers, user)
-	for kind := korvelv1.MembershipChange_ADDED; kind <= korvelv1.MembershipChange_LEFT; kind++ {
-		if change := t.changes[changeKey{user, kind}]; change != nil {
-			change.State = korvelv1.MembershipChange_SUPERSEDED
+	if actor == nil {
+		wasRemoved := t.settleRemovals(user, korvelv1.MembershipChange_UNDONE)
+		if wasRemoved {
+			t.reinstatedUsers[user] = true
 		}
+		return
+	}
+	t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
+	if change := t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}]; change != nil {
+		change.State = korvelv1.MembershipChange_SUPERSEDED
 	}
 }
+
+// settleRemovals gives state to the removal and the leave of user that are still to be reversed.
+func (t *changeTrace) settleRemovals(user string, state korvelv1.MembershipChange_State) (found bool) {
+	for kind := korvelv1.MembershipChange_REMOVED; kind <= korvelv1.MembershipChange_LEFT; kind++ {
+		if change := t.changes[changeKey{user, kind}]; change.GetState() == korvelv1.MembershipChange_NEEDS_ADD {
+			change.State, found = state, true
+		}
+	}
+	return found
+}
+
+// hasTheftTime is false if the trace includes what the owner did, so that an added user may be a colleague.
+func (t *changeTrace) hasTheftTime() bool { return t.query.SinceUnixMs > 0 }
 
 // applyRemoval leaves user in addedUsers, because one who has only asked to leave can still commit.
 func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced bool) {
@@ -123,14 +168,17 @@ func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced
 		key.kind = korvelv1.MembershipChange_LEFT
 	}
 	switch isAdded := t.addedUsers[user]; {
-	case isTraced && !isAdded:
+	case isTraced && (!isAdded || !t.hasTheftTime() && key.kind == korvelv1.MembershipChange_REMOVED):
 		t.setChange(actor, key, korvelv1.MembershipChange_NEEDS_ADD)
 	case isTraced && t.changes[key] == nil:
 		t.setChange(actor, key, korvelv1.MembershipChange_SUPERSEDED)
 	case actor == nil && isAdded:
 		t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}].State = korvelv1.MembershipChange_UNDONE
-	case user == t.query.User && !t.query.IsAdministrator:
-		t.changesAtExclusion = maps.Clone(t.changes)
+	case !isTraced: // No undo reverses this removal.
+		t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
+		if user == t.query.User && !t.query.IsAdministrator {
+			t.changesAtExclusion = maps.Clone(t.changes)
+		}
 	}
 }
 
@@ -151,17 +199,34 @@ func (t *changeTrace) compareWithMembers(v *View) {
 	if isExcluded {
 		t.changes = t.changesAtExclusion
 	}
-	row := v.GetGroup(t.id)
+	isEmptied, isEmpty := t.isEmptied(v), v.GetGroup(t.id).GetMemberCount() == 0
 	for _, change := range t.changes {
 		isUndoable := change.State == korvelv1.MembershipChange_UNDOABLE
 		needsAdd := change.State == korvelv1.MembershipChange_NEEDS_ADD
 		switch isMember := hasMembership(v.GetMember(t.id, change.User)); {
 		case isUndoable && !isMember, needsAdd && isMember:
 			change.State = korvelv1.MembershipChange_SUPERSEDED
-		case isUndoable && isExcluded:
-			change.State = korvelv1.MembershipChange_NEEDS_ADMINISTRATOR
-		case needsAdd && row.GetMemberCount()+row.GetEscrowUserCount() == 0:
+		case needsAdd && isEmptied && t.hasTheftTime():
+			change.State = korvelv1.MembershipChange_UNDOABLE
+		case needsAdd && isEmpty:
 			change.State = korvelv1.MembershipChange_GROUP_EMPTY
 		}
+		if isExcluded && change.State == korvelv1.MembershipChange_UNDOABLE {
+			change.State = korvelv1.MembershipChange_NEEDS_ADMINISTRATOR
+		}
 	}
+}
+
+// isEmptied reports that each member with a leaf has it through the device or an undo. The latter do not count,
+// because an undo can take several requests, between which the first users rejoin.
+func (t *changeTrace) isEmptied(v *View) bool {
+	otherCount := v.GetGroup(t.id).GetMemberCount()
+	users := maps.Clone(t.addedUsers)
+	maps.Copy(users, t.reinstatedUsers)
+	for user := range users {
+		if v.HasLeaf(t.id, user) {
+			otherCount--
+		}
+	}
+	return otherCount == 0
 }

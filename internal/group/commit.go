@@ -34,11 +34,13 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 		group.head = korvelv1.ComputeIncarnationStart(t.loadCounters().Incarnation)
 		group.FirstSequence = group.head + 1
 	}
-	if group.Rebuild != nil {
-		if err := t.admitDuringRebuild(group, commit); err != nil {
-			t.reportClosedAttempt(id, record.Epoch, BuildIntentID(commit), ListJoiningUsers(commit.Changes))
-			return err
-		}
+	err := t.checkReplacements(id, commit)
+	if err == nil && group.Rebuild != nil {
+		err = t.admitDuringRebuild(group, commit)
+	}
+	if err != nil {
+		t.reportClosedAttempt(id, record.Epoch, BuildIntentID(commit), ListJoiningUsers(commit.Changes))
+		return err
 	}
 	t.result.Sequence = t.appendHandshake(group, record, commit.LeafReferences)
 	record.Body = t.insertLeaves(record.Body, commit.LeafReferences, commit.Tree)
@@ -46,6 +48,7 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 	t.startEpoch(group, nextEpoch, commit)
 	t.logCommit(group, commit)
 	t.changeMembers(group, commit)
+	t.saveEvidence(group, record)
 	t.replaceRemovals(group, commit.Removals)
 	t.saveGroup(group)
 	t.machine.cacheGroup(group)
@@ -53,13 +56,21 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 }
 
 func (t *transaction) changeMembers(group *groupState, commit *grouppb.Commit) {
-	reports := make([]*servicepb.MembershipReport, len(commit.Changes))
+	reports, unrecorded := make([]*servicepb.MembershipReport, len(commit.Changes)), commit.DeviceCommit
 	for index, change := range commit.Changes {
-		reports[index] = buildReport(group.id, change.User, t.changeMember(group, change))
-		if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+		var deviceCommit *grouppb.DeviceCommits
+		if change.User == commit.Record.User {
+			deviceCommit, unrecorded = unrecorded, nil
+		}
+		reports[index] = buildReport(group.id, change.User, t.changeCommitter(group, change, deviceCommit))
+		if hasIntent(change) {
 			reports[index].ClosedAttempt = buildAttempt(group.id, change.User, commit.Record.Epoch, BuildIntentID(commit))
 		}
 	}
+	if unrecorded != nil {
+		t.recordUnchangedCommitter(group, commit.Record.User, unrecorded)
+	}
+	t.recordProposers(group, commit.Proposers)
 	t.queueReports(reports...)
 }
 
@@ -95,6 +106,13 @@ func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *groupp
 
 // changeMember applies change as of the group's head and returns the new row.
 func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChange) *grouppb.Member {
+	return t.changeCommitter(group, change, nil)
+}
+
+// changeCommitter is changeMember that also records the user's own commit, unless that is nil.
+func (t *transaction) changeCommitter(
+	group *groupState, change *grouppb.MemberChange, commit *grouppb.DeviceCommits,
+) *grouppb.Member {
 	var member *grouppb.Member
 	if !change.IsNewLeaf || group.LastRemovalSequence != 0 { // Only a removal leaves a row without a leaf.
 		member = t.GetMember(group.id, change.User)
@@ -106,6 +124,7 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 		t.archiveMember(group, change.User, member)
 	}
 	wasMember, isMember := member.State == korvelv1.Membership_MEMBER, change.State == korvelv1.Membership_MEMBER
+	isRefresh := wasMember && change.RevocationCount > member.RevocationCount
 	var evictionSequence uint64
 	switch {
 	case isMember && !wasMember:
@@ -114,8 +133,6 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 		t.result.AddedUsers = append(t.result.AddedUsers, change.User)
 		group.addSender([]byte(change.User))
 		evictionSequence = openSpan(member, group)
-	case isMember && change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED:
-		group.LastRejoinSequence = group.head
 	case wasMember && !isMember:
 		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]
@@ -123,26 +140,42 @@ func (t *transaction) changeMember(group *groupState, change *grouppb.MemberChan
 		group.LastRemovalSequence = group.head
 		group.removeSender(change.User)
 		t.result.RemovedUsers = append(t.result.RemovedUsers, change.User)
+	case isEvicted(member) && change.State == korvelv1.Membership_REMOVED:
+		member.Spans[len(member.Spans)-1].EvictionEndSequence = group.head
 	}
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head
 	if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
 		kept := member.Joins[max(0, len(member.Joins)+1-maxJoins):]
 		member.Joins = append(kept, &grouppb.Join{
 			Sequence: group.head, Epoch: group.Epoch, Kind: change.JoinKind, WelcomeIndex: change.WelcomeIndex,
-			EvictionSequence: evictionSequence,
+			EvictionSequence: evictionSequence, IsReplacement: isReplacement(change),
 		})
 	}
-	member.IsDelegated = change.IsDelegated
+	member.IsDelegated, member.IsReinstated = change.IsDelegated, change.IsReinstated
 	minimum := t.GetMinimum(change.User)
+	if isRefresh && minimum.GetRevocationCount() < change.RevocationCount { // No seal has named the revoked device yet.
+		markRevokedCommits(group, member, func(keyDigest uint64) bool { return keyDigest != commit.GetKeyDigest() })
+	}
+	if commit != nil {
+		addDeviceCommit(group, member, commit)
+	}
+	if commit != nil && change.RevocationCount < minimum.GetRevocationCount() {
+		markUnlistedDevices(group, member, minimum)
+	}
 	t.enforceMinimum(group, change.User, member, minimum, minimum != nil)
 	t.saveRow(memberTable.buildNameKey(group.id, change.User), member)
 	return member
 }
 
+// isEvicted reports whether member has no leaf, but is entitled to the group's new messages (P7).
+func isEvicted(member *grouppb.Member) bool {
+	return member.GetState() == korvelv1.Membership_EVICTED && !member.GetIsReinstated()
+}
+
 // openSpan lets member, who has no leaf, read from the group's head. An eviction does not interrupt
 // a membership (P7), so the span that it closed continues instead.
 func openSpan(member *grouppb.Member, group *groupState) (evictionSequence uint64) {
-	if member.State == korvelv1.Membership_EVICTED {
+	if isEvicted(member) {
 		span := member.Spans[len(member.Spans)-1]
 		evictionSequence, span.LastSequence, span.LastEpoch = span.LastSequence, 0, 0
 		return evictionSequence
@@ -152,10 +185,10 @@ func openSpan(member *grouppb.Member, group *groupState) (evictionSequence uint6
 	return 0
 }
 
-// ListJoiningUsers returns the users whose leaves enter the group.
+// ListJoiningUsers returns the users whose accounts have recorded a join attempt for changes.
 func ListJoiningUsers(changes []*grouppb.MemberChange) (users []string) {
 	for _, change := range changes {
-		if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+		if hasIntent(change) {
 			users = append(users, change.User)
 		}
 	}

@@ -11,9 +11,9 @@ import (
 func (m *Machine) FindPosition(id ID, user string) Position {
 	m.cacheMutex.Lock()
 	defer m.cacheMutex.Unlock()
-	group, found := m.groups.Get(id)
+	group := m.groups.peekGroup(id)
 	position := group.getPosition()
-	if found && group.hasSender([]byte(user)) {
+	if group != nil && group.hasSender([]byte(user)) {
 		position.memberSequence = group.LastAdditionSequence
 	}
 	return position
@@ -25,10 +25,10 @@ func (m *Machine) FindPosition(id ID, user string) Position {
 type HeadQuery struct {
 	topics []servicepb.GroupTopic
 	heads  []servicepb.GroupHead
-	// misses are the topics that the cache could not answer in cacheGeneration.
-	misses          []headMiss
-	cacheGeneration uint64
-	loadedGroups    []*groupState
+	// misses are the topics that the cache could not answer at evictionCount.
+	misses        []headMiss
+	evictionCount uint64
+	loadedGroups  []*groupState
 }
 
 type headMiss struct {
@@ -49,17 +49,18 @@ func (m *Machine) StartHeadQuery(q *HeadQuery) {
 	defer m.cacheMutex.Unlock()
 	q.misses = q.misses[:0]
 	for index, topic := range q.topics {
-		if group, found := m.groups.Get(topic.ID); !found || !group.fillHead(&q.heads[index], topic) {
-			q.misses = append(q.misses, headMiss{index, !found || !group.hasAllSenders()})
+		group, isSender, hasAllSenders := m.groups.peekSender(topic.ID, topic.User)
+		if group == nil || !group.fillHead(&q.heads[index], topic, isSender) {
+			q.misses = append(q.misses, headMiss{index, !hasAllSenders})
 		}
 	}
-	q.cacheGeneration = m.groups.generation
+	q.evictionCount = m.groups.evictionCount
 }
 
 // fillHead reports whether head is complete without the row of topic.User. Otherwise it grants no access.
-func (g *groupState) fillHead(head *servicepb.GroupHead, topic servicepb.GroupTopic) (isComplete bool) {
+func (g *groupState) fillHead(head *servicepb.GroupHead, topic servicepb.GroupTopic, isSender bool) (isComplete bool) {
 	*head = servicepb.GroupHead{HeadSequence: g.head, FirstSequence: g.LastAdditionSequence}
-	if topic.User == "" || !g.hasSender([]byte(topic.User)) || topic.KnownSequence > 0 && topic.KnownSequence+1 < g.LastAdditionSequence {
+	if topic.User == "" || !isSender || topic.KnownSequence > 0 && topic.KnownSequence+1 < g.LastAdditionSequence {
 		return topic.User == ""
 	}
 	head.ReadableSequence = servicepb.UnlimitedSequence
@@ -73,15 +74,13 @@ func (q *HeadQuery) HasMisses() bool { return len(q.misses) > 0 }
 func (q *HeadQuery) ReadMisses(v *View) error {
 	for _, miss := range q.misses {
 		topic, head := q.topics[miss.topicIndex], &q.heads[miss.topicIndex]
-		group := v.readGroup(topic.ID)
-		if group == nil {
-			continue
-		}
-		if miss.needsSenders {
-			group.setSenders(v.ListMembers(group.id))
+		var group *groupState
+		if !miss.needsSenders {
+			group = v.readGroup(topic.ID)
+		} else if group = v.readGroupWithSenders(topic.ID, nil); group != nil {
 			q.loadedGroups = append(q.loadedGroups, group)
 		}
-		if group.fillHead(head, topic) {
+		if group == nil || group.fillHead(head, topic, group.hasSender([]byte(topic.User))) {
 			continue
 		}
 		if member := v.GetMember(group.id, topic.User); member != nil {
@@ -98,15 +97,23 @@ func (q *HeadQuery) ReadMisses(v *View) error {
 func (m *Machine) FinishHeadQuery(q *HeadQuery) {
 	m.cacheMutex.Lock()
 	defer m.cacheMutex.Unlock()
-	for _, loaded := range q.loadedGroups {
-		if m.groups.generation != q.cacheGeneration {
+	m.cacheLoadedGroups(q.loadedGroups, q.evictionCount)
+}
+
+// cacheLoadedGroups takes the cache's evictionCount from before the snapshot that groups were read from.
+func (m *Machine) cacheLoadedGroups(groups []*groupState, evictionCount uint64) {
+	for _, loaded := range groups {
+		if m.groups.evictionCount != evictionCount {
 			return
 		}
-		if cached, found := m.groups.Peek(loaded.id); !found {
-			m.cacheGroup(loaded)
-		} else if cached.LastRemovalSequence == loaded.LastRemovalSequence && cached.MemberCount == loaded.MemberCount {
+		switch cached, _, hasAllSenders := m.groups.peekSender(loaded.id, ""); {
+		case cached == nil:
+			m.groups.putIdleGroup(loaded)
+		case !hasAllSenders && cached.LastRemovalSequence == loaded.LastRemovalSequence && cached.MemberCount == loaded.MemberCount:
+			cached = m.groups.getGroup(loaded.id)
 			cached.senders = append(cached.senders[:0], loaded.senders...)
 			m.cacheGroup(cached)
+			m.groups.enforceLimit()
 		}
 	}
 }

@@ -2,7 +2,6 @@ package group
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -27,6 +26,9 @@ func (h *HeldProposals) add(proposal *HeldProposal) {
 
 // AdmitUpdate validates an Update proposal.
 func AdmitUpdate(epoch *Epoch, h *Handshake) (*HeldProposal, error) {
+	if size := len(h.message.Public.MembershipTag); size != sha256.Size {
+		return nil, newInvalidError("membership_tag has %d bytes, expected %d", size, sha256.Size)
+	}
 	verified, err := epoch.Public.VerifyProposal(h.message)
 	if err != nil {
 		return nil, convertValidationError("proposal", err)
@@ -50,29 +52,4 @@ func (h HeldProposals) listCovered(commit *Handshake) (covered []*HeldProposal) 
 		}
 	}
 	return covered
-}
-
-// isCoveredBy reports whether commit covers a proposal of user, or of anyone if user is empty.
-func (h HeldProposals) isCoveredBy(commit *Handshake, user string) bool {
-	return slices.ContainsFunc(h.listCovered(commit), func(proposal *HeldProposal) bool { return user == "" || proposal.Record.User == user })
-}
-
-// encodeWithTags returns proposals as the log holds them. The committer's tags, if there are any, replace
-// the proposers', because a proposer that is behind cannot compute one. A reference does not cover the tag.
-func encodeWithTags(proposals []*HeldProposal, tags [][]byte) ([][]byte, error) {
-	if len(tags) > 0 && len(tags) != len(proposals) {
-		return nil, newInvalidError("membership_tags has %d elements, expected 0 or %d", len(tags), len(proposals))
-	}
-	var bodies [][]byte
-	for index, proposal := range proposals {
-		tagged := *proposal.message.Public
-		if len(tags) > 0 {
-			tagged.MembershipTag = tags[index]
-		}
-		if len(tagged.MembershipTag) != sha256.Size {
-			return nil, newInvalidError("membership_tags[%d] has %d bytes, expected %d", index, len(tagged.MembershipTag), sha256.Size)
-		}
-		bodies = append(bodies, (&mls.Message{Public: &tagged}).Marshal())
-	}
-	return bodies, nil
 }

@@ -3,10 +3,12 @@ package group
 import (
 	"encoding/binary"
 	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
 )
 
-// A hint is what the leader has read to screen a message, so that no replica reads the store to apply it.
-// It states that the sender was a member at or after a head. For a group that replicas are unlikely to have
+// A hint is what the leader has read to admit a command, so that no replica reads the store to apply it.
+// It may state that the sender was a member at or after a head. For a group that replicas are unlikely to have
 // cached, it adds a log index and the group's row at that head, which dates from that index or later.
 // A replica uses a statement only if it can prove it current, so a hint never affects a result.
 // See journal/message-hints.md.
@@ -15,24 +17,6 @@ const (
 	typicalHintBytes = 48
 	hintLengthBytes  = 2
 )
-
-// cacheCoverage tells since when the cache has held every group that Apply has changed.
-type cacheCoverage struct {
-	// appliedIndex and generation are those of the store and the cache at the start of the latest command.
-	appliedIndex, generation uint64
-	// No command that started after olderIndex has changed a group of the cache's older generation, and none
-	// that started after evictedIndex has changed a group that is not cached.
-	olderIndex, evictedIndex uint64
-}
-
-func (c *cacheCoverage) startCommand(appliedIndex, generation uint64) {
-	if generation == c.generation+1 {
-		c.evictedIndex, c.olderIndex = c.olderIndex, appliedIndex
-	} else if generation != c.generation {
-		c.evictedIndex, c.olderIndex = appliedIndex, appliedIndex
-	}
-	c.appliedIndex, c.generation = appliedIndex, generation
-}
 
 // encodeHint requires that g includes every entry up to appliedIndex.
 func (g *groupState) encodeHint(buffer []byte, appliedIndex uint64) []byte {
@@ -65,12 +49,13 @@ func splitHint(command []byte) (message, hint []byte) {
 	return slices.Clip(command[:start]), command[start:end]
 }
 
-// loadHintedGroup is loadGroup for a message of sender.
+// loadHintedGroup is loadGroup for a command of sender, which may be empty.
 func (t *transaction) loadHintedGroup(id ID, sender, hint []byte) *groupState {
 	head, headBytes := binary.Uvarint(hint)
 	appliedIndex, indexBytes := binary.Uvarint(hint[headBytes:])
-	group, found := t.machine.groups.Get(id)
-	if !found && appliedIndex > t.machine.coverage.evictedIndex {
+	group := t.machine.groups.getGroup(id)
+	found := group != nil
+	if !found && appliedIndex > t.machine.groups.evictedIndex {
 		group = newGroupState(id)
 		group.head = head
 		t.unmarshalRow(&group.Group, hint[headBytes+indexBytes:])
@@ -80,7 +65,7 @@ func (t *transaction) loadHintedGroup(id ID, sender, hint []byte) *groupState {
 		}
 	}
 	// A removal may append no record, so one at head may have followed the hint.
-	needsSender := group.LastRemovalSequence < head && !group.hasSender(sender)
+	needsSender := len(sender) > 0 && group.LastRemovalSequence < head && !group.hasSender(sender)
 	if needsSender {
 		group.addSender(sender)
 	}
@@ -88,4 +73,38 @@ func (t *transaction) loadHintedGroup(id ID, sender, hint []byte) *groupState {
 		t.machine.cacheGroup(group)
 	}
 	return group
+}
+
+func (t *transaction) loadHints(hints []*grouppb.Hint) {
+	for _, hint := range hints {
+		t.loadHintedGroup(ID(hint.GroupId), []byte(hint.Member), hint.State)
+	}
+}
+
+// FindHints returns a hint for each of the groups that is cached. It may be called during Apply.
+func (m *Machine) FindHints(groupIDs ...[]byte) (hints []*grouppb.Hint) {
+	m.cacheMutex.Lock()
+	defer m.cacheMutex.Unlock()
+	for _, id := range groupIDs {
+		if group := m.groups.peekGroup(ID(id)); group != nil {
+			hints = append(hints, &grouppb.Hint{GroupId: id, State: group.encodeHint(nil, m.groups.appliedIndex)})
+		}
+	}
+	return hints
+}
+
+// CompleteHints takes the result of FindHints for the group id, from before the snapshot of v, or its own earlier
+// result. It returns the hints for a command of user.
+func (v *View) CompleteHints(hints []*grouppb.Hint, id ID, user string) []*grouppb.Hint {
+	if len(hints) == 0 {
+		group := v.readGroup(id)
+		if group == nil {
+			return nil
+		}
+		hints = append(hints, &grouppb.Hint{GroupId: id[:], State: group.encodeHint(nil, v.reader.GetAppliedIndex())})
+	}
+	if hints[0].Member == "" && v.HasLeaf(id, user) {
+		hints[0].Member = user
+	}
+	return hints
 }

@@ -23,12 +23,10 @@ const (
 // Machine is the deterministic state machine of one group shard.
 type Machine struct {
 	// cacheMutex guards groups and its values.
-	cacheMutex    sync.Mutex
-	getCacheBytes func() int
+	cacheMutex sync.Mutex
 	// groups and counters are derived from the store and never affect a result.
-	groups   *Cache[*groupState]
+	groups   *stateCache
 	counters *grouppb.Counters
-	coverage cacheCoverage
 	// keyBuffer and valueBuffer are reused for each record, since the store copies.
 	keyBuffer, valueBuffer []byte
 	transaction            transaction
@@ -36,16 +34,14 @@ type Machine struct {
 
 // NewMachine returns a state machine whose cache holds at most about getCacheBytes().
 func NewMachine(getCacheBytes func() int) *Machine {
-	m := &Machine{getCacheBytes: getCacheBytes, groups: NewCache[*groupState](getCacheBytes())}
-	m.ResetCaches() // The coverage starts at the first command.
-	return m
+	return &Machine{groups: newStateCache(getCacheBytes)}
 }
 
 // ResetCaches implements shard.StateMachine.
 func (m *Machine) ResetCaches() {
 	m.cacheMutex.Lock()
 	defer m.cacheMutex.Unlock()
-	m.groups.dropEntries()
+	m.groups.dropGroups()
 	m.counters = nil
 }
 
@@ -81,8 +77,16 @@ type Effects struct {
 	Restore     *servicepb.RestoreResult
 }
 
-// EncodeCommand returns the log entry of command.
+// currentRulesVersion is the Command.rules_version that a leader proposes.
+const currentRulesVersion = 3
+
+// EncodeCommand sets the rules version of command and returns its log entry.
 func EncodeCommand(command *grouppb.Command) ([]byte, error) {
+	command.RulesVersion = currentRulesVersion
+	return marshalCommand(command)
+}
+
+func marshalCommand(command *grouppb.Command) ([]byte, error) {
 	encoded := make([]byte, 1+command.SizeVT())
 	encoded[0] = protobufCommandFormat
 	_, err := command.MarshalToSizedBufferVT(encoded[1:])
@@ -95,9 +99,11 @@ type transaction struct {
 	machine *Machine
 	store   shard.Store
 	result  *Result
-	// actor is that of the command, and loggedChange is the entry that the command has appended.
-	actor        *servicepb.Actor
-	loggedChange *servicepb.ChangeLogEntry
+	// actor is that of the command, and loggedChanges are the entries that the command has appended.
+	actor         *servicepb.Actor
+	loggedChanges []*servicepb.ChangeLogEntry
+	// rulesVersion is that of the command.
+	rulesVersion uint32
 }
 
 // Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that
@@ -105,13 +111,13 @@ type transaction struct {
 func (m *Machine) Apply(store shard.Store, command []byte) any {
 	m.cacheMutex.Lock()
 	defer m.cacheMutex.Unlock()
-	m.coverage.startCommand(store.GetAppliedIndex(), m.groups.generation)
+	m.groups.startCommand(store.GetAppliedIndex())
 	t := &m.transaction
 	*t = transaction{View: View{reader: store}, machine: m, store: store, result: &Result{}}
 	if len(command) > messageHeaderBytes && (command[0] == messageCommandFormat || command[0] == hintedMessageFormat) {
 		t.result.Err = t.applyMessage(command)
 	} else if len(command) > 0 && command[0] == protobufCommandFormat {
-		t.result.Err = t.applyCommand(decodeRow[grouppb.Command](&t.View, command[1:]))
+		t.result.Err = t.applyCommand(t.decodeCommand(command[1:]))
 	} else if len(command) > 0 && command[0] == archiveCommandFormat {
 		t.applyArchive(decodeRow[grouppb.Archive](&t.View, command[1:]))
 	} else {
@@ -124,8 +130,9 @@ func (m *Machine) Apply(store shard.Store, command []byte) any {
 }
 
 func (t *transaction) applyCommand(command *grouppb.Command) error {
-	t.result.Effects, t.actor = &Effects{}, command.Actor
+	t.result.Effects, t.actor, t.rulesVersion = &Effects{}, command.Actor, command.RulesVersion
 	copy(t.result.GroupID[:], command.GroupId)
+	t.loadHints(command.Hints)
 	switch id := t.result.GroupID; body := command.Body.(type) {
 	case *grouppb.Command_Commit:
 		return t.applyCommit(id, body.Commit)
@@ -135,6 +142,8 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyCancelRejoin(id, body.CancelRejoin.User)
 	case *grouppb.Command_Expel:
 		return t.applyExpel(id, body.Expel)
+	case *grouppb.Command_Reinstate:
+		return t.applyReinstate(id, body.Reinstate)
 	case *grouppb.Command_Refuse:
 		return t.applyRefuse(id, body.Refuse)
 	case *grouppb.Command_Seal:
@@ -143,12 +152,18 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		t.applySealBudget(id, body.SealBudget)
 	case *grouppb.Command_DepositEscrow:
 		t.applyDepositEscrow(id, body.DepositEscrow)
+	case *grouppb.Command_StoreAttestation:
+		t.applyStoreAttestation(id, body.StoreAttestation)
 	case *grouppb.Command_DeferDeposit:
 		t.applyDeferDeposit(id, body.DeferDeposit)
 	case *grouppb.Command_Restore:
 		t.applyRestoreStep(body.Restore)
 	case *grouppb.Command_FinishRebuild:
 		return t.applyFinishRebuild(id, body.FinishRebuild)
+	case *grouppb.Command_FinishRepair:
+		t.applyFinishRepair(id, body.FinishRepair)
+	case *grouppb.Command_VerifiedEpochs:
+		t.applyVerifiedEpochs(id, body.VerifiedEpochs)
 	case *grouppb.Command_Resolve:
 		t.applyResolve(body.Resolve)
 	case *grouppb.Command_AcknowledgeReports:
@@ -163,8 +178,8 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 
 // loadGroup returns the cached state of a group, or nil if the group does not exist.
 func (t *transaction) loadGroup(id ID) *groupState {
-	group, found := t.machine.groups.Get(id)
-	if !found {
+	group := t.machine.groups.getGroup(id)
+	if group == nil {
 		if group = t.readGroup(id); group != nil {
 			t.machine.cacheGroup(group)
 		}
@@ -172,10 +187,7 @@ func (t *transaction) loadGroup(id ID) *groupState {
 	return group
 }
 
-func (m *Machine) cacheGroup(group *groupState) {
-	m.groups.limitBytes = m.getCacheBytes()
-	m.groups.Put(group.id, group, group.estimateBytes())
-}
+func (m *Machine) cacheGroup(group *groupState) { m.groups.putGroup(group) }
 
 func (t *transaction) saveGroup(group *groupState) {
 	t.saveRow(groupTable.buildPrefix(group.id), &group.Group)
@@ -215,7 +227,7 @@ func (t *transaction) deleteRange(start, end []byte, isKept func(value []byte) b
 
 // appendHandshake appends a record that is not a message and returns its sequence.
 func (t *transaction) appendHandshake(group *groupState, record *korvelv1.Record, leafReferences []byte) uint64 {
-	encoded := appendRecord(t.machine.valueBuffer[:0], record, 0, nil, leafReferences)
+	encoded := appendRecord(t.machine.valueBuffer[:0], record, messageSender{}, nil, leafReferences)
 	record.Sequence = t.appendEncodedRecord(group, encoded, fingerprint{})
 	t.result.Records = append(t.result.Records, record)
 	return record.Sequence

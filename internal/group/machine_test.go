@@ -29,7 +29,7 @@ func encodeMessage(id group.ID, user string, generation, content int, cursor uin
 }
 
 func encodeMessageInEpoch(id group.ID, epoch uint64, user string, generation, content int, cursor uint64) []byte {
-	return grouptest.Must(group.EncodeMessage(id, user, nil, buildSendRequest(id, epoch, generation, content, cursor)))
+	return grouptest.Must(group.EncodeMessage(id, user, nil, buildSendRequest(id, epoch, generation, content, cursor), 1))
 }
 
 func buildSendRequest(id group.ID, epoch uint64, generation, content int, cursor uint64) *korvelv1.SendRequest {
@@ -61,7 +61,8 @@ func TestDuplicateDetectionMatchesAModelWithAnyCache(t *testing.T) {
 		}
 		for index, machine := range machines {
 			if result := machine.Apply(stores[index], command).(*group.Result); result.Sequence != expectedSequence || korvelv1.GetErrorCode(result.Err) != expectedCode {
-				t.Fatalf("replica %d: sequence %d and error %v, expected %d and %s", index, result.Sequence, result.Err, expectedSequence, expectedCode)
+				t.Fatalf("replica %d: sequence %d and error %v, expected %d and %s",
+					index, result.Sequence, result.Err, expectedSequence, expectedCode)
 			}
 		}
 	}
@@ -76,7 +77,7 @@ func TestDuplicateDetectionMatchesAModelWithAnyCache(t *testing.T) {
 		encode := func(number int, g generation) []byte {
 			request := buildSendRequest(id, 0, number, content, g.cursor)
 			request.SenderTag = g.senderTag
-			return grouptest.Must(group.EncodeMessage(id, member.User, nil, request))
+			return grouptest.Must(group.EncodeMessage(id, member.User, nil, request, 1))
 		}
 		if len(used) == 0 || random.IntN(2) == 0 {
 			head := uint64(len(used) + 1)

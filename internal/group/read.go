@@ -31,7 +31,9 @@ func (p Position) AnswerFetch(request *korvelv1.FetchRequest) *korvelv1.FetchRes
 
 // FetchRecords returns the consecutive records that user may read after the request's cursor.
 // position saves up to three reads. It is zero, or from between the start of the request and the view.
-func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, position Position) (*korvelv1.FetchResponse, error) {
+func (v *View) FetchRecords(
+	id ID, user string, request *korvelv1.FetchRequest, position Position,
+) (*korvelv1.FetchResponse, error) {
 	spans, isRemoved := []*grouppb.Span{{FirstSequence: position.memberSequence}}, false
 	var member *grouppb.Member
 	if position.memberSequence == 0 || request.AfterSequence < position.memberSequence-1 {
@@ -39,7 +41,7 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 		if member == nil {
 			return nil, NewNotMemberError(id, user)
 		}
-		isRemoved = member.State == korvelv1.Membership_REMOVED
+		isRemoved = member.State == korvelv1.Membership_REMOVED || member.IsReinstated
 		if spans = member.Spans; position.Head < member.Sequence {
 			position = v.GetPosition(id)
 		}
@@ -66,6 +68,7 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 			v.appendRecords(response, id, max(cursor+1, span.FirstSequence), last, limit)
 			break
 		}
+		response.FollowsRemoval = span.LastSequence == request.AfterSequence && span != spans[len(spans)-1]
 	}
 	if request.UseReplayLimit && korvelv1.GetErrorCode(v.err) == korvelv1.Error_UNAVAILABLE {
 		// A missing segment counts as a backlog above the limit, so a refresh resyncs instead of waiting (P3).
@@ -73,7 +76,7 @@ func (v *View) FetchRecords(id ID, user string, request *korvelv1.FetchRequest, 
 	}
 	for _, record := range response.Records {
 		if request.OmitCommitBodies && record.Kind == korvelv1.Record_COMMIT {
-			record.Body, record.Proposals = nil, nil
+			record.Body, record.Proposals, record.Welcome = nil, nil, nil
 		}
 	}
 	if count := len(response.Records); request.OnlyIfComplete && count > 0 && response.Records[count-1].Sequence < response.HeadSequence {
@@ -154,15 +157,17 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 			join = earlier
 		}
 	}
-	response := &korvelv1.GetJoinResponse{Kind: join.Kind, Sequence: join.Sequence, TreeEpoch: join.Epoch, LatestSequence: latest.Sequence}
+	response := &korvelv1.GetJoinResponse{
+		Kind: join.Kind, Sequence: join.Sequence, TreeEpoch: join.Epoch, LatestSequence: latest.Sequence,
+	}
 	response.EvictionSequence = join.EvictionSequence
 	for _, span := range member.Spans {
 		if span.FirstSequence < join.Sequence {
-			response.PreviousMemberSequence = min(cmp.Or(span.LastSequence, join.Sequence), join.Sequence-1)
+			response.PreviousMemberSequence = min(cmp.Or(span.EvictionEndSequence, span.LastSequence, join.Sequence), join.Sequence-1)
 		}
 	}
 	row := v.getEpochRow(id, join.Epoch)
-	response.UnixMs = row.GetUnixMs()
+	response.UnixMs, response.UnconfirmedEpoch = row.GetUnixMs(), getUnconfirmedEpoch(join, row)
 	if join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		encoded, _ := v.getRetainedRow(id, recordTable.buildNumberKey(id, join.Sequence), bySequence, join.Sequence)
 		response.Message, response.TreeEpoch = v.readRecord(id, encoded).body, join.Epoch-1
@@ -176,6 +181,7 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 	if response.TreeHash = info.Context.TreeHash; join.Kind == korvelv1.GetJoinResponse_WELCOME {
 		response.Message, err = v.readWelcome(id, join)
 		response.ExternalPub, _ = info.ExternalPublicKey() // Admission has validated the key.
+		response.ConfirmationTag = info.ConfirmationTag
 	} else {
 		response.GroupInfo = groupInfo
 	}

@@ -23,9 +23,14 @@ func (t *transaction) admitDuringRebuild(group *groupState, commit *grouppb.Comm
 				"user %q is not a member, and can be added once the restored group is rebuilt", change.User)
 			refusal.User = change.User
 			return refusal
-		case index >= 0:
-			change.State, remaining = korvelv1.Membership_REMOVED, slices.Delete(remaining, index, index+1)
+		case index < 0:
+			continue
+		case !t.GetMember(group.id, change.User).GetIsReinstated():
+			change.State = korvelv1.Membership_REMOVED
+		case !hasLeaf: // The user keeps the right to rejoin.
+			change.State, change.IsReinstated, change.IsRemovedByMember = korvelv1.Membership_EVICTED, true, false
 		}
+		remaining = slices.Delete(remaining, index, index+1)
 	}
 	group.Rebuild.RemovedUsers = remaining
 	return nil
@@ -39,19 +44,12 @@ func HasJoinedAfter(member *grouppb.Member, sequence uint64) bool {
 
 // ListSkippedUsers returns the users who have a leaf, but no join after the RESTORE record at restoreSequence.
 func (v *View) ListSkippedUsers(id ID, restoreSequence uint64) (users []string) {
-	prefix := memberTable.buildPrefix(id)
-	v.scanPrefix(prefix, func(key, value []byte) {
-		member := decodeRow[grouppb.Member](v, value)
-		if member.GetState() == korvelv1.Membership_MEMBER && !HasJoinedAfter(member, restoreSequence) {
-			users = append(users, string(key[len(prefix):]))
+	v.visitMembers(id, func(user string, member *grouppb.Member) {
+		if !HasJoinedAfter(member, restoreSequence) {
+			users = append(users, user)
 		}
 	})
 	return users
-}
-
-// ListUnjoinedUsers is ListSkippedUsers for the commit that started epoch. The result is sorted.
-func (v *View) ListUnjoinedUsers(id ID, epoch uint64) []string {
-	return v.ListSkippedUsers(id, v.getEpochRow(id, epoch).GetSequence())
 }
 
 // applyFinishRebuild opens the current epoch to messages. No lost message was sent in it.

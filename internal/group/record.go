@@ -19,11 +19,14 @@ type storedRecord struct {
 	epoch  uint64
 	unixMs uint64
 	// senderTag identifies the process that sent a message. It is zero in format version 1.
-	senderTag    uint32
+	senderTag uint32
+	// deviceDigest identifies the device that sent a message. It is zero before format version 3.
+	deviceDigest uint64
 	needsDeposit bool
 	user         []byte
 	generationID []byte
 	externalPub  []byte
+	welcome      []byte
 	// proposals is a concatenation of vectors.
 	proposals []byte
 	// leafReferences locates the parts of body that are stored in the next epoch's tree row.
@@ -32,7 +35,7 @@ type storedRecord struct {
 }
 
 const (
-	recordOverheadBytes = 4 + 1 + 8 + 4 + 5*4
+	recordOverheadBytes = 4 + 1 + 8 + 8 + 4 + 8 + 5*4
 	recordKindOffset    = 4
 )
 
@@ -41,10 +44,21 @@ const (
 	hasTimeFlag      = 0x80 // unixMs follows the epoch.
 	hasSenderTagFlag = 0x40 // senderTag precedes the user.
 	needsDepositFlag = 0x20
-	recordKindMask   = 0x1f
+	hasWelcomeFlag   = 0x10 // welcome precedes the user.
+	hasDeviceFlag    = 0x08 // deviceDigest follows senderTag.
+	recordKindMask   = 0x07
 )
 
-func appendRecord(dst []byte, record *korvelv1.Record, senderTag uint32, generationID, leafReferences []byte) []byte {
+// messageSender holds the fields of storedRecord that only the service reads. It is zero for other kinds.
+type messageSender struct {
+	tag          uint32
+	deviceDigest uint64
+}
+
+// computeDeviceDigest is never zero.
+func computeDeviceDigest(deviceKey []byte) uint64 { return xxhash.Sum64(deviceKey) | 1 }
+
+func appendRecord(dst []byte, record *korvelv1.Record, sender messageSender, generationID, leafReferences []byte) []byte {
 	dst = append(dst, 0, 0, 0, 0, byte(record.Kind))
 	kindIndex := len(dst) - 1
 	dst = binary.BigEndian.AppendUint64(dst, record.Epoch)
@@ -52,9 +66,13 @@ func appendRecord(dst []byte, record *korvelv1.Record, senderTag uint32, generat
 		dst[kindIndex] |= hasTimeFlag
 		dst = binary.BigEndian.AppendUint64(dst, uint64(record.UnixMs))
 	}
-	if senderTag != 0 {
-		dst[kindIndex] |= hasSenderTagFlag
-		dst = binary.BigEndian.AppendUint32(dst, senderTag)
+	if sender != (messageSender{}) {
+		dst[kindIndex] |= hasSenderTagFlag | hasDeviceFlag
+		dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(dst, sender.tag), sender.deviceDigest)
+	}
+	if len(record.Welcome) > 0 {
+		dst[kindIndex] |= hasWelcomeFlag
+		dst = wire.AppendVector(dst, record.Welcome)
 	}
 	dst = append(wire.AppendVarint(dst, len(record.User)), record.User...)
 	dst = wire.AppendVector(wire.AppendVector(dst, generationID), record.ExternalPub)
@@ -70,6 +88,8 @@ func parseRecord(encoded []byte) (record storedRecord, err error) {
 	if !input.ReadUint32(&record.clock) || !input.ReadUint8(&kind) || !input.ReadUint64(&record.epoch) ||
 		kind&hasTimeFlag != 0 && !input.ReadUint64(&record.unixMs) ||
 		kind&hasSenderTagFlag != 0 && !input.ReadUint32(&record.senderTag) ||
+		kind&hasDeviceFlag != 0 && !input.ReadUint64(&record.deviceDigest) ||
+		kind&hasWelcomeFlag != 0 && !wire.ReadVector(&input, &record.welcome) ||
 		!wire.ReadVector(&input, &record.user) || !wire.ReadVector(&input, &record.generationID) ||
 		!wire.ReadVector(&input, &record.externalPub) || !wire.ReadVector(&input, &record.proposals) ||
 		!wire.ReadVector(&input, &record.leafReferences) {
@@ -101,7 +121,7 @@ func isOtherSender(tag, otherTag uint32) bool { return tag != otherTag && tag !=
 func (r *storedRecord) fillRecord(record *korvelv1.Record, sequence uint64) *korvelv1.Record {
 	*record = korvelv1.Record{
 		Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body, ExternalPub: r.externalPub,
-		UnixMs: int64(r.unixMs), NeedsDeposit: r.needsDeposit,
+		UnixMs: int64(r.unixMs), NeedsDeposit: r.needsDeposit, Welcome: r.welcome,
 	}
 	var proposal []byte
 	for input := cryptobyte.String(r.proposals); !input.Empty() && wire.ReadVector(&input, &proposal); {

@@ -22,13 +22,19 @@ func (v *View) ListRemovals(id ID, row *grouppb.Group) (removals []*grouppb.Remo
 			removals = append(removals, decodeRow[grouppb.Removal](v, value))
 		})
 	}
+	for _, removal := range removals {
+		if !mayRejoin(removal) { // The member's row decides, since release 0.2.0 did not mark the last member's leaf.
+			member := v.GetMember(id, removal.User)
+			removal.IsExpelled, removal.IsReinstated = member.GetState() != korvelv1.Membership_MEMBER, member.GetIsReinstated()
+		}
+	}
 	return removals
 }
 
 // BuildRemoval returns the command that stores removal and proposes it in epoch.
 func (a *Admitter) BuildRemoval(epoch *Epoch, removal *grouppb.Removal) (*grouppb.RequestRemoval, error) {
-	isImmediate := epoch.Public.Tree().MemberCount() == 1 && !mayRejoin(removal)
-	command := &grouppb.RequestRemoval{Epoch: epoch.Public.Epoch(), Removal: removal, IsImmediate: isImmediate}
+	removal.IsExpelled = isLastMemberLeaving(epoch.Public.Tree(), removal)
+	command := &grouppb.RequestRemoval{Epoch: epoch.Public.Epoch(), Removal: removal, IsImmediate: removal.IsExpelled}
 	return command, a.signRemoval(epoch.Public, removal)
 }
 
@@ -51,6 +57,12 @@ func (a *Admitter) signRemoval(public *mls.PublicGroup, removal *grouppb.Removal
 // mayRejoin is true for an eviction, and for a leave whose devices have all been revoked.
 func mayRejoin(removal *grouppb.Removal) bool {
 	return len(removal.LeavingDevices) == 0 && !removal.IsDeactivated && !removal.IsExpelled
+}
+
+// isLastMemberLeaving reports that no other member could commit removal. The user is then expelled: an evicted user
+// may rejoin, and must not send to the remaining leaf, which no revocation covers any more (P8).
+func isLastMemberLeaving(tree *mls.Tree, removal *grouppb.Removal) bool {
+	return tree.MemberCount() == 1 && !mayRejoin(removal)
 }
 
 // DropRevokedLeavers cancels the requests to leave that came from revoked devices.

@@ -2,66 +2,74 @@ package group
 
 import "time"
 
-// repairTermFactor is the first term of a RepairLease in units of a refresh's first reservation.
+// repairTermFactor is the first term of a repairLease in units of a refresh's first commit lease.
 const repairTermFactor = 3
 
 // minRebuildTerm allows for the load after a restore, which each further holder would only raise.
 const minRebuildTerm = 15 * time.Second
 
-// expiryResetDelay is the time after the last term at which a RepairLease forgets the expired ones.
+// expiryResetDelay is the time after the last term at which a repairLease forgets the expired ones.
 const expiryResetDelay = 30 * time.Second
 
-// RepairLease selects one device to restore the members whom a malformed commit has locked out of a
-// group. It blocks no request and grants no right, so a holder that does nothing only makes the
-// locked-out devices wait for its term. A user whose term has expired gets no other, and each expiry
-// doubles the next term. Like [CommitScheduler], it is soft state of the leader, and the caller serializes
-// its methods.
-type RepairLease struct {
+// repairLease selects one device to restore the members whom a malformed commit has desynchronized in a
+// group. It blocks no request, so a holder that does nothing only makes the desynchronized devices wait for
+// its term. A user whose term has expired gets no other, and each expiry doubles the next term.
+type repairLease struct {
 	// deviceKey is empty while no device holds the lease.
 	user, deviceKey string
 	deadline        time.Time
 	expiredUsers    map[string]bool
 }
 
-// Acquire reports whether the device may repair now, which it may unless another one holds the lease.
-func (l *RepairLease) Acquire(user string, deviceKey []byte, memberCount int, now time.Time) bool {
-	return l.acquireTerm(user, deviceKey, memberCount, 0, now)
+// RepairClaim asks for a group's repair lease.
+type RepairClaim struct {
+	User        string
+	DeviceKey   []byte
+	MemberCount int
+	// IsRebuild asks for a term of at least minRebuildTerm.
+	IsRebuild bool
+	// IsEvicted marks a user who must first rejoin and read a backlog, for which no member should wait.
+	IsEvicted bool
 }
 
-// AcquireForRebuild is Acquire with a term of at least minRebuildTerm.
-func (l *RepairLease) AcquireForRebuild(user string, deviceKey []byte, memberCount int, now time.Time) bool {
-	return l.acquireTerm(user, deviceKey, memberCount, minRebuildTerm, now)
-}
-
-func (l *RepairLease) acquireTerm(user string, deviceKey []byte, memberCount int, minTerm time.Duration, now time.Time) bool {
+// AcquireRepair reports whether the device may repair now, which it may unless another one holds the lease.
+func (s *Scheduler) AcquireRepair(claim RepairClaim, now time.Time) bool {
+	s.seal.extendWait(now)
+	l := &s.repair
 	l.expireHolder(now)
 	if l.deviceKey != "" {
-		return l.deviceKey == string(deviceKey)
+		return l.deviceKey == string(claim.DeviceKey)
 	}
-	if !l.expiredUsers[user] {
-		l.user, l.deviceKey = user, string(deviceKey)
-		term := min(repairTermFactor*computeReservationTerm(memberCount, len(l.expiredUsers)), maxTerm)
-		l.deadline = now.Add(max(term, minTerm))
+	if !l.expiredUsers[claim.User] && !claim.IsEvicted {
+		l.user, l.deviceKey = claim.User, string(claim.DeviceKey)
+		term := min(repairTermFactor*computeLeaseTerm(claim.MemberCount, len(l.expiredUsers)), maxTerm)
+		if claim.IsRebuild {
+			term = max(term, minRebuildTerm)
+		}
+		l.deadline = now.Add(term)
 	}
 	return true
 }
 
-// Release ends the term of the device, if it holds the lease.
-func (l *RepairLease) Release(deviceKey []byte) {
-	if l.deviceKey == string(deviceKey) {
-		l.deviceKey = ""
+// ReleaseRepair ends the term of the device, if it holds the lease.
+func (s *Scheduler) ReleaseRepair(deviceKey []byte) {
+	if s.repair.deviceKey == string(deviceKey) {
+		s.repair.deviceKey = ""
 	}
 }
 
-// IsIdle reports whether the lease holds no state that needs to be kept.
-func (l *RepairLease) IsIdle(now time.Time) bool {
+func (l *repairLease) wasGrantedTo(user string) bool {
+	return l.deviceKey != "" && l.user == user || l.expiredUsers[user]
+}
+
+func (l *repairLease) isIdle(now time.Time) bool {
 	l.expireHolder(now)
 	return l.deviceKey == "" && len(l.expiredUsers) == 0
 }
 
-func (l *RepairLease) expireHolder(now time.Time) {
+func (l *repairLease) expireHolder(now time.Time) {
 	if !now.Before(l.deadline.Add(expiryResetDelay)) {
-		*l = RepairLease{}
+		*l = repairLease{}
 	} else if l.deviceKey != "" && !now.Before(l.deadline) {
 		if l.expiredUsers == nil {
 			l.expiredUsers = map[string]bool{}

@@ -22,11 +22,15 @@ func (t *transaction) recordRemovals(reports []*servicepb.MembershipReport) {
 			removals = append(removals, report)
 		}
 	}
-	if len(removals) == 0 {
-		return
+	if len(removals) > 0 {
+		t.appendToLedger(removals, t.getLoggedRemovals()...)
 	}
-	step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_APPLY_REMOVALS, Reports: removals, Change: t.getLoggedRemovals()}
-	command, err := EncodeCommand(&grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
+}
+
+// appendToLedger takes removals or reinstatements, and their entries of the change log.
+func (t *transaction) appendToLedger(reports []*servicepb.MembershipReport, changes ...*servicepb.ChangeLogEntry) {
+	step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_APPLY_REMOVALS, Reports: reports, Changes: changes}
+	command, err := marshalCommand(&grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
 	t.recordError(err)
 	ledger.Append(t.store, command)
 	t.result.NeedsLedger = true
@@ -38,9 +42,12 @@ func (t *transaction) applyRestoreStep(step *servicepb.RestoreStep) {
 	switch step.Kind {
 	case servicepb.RestoreStep_APPLY_REMOVALS:
 		applied := slices.DeleteFunc(step.Reports, func(report *servicepb.MembershipReport) bool {
+			if report.Membership.GetState() == korvelv1.Membership_EVICTED {
+				return !t.repeatReinstatement(report)
+			}
 			return !t.repeatRemoval(report)
 		})
-		t.logRepeatedRemovals(step.Change, applied)
+		t.logRepeatedRemovals(step.Changes, applied)
 		if step.Incarnation != 0 { // An entry of the ledger has none.
 			t.recordRemovals(applied)
 		}
@@ -111,7 +118,7 @@ func (t *transaction) restoreGroup(group *groupState, start uint64) {
 	t.recordError(err)
 	group.head, group.fingerprints = start-1, group.fingerprints[:0]
 	record := &korvelv1.Record{Kind: korvelv1.Record_RESTORE, Epoch: group.Epoch, Body: body}
-	t.appendEncodedRecord(group, appendRecord(nil, record, 0, nil, nil), fingerprint{})
+	t.appendEncodedRecord(group, appendRecord(nil, record, messageSender{}, nil, nil), fingerprint{})
 	t.saveGroup(group)
 }
 

@@ -115,10 +115,3 @@ func (v *View) findObsoleteRows(id ID, startedEpochs []uint64) (welcomeStart, we
 	checkpoint = v.getEpochRow(id, lastEpoch).GetCheckpointEpoch()
 	return buildWelcomeKey(id, startedEpochs[0], 0), buildWelcomeKey(id, lastEpoch+1, 0), checkpoint
 }
-
-func (t *transaction) deleteEpochsBefore(group *groupState, checkpoint uint64) {
-	for ; group.FirstEpoch < checkpoint; group.FirstEpoch++ {
-		t.store.Delete(epochTable.buildNumberKey(group.id, group.FirstEpoch))
-		t.store.Delete(treeTable.buildNumberKey(group.id, group.FirstEpoch))
-	}
-}

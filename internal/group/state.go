@@ -17,6 +17,8 @@ const (
 // senderSeed is secret, so two user names collide only by chance, with probability 2^-64.
 var senderSeed = maphash.MakeSeed()
 
+func hashSender(user []byte) uint64 { return maphash.Bytes(senderSeed, user) }
+
 // groupState is what Apply needs to append a message without reading the store. For most groups
 // it is a single allocation, because CPU cache misses dominate the cost of an append.
 type groupState struct {
@@ -29,6 +31,8 @@ type groupState struct {
 	inlineSenders      [4]uint64
 	inlineFingerprints [16]fingerprint
 	id                 ID
+	// chargedBytes is the size for which the stateCache has accounted, or zero.
+	chargedBytes int
 	grouppb.Group
 }
 
@@ -77,20 +81,12 @@ func (g *groupState) reserveFingerprints(count uint64) {
 func (g *groupState) hasAllSenders() bool { return len(g.senders) == int(g.MemberCount) }
 
 func (g *groupState) hasSender(user []byte) bool {
-	_, found := slices.BinarySearch(g.senders, maphash.Bytes(senderSeed, user))
+	_, found := slices.BinarySearch(g.senders, hashSender(user))
 	return found
 }
 
-func (g *groupState) setSenders(users []string) {
-	g.senders = slices.Grow(g.senders[:0], len(users))
-	for _, user := range users {
-		g.senders = append(g.senders, maphash.String(senderSeed, user))
-	}
-	slices.Sort(g.senders)
-}
-
 func (g *groupState) addSender(user []byte) {
-	hash := maphash.Bytes(senderSeed, user)
+	hash := hashSender(user)
 	if index, found := slices.BinarySearch(g.senders, hash); !found {
 		g.senders = slices.Insert(g.senders, index, hash)
 	}

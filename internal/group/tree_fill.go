@@ -70,8 +70,8 @@ func (e *Epoch) ListNeighbors(user string) (users []string) {
 	}
 	index, leaf, _ := tree.FindLeaf([]byte(user))
 	for distance := mls.LeafIndex(1); leaf != nil && distance <= maxNeighborCount; distance++ {
-		if neighbor, _ := tree.Leaf(index ^ distance); neighbor != nil {
-			users = append(users, parseCredential(neighbor.Credential).User)
+		if neighbor, err := tree.GetCredential(index ^ distance); err == nil { // A blank leaf is an error.
+			users = append(users, parseCredential(neighbor).User)
 		}
 	}
 	return users

@@ -89,12 +89,16 @@ func (v *View) readGroup(id ID) *groupState {
 	}
 	group := newGroupState(id)
 	v.unmarshalRow(&group.Group, value)
+	v.readHead(group)
+	return group
+}
+
+func (v *View) readHead(group *groupState) {
 	group.head = group.FirstSequence - 1
-	prefix := recordTable.buildPrefix(id)
+	prefix := recordTable.buildPrefix(group.id)
 	if key := v.reader.FindLastKey(prefix, shard.ComputePrefixEnd(prefix)); key != nil {
 		group.head = parseKeyNumber(key)
 	}
-	return group
 }
 
 func (v *View) readCounters() *grouppb.Counters {

@@ -19,8 +19,9 @@ func buildWelcomeKey(id ID, epoch uint64, part int) []byte {
 	return binary.BigEndian.AppendUint16(welcomeTable.buildNumberKey(id, epoch), uint16(part))
 }
 
-// addWelcome requires a Welcome whose recipients are exactly the added KeyPackages.
-func (a *Admission) addWelcome(encoded []byte) error {
+// addWelcome requires a Welcome whose recipients are exactly the added KeyPackages. A replaced member reads it
+// with the commit, so it is then in the record.
+func (a *Admission) addWelcome(encoded []byte, added []mls.LeafChange) error {
 	welcome := &mls.Welcome{}
 	if len(encoded) > 0 {
 		message, err := mls.ParseMessage(encoded)
@@ -29,7 +30,13 @@ func (a *Admission) addWelcome(encoded []byte) error {
 		}
 		welcome = message.Welcome
 	}
-	recipients, err := a.sortRecipients(welcome.Secrets)
+	recipients, err := sortRecipients(welcome.Secrets, added)
+	if err == nil && slices.ContainsFunc(a.Command.Changes, isReplacement) {
+		welcome.Secrets = recipients
+		if a.Command.Record.Welcome = (&mls.Message{Welcome: welcome}).Marshal(); len(a.Joins) == 0 {
+			return nil
+		}
+	}
 	for secrets := range slices.Chunk(recipients, recipientsPerPart) {
 		welcome.Secrets = secrets
 		a.Command.WelcomeParts = append(a.Command.WelcomeParts, (&mls.Message{Welcome: welcome}).Marshal())
@@ -39,18 +46,20 @@ func (a *Admission) addWelcome(encoded []byte) error {
 }
 
 // sortRecipients returns one entry for each added KeyPackage, in the order of the Adds.
-func (a *Admission) sortRecipients(entries []mls.EncryptedGroupSecrets) (sorted []mls.EncryptedGroupSecrets, _ error) {
+func sortRecipients(
+	entries []mls.EncryptedGroupSecrets, added []mls.LeafChange,
+) (sorted []mls.EncryptedGroupSecrets, _ error) {
 	indexes := make(map[string]int, len(entries))
 	for index, entry := range slices.Backward(entries) {
 		indexes[string(entry.NewMember)] = index
 	}
-	for _, join := range a.Joins {
-		if join.KeyPackageRef == nil {
+	for _, change := range added {
+		if change.KeyPackage == nil {
 			continue
 		}
-		index, found := indexes[string(join.KeyPackageRef)]
+		index, found := indexes[string(change.KeyPackage.Ref())]
 		if !found {
-			return nil, newInvalidError("welcome has no secrets for added user %q", join.Attempt.User)
+			return nil, newInvalidError("welcome has no secrets for added user %q", parseCredential(change.New.Credential).User)
 		}
 		sorted = append(sorted, entries[index])
 	}
@@ -63,6 +72,9 @@ func (a *Admission) sortRecipients(entries []mls.EncryptedGroupSecrets) (sorted 
 // readWelcome returns the Welcome of join, without the other recipients' secrets.
 func (v *View) readWelcome(id ID, join *grouppb.Join) ([]byte, error) {
 	part, index := int(join.WelcomeIndex/recipientsPerPart), int(join.WelcomeIndex%recipientsPerPart)
+	if join.IsReplacement {
+		part, index = 0, int(join.WelcomeIndex)
+	}
 	welcome := v.readWelcomePart(id, join, 0)
 	if part > 0 {
 		welcome.Secrets = v.readWelcomePart(id, join, part).Secrets
@@ -76,7 +88,14 @@ func (v *View) readWelcome(id ID, join *grouppb.Join) ([]byte, error) {
 
 // readWelcomePart returns an empty Welcome if the row is unreadable.
 func (v *View) readWelcomePart(id ID, join *grouppb.Join, part int) *mls.Welcome {
-	encoded, _ := v.getRetainedRow(id, buildWelcomeKey(id, join.Epoch, part), bySequence, join.Sequence)
+	key := buildWelcomeKey(id, join.Epoch, part)
+	if join.IsReplacement {
+		key = recordTable.buildNumberKey(id, join.Sequence)
+	}
+	encoded, _ := v.getRetainedRow(id, key, bySequence, join.Sequence)
+	if join.IsReplacement {
+		encoded = v.parseRecord(encoded).welcome
+	}
 	if message, err := mls.ParseMessage(encoded); err == nil && message.Welcome != nil {
 		return message.Welcome
 	}

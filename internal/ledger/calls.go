@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"korvel.example/korvel/internal/ledger/ledgerpb"
@@ -18,6 +19,7 @@ var (
 	// Control applies a command to a shard, fenced or not, and returns the status after it.
 	Control = servicepb.NewStub[ledgerpb.Command, ledgerpb.Status](servicepb.MethodControlLedger)
 
+	checkHistory = servicepb.NewStub[ledgerpb.CheckRequest, ledgerpb.Status](servicepb.MethodCheckHistory)
 	appendToNode = servicepb.NewStub[ledgerpb.AppendRequest, ledgerpb.Head](servicepb.NodeMethodAppendLedger)
 	readFromNode = servicepb.NewStub[ledgerpb.ReadRequest, ledgerpb.ReadResponse](servicepb.NodeMethodReadLedger)
 )
@@ -37,6 +39,9 @@ type NodeSource struct {
 	Router shard.Router
 	NodeID shard.NodeID
 }
+
+// String implements Source.
+func (s NodeSource) String() string { return fmt.Sprintf("Node %d", s.NodeID) }
 
 // ReadLedger implements Source.
 func (s NodeSource) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {

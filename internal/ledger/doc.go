@@ -12,4 +12,7 @@
 // leader compares it with the nodes' copies before it serves. If a copy is ahead, or all are missing, it
 // fences the shard. A backup restore and an unsafe recovery set the same fence. Package restore then
 // replays the missing entries and lifts it.
+//
+// The copies may be rolled back too. So a service gives devices the result of [GetReceipt], and passes
+// those that they present to [CheckReceipts].
 package ledger

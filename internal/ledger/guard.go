@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/tracing"
 	"korvel.example/korvel/internal/traffic"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -21,17 +22,30 @@ const (
 	comparisonTimeout = time.Second
 )
 
+// Guards is what the shards of one node share.
+type Guards struct {
+	receiptKey  receiptKey
+	forwarder   receiptForwarder
+	fencedCount atomic.Int64
+}
+
+// NewGuards returns the Guards of a node. secret is the same on all nodes, and never changes.
+func NewGuards(secret []byte) *Guards {
+	queues := map[shard.ID][]*korvelv1.HistoryReceipt{}
+	return &Guards{receiptKey: deriveReceiptKey(secret), forwarder: receiptForwarder{queues: queues}}
+}
+
 // WrapFactory puts the ledger and the fence around the services of factory. The replicas must have the
 // method ListMemberNodes. To the service, a fenced leader is a follower that receives only
 // servicepb.MethodRestore.
-func WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) shard.ServiceFactory {
+func (g *Guards) WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) shard.ServiceFactory {
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		g := &guard{
-			replica: replica.(listingReplica), router: router, fenceChanged: make(chan struct{}, 1),
+		wrapper := &guard{
+			Guards: g, replica: replica.(listingReplica), router: router, fenceChanged: make(chan struct{}, 1),
 			logger: logger.With("shard", replica.ShardID().String()),
 		}
-		g.Service = factory(&guardedReplica{replica, g}, router)
-		return g
+		wrapper.Service = factory(&guardedReplica{replica, wrapper}, router)
+		return wrapper
 	}
 }
 
@@ -43,6 +57,7 @@ type listingReplica interface {
 // guard is the shard.Service that the host sees.
 type guard struct {
 	shard.Service
+	*Guards
 	replica listingReplica
 	router  shard.Router
 	logger  *slog.Logger
@@ -116,6 +131,8 @@ func (g *guard) HandleRequest(request shard.Request) {
 	case request.Method == Control.Method && (ctx != nil || len(request.Payload) > 0):
 		// A read of the status waits for the comparison with the copies, like the service's requests.
 		Control.ServeInGoroutine(request, g.executeCommand)
+	case request.Method == checkHistory.Method && ctx != nil:
+		checkHistory.ServeInGoroutine(request, g.checkReceipts)
 	case ctx != nil:
 		request.Context = tracing.CopySpan(ctx, request.Context)
 		g.Service.HandleRequest(request)
@@ -142,6 +159,8 @@ func (g *guard) handleWhileClosed(request shard.Request) {
 		request.Reply(nil, shard.ErrOverloaded)
 	case request.Method == Control.Method:
 		Control.ServeInGoroutine(request, g.executeCommand)
+	case request.Method == checkHistory.Method:
+		checkHistory.ServeInGoroutine(request, g.checkReceipts)
 	case request.Method == servicepb.MethodRestore:
 		g.Service.HandleRequest(request)
 	default:
@@ -174,7 +193,7 @@ func (g *guard) RunLeader(ctx context.Context) {
 		case err != nil:
 			shard.SleepContext(ctx, retryDelay)
 		case status.RollbackCause != "":
-			g.refuseRequests(ctx, status.RollbackCause)
+			g.refuseRequests(ctx, status)
 		default:
 			g.verifyAndServe(ctx, status.State)
 			shard.SleepContext(ctx, retryDelay)
@@ -185,9 +204,15 @@ func (g *guard) RunLeader(ctx context.Context) {
 }
 
 // refuseRequests returns when the fence may have been lifted.
-func (g *guard) refuseRequests(ctx context.Context, cause string) {
+func (g *guard) refuseRequests(ctx context.Context, status *ledgerpb.Status) {
+	g.fencedCount.Add(1)
+	defer g.fencedCount.Add(-1)
+	cause := status.RollbackCause
 	g.logger.Error("the shard is fenced until korvel backup resume has run", "cause", cause)
 	g.releaseRequests(fmt.Sprintf("fenced (%s) until the operator runs korvel backup resume", cause))
+	if hasLostHistory(status.State) {
+		g.fenceAllShards(ctx)
+	}
 	g.waitForFence(ctx, false)
 }
 
@@ -216,8 +241,7 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 	}
 	// Data that has served a request of this format has a position, so a restore knows where its ledger continues.
 	if state.Position == 0 {
-		tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{}}}
-		if _, err := g.executeCommand(ctx, tick); err != nil {
+		if _, err := g.executeTick(ctx, newFirstTick()); err != nil {
 			return
 		}
 	}
@@ -238,7 +262,8 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 }
 
 // detectRollback compares state with the voters' copies. It needs the answers of a majority, and of all
-// voters to conclude that none has a copy.
+// voters to conclude that none has a copy. An empty copy may have been the one that was ahead, so without a
+// majority of copies it waits for the other voters until comparisonTimeout.
 func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ shard.RollbackCause, isDecided bool) {
 	voters, _ := g.replica.ListMemberNodes()
 	heads := make(chan *ledgerpb.Head, len(voters))
@@ -250,27 +275,35 @@ func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ sh
 			heads <- response.GetHead() // It is nil after a failure.
 		}()
 	}
-	answerCount, needsCopy := 0, state.IsReplicated
+	answerCount, copyCount := 0, 0
 	for range voters {
 		head := <-heads
-		if head.GetPosition() > state.Position {
+		if head == nil {
+			continue
+		} else if head.Position > state.Position {
 			return shard.CauseBehindLedger, true
-		} else if head != nil {
-			answerCount, needsCopy = answerCount+1, needsCopy && head.Position == 0
 		}
-		if 2*answerCount > len(voters) && !needsCopy {
+		answerCount++
+		if head.Position > 0 || !state.IsReplicated {
+			copyCount++
+		}
+		if 2*copyCount > len(voters) {
 			return "", true
 		}
 	}
-	if answerCount == len(voters) {
+	if copyCount == 0 && answerCount == len(voters) {
 		return shard.CauseMissingLedger, true
 	}
-	return "", false
+	return "", copyCount > 0 && 2*answerCount > len(voters)
 }
 
 // fenceShard has no effect on a deposed leader, whose successor's copies are ahead without any rollback.
 func (g *guard) fenceShard(ctx context.Context, cause shard.RollbackCause) {
 	_, _ = g.executeCommand(ctx, &ledgerpb.Command{Body: &ledgerpb.Command_Fence{Fence: string(cause)}})
+}
+
+func (g *guard) executeTick(ctx context.Context, tick *ledgerpb.Tick) (*ledgerpb.Status, error) {
+	return g.executeCommand(ctx, &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: tick}})
 }
 
 func (g *guard) executeCommand(ctx context.Context, command *ledgerpb.Command) (*ledgerpb.Status, error) {

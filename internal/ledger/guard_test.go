@@ -6,8 +6,11 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
@@ -19,6 +22,7 @@ var testShard = shard.NewID(shard.KindAccount, 0)
 // appendingService adds each request to the ledger, and answers once that is replicated.
 type appendingService struct {
 	replica  shard.Replica
+	serving  *atomic.Pointer[guardedReplica]
 	replayed []string
 }
 
@@ -36,6 +40,7 @@ func (*appendingService) ObserveApplied([]any)      {}
 func (*appendingService) RunLeader(context.Context) {}
 
 func (s *appendingService) HandleRequest(request shard.Request) {
+	s.serving.Store(s.replica.(*guardedReplica))
 	request.ServeInGoroutine(func(ctx context.Context, payload []byte) ([]byte, error) {
 		if _, err := s.replica.Propose(ctx, payload); err != nil {
 			return nil, err
@@ -54,18 +59,21 @@ func (threeVoterReplica) ListMemberNodes() (voters, learners []shard.NodeID) {
 type fixture struct {
 	*testing.T
 	cluster *shardtest.Cluster
+	// replica is that of the service which has last handled a request.
+	replica *atomic.Pointer[guardedReplica]
 }
 
 func newFixture(t *testing.T) fixture {
 	t.Parallel()
-	factory := WrapFactory(func(replica shard.Replica, _ shard.Router) shard.Service {
-		return &appendingService{replica: replica}
+	serving := &atomic.Pointer[guardedReplica]{}
+	factory := NewGuards([]byte("secret")).WrapFactory(func(replica shard.Replica, _ shard.Router) shard.Service {
+		return &appendingService{replica: replica, serving: serving}
 	}, slog.New(slog.DiscardHandler))
 	return fixture{t, shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
 		shard.KindAccount: func(replica shard.Replica, router shard.Router) shard.Service {
 			return factory(threeVoterReplica{replica}, router)
 		},
-	})}
+	}), serving}
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -76,7 +84,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func openTestStore(t *testing.T, node shard.NodeID) *Store {
-	store, err := OpenStore(t.TempDir(), node)
+	store, err := OpenStore(vfs.NewMem(), "/ledgers", node, slog.New(slog.DiscardHandler))
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, store.Close()) })
 	return store

@@ -65,6 +65,9 @@ func Append(store shard.Store, command []byte) { appendEntry(store, &ledgerpb.En
 func appendEntry(store shard.Store, entry *ledgerpb.Entry) {
 	state := readState(store)
 	entry.Index, entry.PreviousIndex, entry.TickCount = state.Position+1, state.LastIndex, state.TickCount
+	if state.OriginUnixMs != 0 { // Another replica may have applied an earlier command with release 0.2.0.
+		extendHistory(store, state, entry.Index, entry.Command)
+	}
 	saveEntry(store, state, entry)
 }
 
@@ -82,8 +85,12 @@ func applyCommand(store shard.Store, machine shard.StateMachine, command *ledger
 	case *ledgerpb.Command_Tick:
 		applyTick(store, body.Tick)
 	case *ledgerpb.Command_Fence:
-		if !isFenced {
+		if limit := command.FenceBeforePosition; !isFenced && (limit == 0 || readState(store).Position < limit) {
 			shard.MarkRolledBack(store, shard.RollbackCause(body.Fence))
+		}
+	case *ledgerpb.Command_LostReceipt:
+		if !isFenced {
+			applyLostReceipt(store, body.LostReceipt)
 		}
 	case *ledgerpb.Command_Replay:
 		if isFenced {
@@ -103,6 +110,9 @@ func applyCommand(store shard.Store, machine shard.StateMachine, command *ledger
 
 func applyTick(store shard.Store, tick *ledgerpb.Tick) {
 	state := readState(store)
+	if tick.Nonce != 0 {
+		applyNonce(store, state, tick)
+	}
 	state.Position++
 	state.TickCount++
 	state.IsReplicated = state.IsReplicated || tick.IsReplicated
@@ -121,6 +131,9 @@ func applyTick(store shard.Store, tick *ledgerpb.Tick) {
 	for _, index := range expired {
 		store.Delete(buildEntryKey(index))
 	}
+	if len(expired) > 0 {
+		expireHistory(store, expired[len(expired)-1])
+	}
 }
 
 func applyReplay(store shard.Store, machine shard.StateMachine, entries []*ledgerpb.Entry) {
@@ -132,6 +145,7 @@ func applyReplay(store shard.Store, machine shard.StateMachine, entries []*ledge
 		if entry.PreviousIndex > state.LastIndex || entry.FollowsLoss {
 			return
 		}
+		interruptHistory(store, state)
 		machine.Apply(store, entry.Command)
 		saveEntry(store, state, entry)
 	}
@@ -142,6 +156,7 @@ func applyAdvance(store shard.Store, advance *ledgerpb.Advance) {
 	if state.Position >= start {
 		return
 	}
+	recordResume(state, advance)
 	// The shard may now be on nodes that have no copy.
 	state.Position, state.IsReplicated = start, false
 	state.HasLostEntries = state.HasLostEntries || advance.FollowsLoss

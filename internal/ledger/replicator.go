@@ -3,13 +3,16 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -30,6 +33,8 @@ var errLeadershipEnded = fmt.Errorf("%w: leadership ended before the ledger was 
 type replicator struct {
 	guard *guard
 	ctx   context.Context
+	// receipt is nil until a majority has stored a position of this leader.
+	receipt atomic.Pointer[korvelv1.HistoryReceipt]
 
 	mutex   sync.Mutex
 	voters  []shard.NodeID
@@ -70,8 +75,7 @@ func (r *replicator) markReplicated(position uint64) error {
 	if err := r.waitForPosition(r.ctx, position); err != nil {
 		return err
 	}
-	tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{IsReplicated: true}}}
-	_, err := r.guard.executeCommand(r.ctx, tick)
+	_, err := r.guard.executeTick(r.ctx, &ledgerpb.Tick{IsReplicated: true})
 	return err
 }
 
@@ -95,15 +99,23 @@ func (r *replicator) waitForPosition(ctx context.Context, position uint64) error
 func (r *replicator) requestPosition(position uint64) (isOnMajority bool, progressed <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	count := 0
 	for _, voter := range r.voters {
-		if s := r.senders[voter]; s.head.GetPosition() >= position {
-			count++
-		} else {
+		if s := r.senders[voter]; s.head.GetPosition() < position {
 			sendSignal(s.wake)
 		}
 	}
-	return 2*count > len(r.voters), r.progressed
+	return r.isOnMajority(position), r.progressed
+}
+
+// isOnMajority requires the mutex.
+func (r *replicator) isOnMajority(position uint64) bool {
+	count := 0
+	for _, voter := range r.voters {
+		if r.senders[voter].head.GetPosition() >= position {
+			count++
+		}
+	}
+	return 2*count > len(r.voters)
 }
 
 // recordProgress runs change under the mutex and wakes waitForMajority.
@@ -115,8 +127,23 @@ func (r *replicator) recordProgress(change func()) {
 	r.progressed = make(chan struct{})
 }
 
-// runTicks raises the position after the service's commands. An idle shard writes nothing.
+// renewReceipt follows a node's confirmation of sent. The caller holds the mutex.
+func (r *replicator) renewReceipt(sent *ledgerpb.Head) {
+	if sent.GetOriginUnixMs() == 0 || sent.Position <= r.receipt.Load().GetPosition() || !r.isOnMajority(sent.Position) {
+		return
+	}
+	receipt := buildReceipt(r.guard.replica.ShardID(), sent)
+	receipt.Mac = r.guard.receiptKey.computeMAC(receipt)
+	r.receipt.Store(receipt)
+}
+
+func newFirstTick() *ledgerpb.Tick {
+	return &ledgerpb.Tick{Nonce: rand.Uint64() | 1, UnixMs: time.Now().UnixMilli()}
+}
+
+// runTicks raises the position once, and then after the service's commands. An idle shard writes nothing.
 func (r *replicator) runTicks() {
+	tick := newFirstTick()
 	for delay := time.Duration(0); shard.SleepContext(r.ctx, delay); {
 		delay = pollInterval
 		status, err := r.guard.readStatus()
@@ -124,12 +151,12 @@ func (r *replicator) runTicks() {
 			continue
 		}
 		r.requestPosition(status.State.Position)
-		if !r.guard.needsTick.Load() {
+		if tick.Nonce == 0 && !r.guard.needsTick.Load() {
 			continue
 		}
 		delay = tickInterval
-		tick := &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: &ledgerpb.Tick{}}}
-		if status, err := r.guard.executeCommand(r.ctx, tick); err == nil {
+		if status, err := r.guard.executeTick(r.ctx, tick); err == nil {
+			tick = &ledgerpb.Tick{}
 			r.requestPosition(status.State.Position)
 		}
 	}
@@ -211,7 +238,10 @@ func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
 	head, err := s.node.appendEntries(traffic.WithClass(ctx, class), request)
 	if err == nil {
 		s.needsProbe = false
-		s.recordProgress(func() { s.head = head })
+		s.recordProgress(func() {
+			s.head = head
+			s.renewReceipt(request.Head)
+		})
 	}
 	return false, err
 }
@@ -240,7 +270,10 @@ func (s *sender) fillRequest(request *ledgerpb.AppendRequest, reader shard.Reade
 	if lastIndex < state.LastIndex {
 		return
 	}
-	request.Head = &ledgerpb.Head{Position: state.Position}
+	request.Head = &ledgerpb.Head{
+		Position: state.Position, OriginUnixMs: state.OriginUnixMs, HistoryHash: state.HistoryHash,
+		CurrentUnixMs: time.Now().UnixMilli(),
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, voter := range s.voters {

@@ -5,114 +5,180 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
-	"os"
-	"path/filepath"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/durable"
 )
 
-// headIndex is the index under which a shard's Head is stored. Entries start at 1.
-const headIndex = 0
-
-// databaseName is the subdirectory that holds a Store, which can therefore share the directory of a backup.
-const databaseName = "ledger"
-
-// Store is a directory with copies of ledgers: a node's own, or the one beside a backup.
-type Store struct {
-	nodeID shard.NodeID
-	// mutex is held exclusively only by Close, which sets db to nil.
-	mutex sync.RWMutex
-	db    *pebble.DB
-	// shardMutexes maps a shard ID to the *sync.Mutex that orders its appends.
-	shardMutexes sync.Map
-	// appendSignals maps a shard ID to a channel that its next append closes.
-	appendSignals sync.Map
-}
-
-// ErrDamaged means that a file of a Store is corrupt or missing.
-var ErrDamaged = errors.New("the ledger is damaged")
+const (
+	// headIndex is the index under which a shard's Head is stored. Entries start at 1.
+	headIndex = 0
+	// reopenDelay is how long a Store refuses calls after a disk error.
+	reopenDelay = time.Second
+)
 
 var errStoreClosed = fmt.Errorf("%w: the ledger directory is closed", shard.ErrNotApplied)
 
-// quietLogger drops Pebble's progress messages.
-type quietLogger struct{ pebble.Logger }
+// Store is a directory with copies of ledgers: a node's own, or the one beside a backup.
+//
+// One goroutine runs all operations, and commits concurrent ones together. No reply shows a write that is not
+// durable. After a disk error, it opens and verifies the files again.
+type Store struct {
+	directory    string
+	nodeID       shard.NodeID
+	logger       *slog.Logger
+	openDatabase func() (*database, error)
+	operations   chan storeOperation
+	// closing is closed by Close, which then receives from closeResult.
+	closing     chan struct{}
+	closeResult chan error
+	// appendSignals maps a shard ID to a channel that its next append closes.
+	appendSignals sync.Map
+	hasFailed     atomic.Bool
+	// copyTime is that of the latest request with reports_current_copy, or else when the store was opened.
+	copyTime atomic.Pointer[time.Time]
 
-func (quietLogger) Infof(string, ...any) {}
+	// The remaining fields belong to runOperations. database is nil after a failure.
+	database   *database
+	failure    error
+	reopenTime time.Time
+}
+
+type storeOperation struct {
+	run       func(*database) error
+	syncsMark bool
+	result    chan error
+}
 
 // OpenStore opens or creates the store of the node nodeID, which is zero for a copy beside a backup.
-func OpenStore(directory string, nodeID shard.NodeID) (*Store, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+// It replaces a damaged store by an empty one.
+func OpenStore(fileSystem vfs.FS, directory string, nodeID shard.NodeID, logger *slog.Logger) (*Store, error) {
+	if err := durable.CreateDirectory(fileSystem, fileSystem.PathJoin(directory, databaseName)); err != nil {
 		return nil, fmt.Errorf("create the ledger directory: %w", err)
 	}
-	return openStore(directory, nodeID, false)
+	return startStore(&Store{directory: directory, nodeID: nodeID, logger: logger, openDatabase: func() (*database, error) {
+		return openWritable(fileSystem, directory, logger)
+	}})
 }
 
-// OpenStoreForReading opens an existing store and changes nothing in it.
-func OpenStoreForReading(directory string) (*Store, error) { return openStore(directory, 0, true) }
-
-func openStore(directory string, nodeID shard.NodeID, isReadOnly bool) (*Store, error) {
-	db, err := pebble.Open(filepath.Join(directory, databaseName), &pebble.Options{
-		ReadOnly: isReadOnly, FormatMajorVersion: pebble.FormatValueSeparation, Logger: quietLogger{pebble.DefaultLogger},
-		// The read that finds the damage returns an error. Pebble's default also ends the process.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
-	if err == nil {
-		if err = db.CheckLevels(nil); err != nil { // It reads every block.
-			err = errors.Join(err, db.Close())
-		}
-	}
-	var systemError syscall.Errno
-	switch {
-	case err == nil:
-		return &Store{nodeID: nodeID, db: db}, nil
-	case isReadOnly || errors.As(err, &systemError) && systemError != syscall.ENOENT:
-		return nil, fmt.Errorf("open the ledgers in %s: %w", directory, err)
-	}
-	return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, directory, err)
+// OpenStoreForReading opens an existing store as it is now, even if another process writes to it, and changes
+// nothing in it. A damaged store is an ErrDamaged.
+func OpenStoreForReading(fileSystem vfs.FS, directory string) (*Store, error) {
+	return startStore(&Store{directory: directory, logger: slog.Default(), openDatabase: func() (*database, error) {
+		return openVerified(unlockedFS{fileSystem}, fileSystem.PathJoin(directory, databaseName))
+	}})
 }
 
-// QuarantineStore renames the files of the closed store in directory.
-func QuarantineStore(directory string) error {
-	name := fmt.Sprintf("quarantine-%d", time.Now().UnixNano())
-	return os.Rename(filepath.Join(directory, databaseName), filepath.Join(directory, name))
+func startStore(s *Store) (_ *Store, err error) {
+	if s.database, err = s.openDatabase(); err != nil {
+		return nil, fmt.Errorf("open the ledgers in %s: %w", s.directory, err)
+	}
+	s.operations, s.closing, s.closeResult = make(chan storeOperation), make(chan struct{}), make(chan error)
+	s.copyTime.Store(new(time.Now()))
+	go func() { s.closeResult <- s.runOperations() }()
+	return s, nil
 }
 
 // Close waits for the calls in progress. Later ones fail.
 func (s *Store) Close() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	db := s.db
-	s.db = nil
-	return db.Close()
+	close(s.closing)
+	return <-s.closeResult
+}
+
+// String implements Source.
+func (s *Store) String() string { return s.directory }
+
+func (s *Store) runOperations() error {
+	for {
+		select {
+		case first := <-s.operations:
+			group, err := s.commitGroup(first)
+			if err != nil && s.database != nil {
+				s.logger.Error("the ledger directory has failed and will be opened again", "error", err)
+				_ = s.database.close() // The next open verifies the files.
+				s.recordFailure(err)
+			}
+			s.hasFailed.Store(err != nil)
+			for _, operation := range group {
+				operation.result <- s.failure
+			}
+		case <-s.closing:
+			if s.database == nil {
+				return nil
+			}
+			return s.database.close()
+		}
+	}
+}
+
+func (s *Store) recordFailure(err error) {
+	s.database, s.reopenTime = nil, time.Now().Add(reopenDelay)
+	s.failure = fmt.Errorf("%w: ledger directory %s: %w", shard.ErrOutcomeUnknown, s.directory, err)
+}
+
+// commitGroup runs first and some of the operations that are waiting, and returns all that it has received.
+func (s *Store) commitGroup(first storeOperation) (group []storeOperation, err error) {
+	group = []storeOperation{first}
+	if s.database == nil && !time.Now().Before(s.reopenTime) {
+		if s.database, s.failure = s.openDatabase(); s.failure != nil {
+			s.recordFailure(s.failure)
+		}
+	}
+	if s.failure != nil {
+		return group, s.failure
+	}
+	syncsMark := false
+	for index := 0; index < len(group); index++ {
+		if err := group[index].run(s.database); err != nil {
+			return group, err
+		}
+		syncsMark = syncsMark || group[index].syncsMark
+		if s.database.batch.Empty() || s.database.batch.Len() >= maxBatchBytes {
+			break
+		}
+		select {
+		case next := <-s.operations:
+			group = append(group, next)
+		default:
+		}
+	}
+	return group, s.database.commitWrites(syncsMark)
+}
+
+// executeOperation returns once the writes of run are durable.
+func (s *Store) executeOperation(syncsMark bool, run func(*database) error) error {
+	operation := storeOperation{run, syncsMark, make(chan error, 1)}
+	select {
+	case s.operations <- operation:
+		return <-operation.result
+	case <-s.closing:
+		return errStoreClosed
+	}
 }
 
 func buildStoreKey(shardID uint32, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, shardID), index)
 }
 
-func (s *Store) readHead(shardID uint32) (*ledgerpb.Head, error) {
-	if s.db == nil {
-		return nil, errStoreClosed
-	}
+func readHead(d *database, shardID uint32) (*ledgerpb.Head, error) {
 	head := &ledgerpb.Head{}
-	value, closer, err := s.db.Get(buildStoreKey(shardID, headIndex))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return head, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return head, errors.Join(head.UnmarshalVT(value), closer.Close())
+	value, err := d.getRow(buildStoreKey(shardID, headIndex))
+	return head, errors.Join(err, head.UnmarshalVT(value))
 }
 
 // ReadLedger implements Source.
 func (s *Store) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
+	if request.ReportsCurrentCopy {
+		s.copyTime.Store(new(time.Now()))
+	}
 	if !request.IsLongPoll {
 		return s.readEntries(request)
 	}
@@ -133,69 +199,66 @@ func (s *Store) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (
 }
 
 func (s *Store) readEntries(request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	head, err := s.readHead(request.ShardId)
-	response := &ledgerpb.ReadResponse{Head: head}
-	if err != nil || request.AfterIndex >= head.LastIndex {
-		return response, err
-	}
-	rows, err := s.db.NewIter(&pebble.IterOptions{
-		LowerBound: buildStoreKey(request.ShardId, request.AfterIndex+1),
-		UpperBound: buildStoreKey(request.ShardId, head.LastIndex+1),
+	response := &ledgerpb.ReadResponse{}
+	err := s.executeOperation(false, func(d *database) (err error) {
+		if response.Head, err = readHead(d, request.ShardId); err != nil || request.AfterIndex >= response.Head.LastIndex {
+			return err
+		}
+		start := buildStoreKey(request.ShardId, request.AfterIndex+1)
+		end, byteCount := buildStoreKey(request.ShardId, response.Head.LastIndex+1), 0
+		scanErr := d.scanRows(start, end, func(_, value []byte) bool {
+			entry := &ledgerpb.Entry{}
+			err = entry.UnmarshalVT(value)
+			response.Entries, byteCount = append(response.Entries, entry), byteCount+len(value)
+			return err == nil && byteCount < maxBatchBytes
+		})
+		return errors.Join(err, scanErr)
 	})
 	if err != nil {
 		return nil, err
 	}
-	for byteCount, isValid := 0, rows.First(); err == nil && isValid && byteCount < maxBatchBytes; isValid = rows.Next() {
-		entry := &ledgerpb.Entry{}
-		err = entry.UnmarshalVT(rows.Value())
-		response.Entries, byteCount = append(response.Entries, entry), byteCount+len(rows.Value())
-	}
-	return response, errors.Join(err, rows.Close())
+	return response, nil
 }
 
 // AppendEntries makes the request durable and returns the copy's Head, which never moves back.
-func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest) (*ledgerpb.Head, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	shardMutex, _ := s.shardMutexes.LoadOrStore(request.ShardId, &sync.Mutex{})
-	shardMutex.(*sync.Mutex).Lock()
-	defer shardMutex.(*sync.Mutex).Unlock()
-	head, err := s.readHead(request.ShardId)
-	isEmpty := request.Head == nil && len(request.Entries) == 0
-	isOutdated := request.Head != nil && request.Head.Position < head.Position
-	if err != nil || isEmpty || isOutdated || head.LastIndex < request.AfterIndex {
-		return head, err
-	}
-	batch := s.db.NewBatch()
-	defer batch.Close()
-	addRow := func(index uint64, row interface{ MarshalVT() ([]byte, error) }) {
-		value, encodeErr := row.MarshalVT()
-		err = errors.Join(err, encodeErr, batch.Set(buildStoreKey(request.ShardId, index), value, nil))
-	}
-	for _, entry := range request.Entries {
-		if entry.Index > head.LastIndex {
-			addRow(entry.Index, entry)
-			head.LastIndex = entry.Index
+func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest) (head *ledgerpb.Head, _ error) {
+	err := s.executeOperation(len(request.Entries) > 0, func(d *database) (err error) {
+		if head, err = readHead(d, request.ShardId); err != nil {
+			return err
 		}
-	}
-	if request.Head != nil {
-		head.NodeId, head.Position, head.VoterNodeIds = uint64(s.nodeID), request.Head.Position, request.Head.VoterNodeIds
-	}
-	addRow(headIndex, head)
-	if request.FirstIndex > headIndex+1 {
-		start, end := buildStoreKey(request.ShardId, headIndex+1), buildStoreKey(request.ShardId, request.FirstIndex)
-		err = errors.Join(err, batch.DeleteRange(start, end, nil))
-	}
+		return s.extendCopy(d, head, request)
+	})
 	if err != nil {
 		return nil, err
 	}
-	err = batch.Commit(pebble.Sync)
 	if appended, isAwaited := s.appendSignals.LoadAndDelete(request.ShardId); isAwaited {
 		close(appended.(chan struct{}))
 	}
-	return head, err
+	return head, nil
+}
+
+// extendCopy applies request to d and to head.
+func (s *Store) extendCopy(d *database, head *ledgerpb.Head, request *ledgerpb.AppendRequest) (err error) {
+	isEmpty := request.Head == nil && len(request.Entries) == 0
+	isOutdated := request.Head != nil && request.Head.Position < head.Position
+	if isEmpty || isOutdated || head.LastIndex < request.AfterIndex {
+		return nil
+	}
+	for _, entry := range request.Entries {
+		if entry.Index > head.LastIndex {
+			err = errors.Join(err, d.setRow(buildStoreKey(request.ShardId, entry.Index), entry))
+			head.LastIndex = entry.Index
+		}
+	}
+	if next := request.Head; next != nil {
+		head.NodeId, head.Position, head.VoterNodeIds = uint64(s.nodeID), next.Position, next.VoterNodeIds
+		head.OriginUnixMs, head.HistoryHash, head.CurrentUnixMs = next.OriginUnixMs, next.HistoryHash, next.CurrentUnixMs
+	}
+	if request.FirstIndex > headIndex+1 {
+		start, end := buildStoreKey(request.ShardId, headIndex+1), buildStoreKey(request.ShardId, request.FirstIndex)
+		err = errors.Join(err, d.deleteRows(start, end))
+	}
+	return errors.Join(err, d.setRow(buildStoreKey(request.ShardId, headIndex), head))
 }
 
 // newHeadRequest returns the request for a Head and no entries.

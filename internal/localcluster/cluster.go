@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/node"
@@ -47,8 +48,10 @@ type Options struct {
 	UseDefaultQuotas bool
 	// Configure edits the configuration of each node.
 	Configure func(*node.Config)
-	// PrepareNode is called for each of the first nodes, before any of them starts.
-	PrepareNode func(configPath string) error
+	// PrepareNode is called for each of the first data nodes, before any node starts.
+	PrepareNode func(*Node) error
+	// Simulation, if set, runs the nodes in the calling process. It implies EnablePartitions.
+	Simulation Simulation
 }
 
 // Cluster is a running local cluster. It is safe for concurrent use.
@@ -59,8 +62,9 @@ type Cluster struct {
 	tlsConfig   *tls.Config
 	emulator    *emulatorProcess // nil without Options.EnablePartitions
 	// failure is cancelled when a node exits by itself.
-	failure       context.Context
-	recordFailure context.CancelCauseFunc
+	failure            context.Context
+	recordFailure      context.CancelCauseFunc
+	simulatedPortCount atomic.Int32
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -110,7 +114,8 @@ func (c *Cluster) startIssuer() error {
 		return err
 	}
 	// Reusing the port also stops a second cluster from starting in the same directory.
-	c.issuer, err = signin.StartDevelopmentIssuer(cmp.Or(strings.TrimPrefix(previous.IssuerURL, "http://"), allocateAddress()))
+	address := cmp.Or(strings.TrimPrefix(previous.IssuerURL, "http://"), c.allocateAddress())
+	c.issuer, err = signin.StartDevelopmentIssuerOn(c.getNetwork().Listen, address)
 	return err
 }
 
@@ -122,8 +127,8 @@ func (c *Cluster) startNodes() error {
 	}
 	for _, n := range c.Nodes() {
 		err := n.writeConfig()
-		if err == nil && c.options.PrepareNode != nil {
-			err = c.options.PrepareNode(n.ConfigPath)
+		if err == nil && c.options.PrepareNode != nil && !n.gatewayOnly {
+			err = c.options.PrepareNode(n)
 		}
 		if err != nil {
 			return err
@@ -227,5 +232,12 @@ func (c *Cluster) SignIn(user string) func(ctx context.Context, nonce string) (s
 func (c *Cluster) BuildSignIn(organization, user string) func(ctx context.Context, nonce string) (string, error) {
 	return func(_ context.Context, nonce string) (string, error) {
 		return c.issuer.IssueOrganizationToken(organization, user, nonce)
+	}
+}
+
+// BuildNamedSignIn is SignIn for a user whose signin.DevelopmentNameClaim differs from the subject.
+func (c *Cluster) BuildNamedSignIn(subject, name string) func(ctx context.Context, nonce string) (string, error) {
+	return func(_ context.Context, nonce string) (string, error) {
+		return c.issuer.IssueTokenWithClaims(subject, nonce, map[string]any{signin.DevelopmentNameClaim: name})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 )
 
@@ -24,14 +23,14 @@ func (n *Node) eraseDiskLocked() error {
 	if n.checkRunning() == nil {
 		return fmt.Errorf("node %d is running: stop it before replacing its disk", n.ID)
 	}
-	return os.RemoveAll(n.DataDirectory)
+	return n.GetFS().RemoveAll(n.DataDirectory)
 }
 
 // SaveDisk makes a crash-consistent copy of the data directory. A running node is paused meanwhile.
 func (n *Node) SaveDisk() (err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := os.RemoveAll(n.getSavedDirectory()); err != nil {
+	if err := n.GetFS().RemoveAll(n.getSavedDirectory()); err != nil {
 		return err
 	}
 	if n.checkRunning() == nil && !n.isPaused {
@@ -41,18 +40,18 @@ func (n *Node) SaveDisk() (err error) {
 		defer func() { err = errors.Join(err, n.setPaused(false)) }()
 		time.Sleep(pauseDelay)
 	}
-	return os.CopyFS(n.getSavedDirectory(), os.DirFS(n.DataDirectory))
+	return n.copyDirectory(n.getSavedDirectory(), n.DataDirectory)
 }
 
 // RestoreDisk replaces the data directory of a stopped node with the copy from SaveDisk.
 func (n *Node) RestoreDisk() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if _, err := os.Stat(n.getSavedDirectory()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := n.GetFS().Stat(n.getSavedDirectory()); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("node %d has no copy from SaveDisk", n.ID)
 	}
 	if err := n.eraseDiskLocked(); err != nil {
 		return err
 	}
-	return os.CopyFS(n.DataDirectory, os.DirFS(n.getSavedDirectory()))
+	return n.copyDirectory(n.DataDirectory, n.getSavedDirectory())
 }

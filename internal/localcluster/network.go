@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/localcluster/network"
 	"korvel.example/korvel/internal/piperpc"
@@ -18,16 +19,19 @@ const emulatorVariable = "KORVEL_LOCAL_NETWORK"
 // emulatorProcess runs a network.Emulator apart from the calling process, whose load would otherwise
 // delay all traffic.
 type emulatorProcess struct {
-	command *exec.Cmd
+	command *exec.Cmd // nil in a Simulation
 	client  *rpc.Client
 }
 
 // serveEmulator returns when the parent process exits.
 func serveEmulator() error {
-	return piperpc.ServeRequests(network.NewEmulator(context.Background()), os.Stdin)
+	return piperpc.ServeRequests(network.NewEmulator(context.Background()), os.Stdin, os.Stdout)
 }
 
 func (c *Cluster) startEmulator() error {
+	if c.options.Simulation != nil {
+		return c.connectSimulatedEmulator()
+	}
 	if !c.options.EnablePartitions {
 		return nil
 	}
@@ -48,7 +52,7 @@ func (p *emulatorProcess) callMethod(method string, arguments, reply any) error 
 }
 
 func (p *emulatorProcess) close() error {
-	if p == nil || p.client.Close() != nil {
+	if p == nil || p.client.Close() != nil || p.command == nil {
 		return nil
 	}
 	return p.command.Wait()
@@ -56,7 +60,7 @@ func (p *emulatorProcess) close() error {
 
 // routeAddress returns the address that link.From dials to reach target.
 func (c *Cluster) routeAddress(link network.Link, target string) (address string, err error) {
-	if c.emulator == nil {
+	if c.emulator == nil || c.options.Simulation != nil {
 		return target, nil
 	}
 	err = c.emulator.callMethod("StartProxy", network.Proxy{Link: link, Target: target}, &address)
@@ -119,6 +123,11 @@ func (c *Cluster) Heal() {
 func (n *Node) LimitBandwidth(bytesPerSecond float64) error {
 	bandwidth := network.Bandwidth{Endpoint: n.getEndpoint(), BytesPerSecond: bytesPerSecond}
 	return n.cluster.emulator.callMethod("SetBandwidth", bandwidth, nil)
+}
+
+// SetJitter delays each direction of the node's traffic by a random time below maxDelay, in order.
+func (n *Node) SetJitter(maxDelay time.Duration) error {
+	return n.cluster.emulator.callMethod("SetJitter", network.Jitter{Endpoint: n.getEndpoint(), MaxDelay: maxDelay}, nil)
 }
 
 // CountSentBytes returns the bytes that the node has sent through the network emulator.

@@ -29,6 +29,7 @@ type Node struct {
 
 	cluster     *Cluster
 	gatewayOnly bool
+	machine     Machine // nil without Options.Simulation
 	// listen differs from the exported addresses where clients dial the network emulator.
 	listen node.ListenConfig
 
@@ -37,6 +38,9 @@ type Node struct {
 	isPaused bool
 	isClosed bool
 }
+
+// IsGatewayOnly reports whether the node holds no shard.
+func (n *Node) IsGatewayOnly() bool { return n.gatewayOnly }
 
 // appendNode assigns the next ID, its paths, and its earlier or new addresses.
 func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
@@ -49,14 +53,20 @@ func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
 		ID: shard.NodeID(id), Directory: directory, cluster: c, gatewayOnly: gatewayOnly,
 		ConfigPath: configPath, LogPath: filepath.Join(directory, "node.log"), DataDirectory: filepath.Join(directory, "data"),
 	}
+	if c.options.Simulation != nil {
+		n.machine = c.options.Simulation.AddMachine(n.ID, gatewayOnly)
+	}
 	var listen node.ListenConfig
 	switch previous, err := node.LoadConfig(n.ConfigPath); {
 	case errors.Is(err, fs.ErrNotExist):
-		listen = node.ListenConfig{Client: allocateAddress(), Peer: allocateAddress(), Operations: allocateAddress(), Web: allocateAddress()}
+		listen = node.ListenConfig{
+			Client: c.allocateAddress(), Peer: c.allocateAddress(), Operations: c.allocateAddress(), Web: c.allocateAddress(),
+		}
 	case err != nil:
 		return nil, err
 	case len(previous.Cluster.InitialMembers) != c.options.NodeCount:
-		return nil, fmt.Errorf("%s holds a cluster of %d data nodes, not %d", c.Directory(), len(previous.Cluster.InitialMembers), c.options.NodeCount)
+		return nil, fmt.Errorf("%s holds a cluster of %d data nodes, not %d", c.Directory(),
+			len(previous.Cluster.InitialMembers), c.options.NodeCount)
 	default:
 		listen = previous.Listen
 	}

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/priority"
 )
@@ -55,7 +57,7 @@ func serveNode() error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, config)
+	return node.Run(ctx, config, env.System)
 }
 
 func startChild(command *exec.Cmd) error {
@@ -70,7 +72,7 @@ func startChild(command *exec.Cmd) error {
 
 // childProcess is one run of a node.
 type childProcess struct {
-	command        *exec.Cmd
+	Process
 	exited         chan struct{}
 	exitError      error // valid after exited is closed
 	isExitExpected atomic.Bool
@@ -85,42 +87,60 @@ func (p *childProcess) hasExited() bool {
 	}
 }
 
-func (p *childProcess) getHandle() *process.Process {
-	return &process.Process{Pid: int32(p.command.Process.Pid)}
+func getHandle(p Process) *process.Process { return &process.Process{Pid: int32(p.GetID())} }
+
+// systemProcess is a Process of the operating system.
+type systemProcess struct{ *exec.Cmd }
+
+func (p systemProcess) Signal(signal os.Signal) error { return p.Process.Signal(signal) }
+func (p systemProcess) GetID() int                    { return p.Process.Pid }
+
+func (p systemProcess) SetPaused(isPaused bool) error {
+	if isPaused {
+		return getHandle(p).Suspend()
+	}
+	return getHandle(p).Resume()
 }
 
-func (n *Node) startProcess() error {
+func (n *Node) launchProcess() (Process, error) {
 	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if n.machine != nil {
+		config, err := node.LoadConfig(n.ConfigPath)
+		if err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
+		return n.machine.StartNode(config, log), nil
 	}
 	defer log.Close()
 	options := n.cluster.options
 	command := exec.Command(options.Executable, "node", "--config", n.ConfigPath)
-	command.Env = append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0", configVariable+"="+n.ConfigPath), options.Environment...)
+	command.Env = append(append(os.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0", configVariable+"="+n.ConfigPath),
+		options.Environment...)
 	command.Stdout, command.Stderr = log, log
 	if _, err := command.StdinPipe(); err != nil {
+		return nil, err
+	}
+	return systemProcess{command}, startChild(command)
+}
+
+func (n *Node) startProcess() error {
+	launched, err := n.launchProcess()
+	if err != nil {
 		return err
 	}
-	p := &childProcess{command: command, exited: make(chan struct{})}
-	started := make(chan error)
-	go n.superviseProcess(p, started)
-	if err := <-started; err != nil {
-		return err
-	}
-	n.process, n.isPaused = p, false
+	n.process, n.isPaused = &childProcess{Process: launched, exited: make(chan struct{})}, false
+	go n.superviseProcess(n.process)
 	return nil
 }
 
-func (n *Node) superviseProcess(p *childProcess, started chan<- error) {
-	err := startChild(p.command)
-	started <- err
-	if err != nil {
-		return
-	}
+func (n *Node) superviseProcess(p *childProcess) {
 	defer close(p.exited)
-	if p.exitError = p.command.Wait(); !p.isExitExpected.Load() {
-		n.cluster.recordFailure(fmt.Errorf("node %d exited by itself (%v). End of %s:\n%s", n.ID, p.command.ProcessState, n.LogPath, n.readLogTail()))
+	if p.exitError = p.Wait(); !p.isExitExpected.Load() {
+		cause := cmp.Or(p.exitError, errors.New("exit status 0"))
+		n.cluster.recordFailure(fmt.Errorf("node %d exited by itself (%w). End of %s:\n%s", n.ID, cause, n.LogPath, n.readLogTail()))
 	}
 }
 
@@ -136,11 +156,11 @@ func (n *Node) endProcess(signal os.Signal) error {
 		return nil
 	}
 	p.isExitExpected.Store(true)
-	_ = p.command.Process.Signal(signal) // fails if the process has exited
+	_ = p.Signal(signal) // fails if the process has exited
 	if n.isPaused && signal != os.Kill {
-		_ = p.getHandle().Resume()
+		_ = p.SetPaused(false)
 	}
-	defer time.AfterFunc(stopTimeout, func() { _ = p.command.Process.Kill() }).Stop()
+	defer time.AfterFunc(stopTimeout, func() { _ = p.Signal(os.Kill) }).Stop()
 	<-p.exited
 	n.process = nil
 	return p.exitError
@@ -201,7 +221,7 @@ func (n *Node) GetProcessID() int {
 	if n.checkRunning() != nil {
 		return 0
 	}
-	return n.process.command.Process.Pid
+	return n.process.GetID()
 }
 
 func (n *Node) checkRunning() error {
@@ -229,10 +249,8 @@ func (n *Node) setPaused(isPaused bool) error {
 	if err := n.checkRunning(); err != nil {
 		return err
 	}
-	if n.isPaused = isPaused; isPaused {
-		return n.process.getHandle().Suspend()
-	}
-	return n.process.getHandle().Resume()
+	n.isPaused = isPaused
+	return n.process.SetPaused(isPaused)
 }
 
 // ReloadSecrets gives the node a new certificate and the current contents of the cluster's
@@ -243,5 +261,5 @@ func (n *Node) ReloadSecrets() error {
 	if err := errors.Join(n.checkRunning(), n.exportSecrets()); err != nil {
 		return err
 	}
-	return n.process.command.Process.Signal(syscall.SIGHUP)
+	return n.process.Signal(syscall.SIGHUP)
 }

@@ -40,11 +40,11 @@ func (c *Cluster) ListDataNodes() (nodes []*Node) {
 // It calls each of edits for each stopped node.
 func (c *Cluster) RollBackDisks(edits ...func(*Node) error) error {
 	eraseRuntimeDirectory := func(n *Node) error { return os.RemoveAll(filepath.Join(n.Directory, runtimeDirectoryName)) }
-	return c.restartDataNodes(append(edits, (*Node).RestoreDisk, eraseRuntimeDirectory)...)
+	return c.RestartDataNodes(append(edits, (*Node).RestoreDisk, eraseRuntimeDirectory)...)
 }
 
-// restartDataNodes finishes each step on all nodes before it starts the next.
-func (c *Cluster) restartDataNodes(edits ...func(*Node) error) error {
+// RestartDataNodes kills all data nodes, calls each of edits for all of them in turn, and starts them.
+func (c *Cluster) RestartDataNodes(edits ...func(*Node) error) error {
 	for _, step := range append(append([]func(*Node) error{(*Node).Kill}, edits...), (*Node).Restart) {
 		for _, n := range c.ListDataNodes() {
 			if err := step(n); err != nil {
@@ -61,7 +61,7 @@ func (n *Node) EraseLedger() error {
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(config.GetLedgerDirectory())
+	return n.GetFS().RemoveAll(config.GetLedgerDirectory())
 }
 
 // CreateBackup does what korvel backup create does.
@@ -77,7 +77,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, directory string, edits ...
 	if err != nil {
 		return err
 	}
-	return c.restartDataNodes(append(edits, func(n *Node) error {
+	return c.RestartDataNodes(append(edits, func(n *Node) error {
 		config, err := node.LoadConfig(n.ConfigPath)
 		if err == nil {
 			_, err = cluster.RestoreNode(ctx, config.BuildClusterConfig(), source, cluster.RestoreOptions{

@@ -22,16 +22,15 @@ const (
 	maxPolledNodes = 5
 )
 
-// operationsClient ignores the environment's proxy settings.
-var operationsClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-
 // FetchEndpoint returns the body of an operations endpoint, such as "/metrics".
 func (n *Node) FetchEndpoint(ctx context.Context, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.OperationsAddress+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := operationsClient.Do(request)
+	// Unlike the default transport, this one ignores the environment's proxy settings.
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: n.cluster.getNetwork().DialContext}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

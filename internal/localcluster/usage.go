@@ -24,7 +24,7 @@ func (n *Node) GetUsage() (Usage, error) {
 	if n.checkRunning() != nil {
 		return Usage{}, nil
 	}
-	handle := n.process.getHandle()
+	handle := getHandle(n.process)
 	times, timesErr := handle.Times()
 	memory, memoryErr := handle.MemoryInfo()
 	if err := errors.Join(timesErr, memoryErr); err != nil {

@@ -75,6 +75,7 @@ type SignInConfig struct {
 	ClientID               string   `toml:"client_id"`
 	ClientSecret           string   `toml:"client_secret,omitempty"`
 	UserClaim              string   `toml:"user_claim,omitempty"`
+	SubjectClaim           string   `toml:"subject_claim,omitempty"`
 	Organization           string   `toml:"organization,omitempty"`
 	OrganizationClaim      string   `toml:"organization_claim,omitempty"`
 	RequiredACR            []string `toml:"required_acr,omitempty"`
@@ -94,6 +95,8 @@ type ServiceConfig struct {
 	MaxPushDelay   Duration `toml:"max_push_delay,omitempty"`
 	WakeWebhookURL string   `toml:"wake_webhook_url,omitempty"`
 	WakeInterval   Duration `toml:"wake_interval,omitempty"`
+	// MaxRepairedMembers is that of groupservice.Config.
+	MaxRepairedMembers int `toml:"max_repaired_members,omitempty"`
 }
 
 // StorageConfig holds the sizes of a data node's caches and logs.

@@ -36,7 +36,8 @@ func TestLoadConfigAcceptsWindowsTextAndRoundTrips(t *testing.T) {
 		t.Fatal(err)
 	}
 	directory := filepath.Dir(path)
-	if config.DataDirectory != filepath.Join(directory, "data") || config.SecretsDirectory != directory || config.Service.Retention.Duration != 48*time.Hour {
+	if config.DataDirectory != filepath.Join(directory, "data") || config.SecretsDirectory != directory ||
+		config.Service.Retention.Duration != 48*time.Hour {
 		t.Errorf("LoadConfig returned %+v", config)
 	}
 	if err := config.Save(path); err != nil {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Validate reports every missing or malformed key. The cluster checks the rest when it starts.
@@ -25,6 +27,9 @@ func (c *Config) Validate() error {
 		if _, err := strconv.ParseUint(port, 10, 16); err != nil && address != "" {
 			problems = append(problems, fmt.Errorf("%s is %q, expected HOST:PORT", key, address))
 		}
+	}
+	if limit := c.Quotas.LinksPerDay; limit != 0 && limit < korvelv1.MaxDevices {
+		problems = append(problems, fmt.Errorf("quotas.links_per_day is %d, expected at least %d", limit, korvelv1.MaxDevices))
 	}
 	require(c.NodeID != 0, "node_id")
 	require(c.GatewayOnly || c.DataDirectory != "", "data_directory")
@@ -55,7 +60,7 @@ func (c *Config) Validate() error {
 	if len(problems) > 0 {
 		return errors.Join(problems...)
 	}
-	if _, err := c.buildProviders(); err != nil {
+	if _, err := c.buildProviders(nil); err != nil {
 		return fmt.Errorf("sign_in: %w", err)
 	}
 	return nil

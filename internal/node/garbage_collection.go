@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -14,63 +13,68 @@ import (
 )
 
 const (
-	heapHeadroomBytes          = 256 << 20
-	minGCPercent, maxGCPercent = 100, 800
-	// gcPercentStep keeps changes rare, because SetGCPercent stops the world.
-	gcPercentStep = 25
-	// While a revocation lasts, a node allocates about reservedBytesPerRefresh for each sealed group that it leads.
+	minHeapGrowthBytes = 256 << 20
+	// A collection costs in proportion to the bytes with pointers, and most of a node's heap is cached records
+	// and rows. So the heap grows by growthPerScannedByte for each of the former, and at most doubles.
+	growthPerScannedByte = 4
+	maxGCPercent         = 800
+	// While a revocation lasts, a node allocates about gcHeadroomPerRefresh bytes for each sealed group that it leads.
 	// That includes the groups that it follows, and the other traffic.
-	reservedBytesPerRefresh = 512 << 10
-	// A reservation is limited to what the node's cores allocate in about a second.
-	maxReservedBytes, maxReservedBytesPerCore = 512 << 20, 64 << 20
+	gcHeadroomPerRefresh = 256 << 10
+	// gcHeadroom is limited to what the node's cores allocate in about a second.
+	maxGCHeadroom, maxGCHeadroomPerCore = 256 << 20, 64 << 20
 )
 
-// computeGCPercent returns the lowest step that lets liveBytes grow by heapHeadroomBytes, plus the percentage
-// that is reservedBytes, within the limits.
-func computeGCPercent(liveBytes, reservedBytes uint64) int {
+// computeGCPercent returns the percentage that lets liveBytes grow as usual, and by gcHeadroom bytes more.
+func computeGCPercent(liveBytes, scannedBytes, gcHeadroom uint64) int {
 	liveBytes = max(liveBytes, 1<<20)
-	stepCount := math.Ceil(100 * heapHeadroomBytes / float64(liveBytes) / gcPercentStep)
-	return min(max(int(stepCount)*gcPercentStep, minGCPercent)+int(100*reservedBytes/liveBytes), maxGCPercent)
+	growthBytes := max(minHeapGrowthBytes, min(growthPerScannedByte*scannedBytes, liveBytes))
+	return min(int((100*(growthBytes+gcHeadroom)+liveBytes-1)/liveBytes), maxGCPercent)
 }
 
-// heapTuner lets a small heap grow by heapHeadroomBytes between collections, which would otherwise run many
-// times a second. GOGC in the environment disables it. GOMEMLIMIT still applies.
+// heapTuner sets how far the heap grows between collections. See journal/server-memory.md.
+// GOGC in the environment disables it. GOMEMLIMIT still applies.
 type heapTuner struct {
 	mutex sync.Mutex
 	// percent is the latest argument of SetGCPercent.
 	percent int
-	// reservedBytes applies until the number of completed collections exceeds cycleCount.
-	reservedBytes, cycleCount uint64
+	// gcHeadroom and scannedBytes apply until the number of completed collections exceeds cycleCount.
+	gcHeadroom, scannedBytes, cycleCount uint64
 }
 
 // run follows the size of the live heap until ctx ends.
 func (t *heapTuner) run(ctx context.Context) {
 	for shard.SleepContext(ctx, 250*time.Millisecond) {
-		t.reserveForRefreshes(0)
+		t.addRefreshHeadroom(0)
 	}
 }
 
-// reserveForRefreshes postpones the next collection by what the refreshes of groupCount groups allocate. A
+// addRefreshHeadroom postpones the next collection by what the refreshes of groupCount groups allocate. A
 // collection during a large revocation saturates the node. See journal/revocation-latency.md.
-func (t *heapTuner) reserveForRefreshes(groupCount int) {
+func (t *heapTuner) addRefreshHeadroom(groupCount int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	t.updateReservation(groupCount, runtime.GOMAXPROCS(0), samples[1].Value.Uint64())
-	if percent := computeGCPercent(samples[0].Value.Uint64(), t.reservedBytes); percent != t.percent {
+	t.observeCycle(samples[1].Value.Uint64(), samples[2].Value.Uint64())
+	t.addGCHeadroom(groupCount, runtime.GOMAXPROCS(0))
+	if percent := computeGCPercent(samples[0].Value.Uint64(), t.scannedBytes, t.gcHeadroom); percent != t.percent {
 		t.percent = percent
 		debug.SetGCPercent(percent)
 	}
 }
 
-func (t *heapTuner) updateReservation(groupCount, coreCount int, cycleCount uint64) {
+// observeCycle keeps the first scannedBytes after a collection, because the metric then also counts garbage.
+func (t *heapTuner) observeCycle(cycleCount, scannedBytes uint64) {
 	if cycleCount != t.cycleCount {
-		t.reservedBytes, t.cycleCount = 0, cycleCount
+		t.gcHeadroom, t.scannedBytes, t.cycleCount = 0, scannedBytes, cycleCount
 	}
-	limitBytes := min(maxReservedBytes, maxReservedBytesPerCore*uint64(coreCount))
-	t.reservedBytes = min(t.reservedBytes+uint64(groupCount)*reservedBytesPerRefresh, limitBytes)
+}
+
+func (t *heapTuner) addGCHeadroom(groupCount, coreCount int) {
+	limitBytes := min(maxGCHeadroom, maxGCHeadroomPerCore*uint64(coreCount))
+	t.gcHeadroom = min(t.gcHeadroom+uint64(groupCount)*gcHeadroomPerRefresh, limitBytes)
 }

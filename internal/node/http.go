@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -23,7 +22,7 @@ func (n *node) startHTTPServer(key string, server *http.Server) error {
 	if server.Addr == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", server.Addr)
+	listener, err := n.environment.Listen(server.Addr)
 	if err != nil {
 		return fmt.Errorf("%s: %w", key, err)
 	}

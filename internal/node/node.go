@@ -11,10 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/signal"
 	"path/filepath"
-	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +21,7 @@ import (
 	"korvel.example/korvel/internal/account/accountservice"
 	"korvel.example/korvel/internal/admin"
 	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/gateway"
 	"korvel.example/korvel/internal/gateway/affinity"
 	"korvel.example/korvel/internal/group/groupservice"
@@ -46,6 +44,7 @@ const (
 // node is a running delivery node.
 type node struct {
 	config         *Config
+	environment    *env.Environment
 	logger         *slog.Logger
 	secrets        secretStore
 	signIn         signin.Providers
@@ -57,21 +56,26 @@ type node struct {
 	httpServers    []*http.Server
 	serveErrors    chan error
 	heapTuner      heapTuner
+	guards         *ledger.Guards
+	ledgers        *ledger.Store // nil on a gateway-only node
 }
 
-// Run runs a node until ctx ends or the node fails. It logs
-// JSON to standard error, and reloads certificates and keys on SIGHUP.
-func Run(ctx context.Context, config *Config) (err error) {
+// Run runs a node until ctx ends or the node fails. It logs JSON, and reloads certificates and keys
+// on request.
+func Run(ctx context.Context, config *Config, environment *env.Environment) (err error) {
 	reloads := make(chan os.Signal, 1)
-	signal.Notify(reloads, syscall.SIGHUP)
-	defer signal.Stop(reloads)
-	n := &node{config: config, accountMetrics: accountservice.NewMetrics(), serveErrors: make(chan error, 3)}
-	n.logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	stopReloads := environment.NotifyReloads(reloads)
+	defer stopReloads()
+	n := &node{
+		config: config, environment: environment, accountMetrics: accountservice.NewMetrics(),
+		serveErrors: make(chan error, 3),
+	}
+	n.logger = slog.New(slog.NewJSONHandler(environment.LogOutput, &slog.HandlerOptions{Level: config.LogLevel}))
 	n.webhook = wake.NewWebhook(config.Service.WakeWebhookURL, n.logger)
 	if err := n.secrets.reload(config); err != nil {
 		return err
 	}
-	if n.signIn, err = config.buildProviders(); err != nil {
+	if n.signIn, err = config.buildProviders(environment.HTTPClient); err != nil {
 		return err
 	}
 	stopTracing, err := n.startTracing()
@@ -79,25 +83,26 @@ func Run(ctx context.Context, config *Config) (err error) {
 		return err
 	}
 	defer stopTracing()
-	listener, err := net.Listen("tcp", n.config.Listen.Client)
+	listener, err := environment.Listen(n.config.Listen.Client)
 	if err != nil {
 		return fmt.Errorf("listen.client: %w", err)
 	}
 	defer listener.Close()
-	var ledgers *ledger.Store
+	n.guards = ledger.NewGuards(n.secrets.Load().keys.Sender.Seed())
 	if !config.GatewayOnly {
-		if ledgers, err = n.openLedgers(); err != nil {
+		if n.ledgers, err = n.openLedgers(); err != nil {
 			return fmt.Errorf("ledger_directory: %w", err)
 		}
-		defer ledgers.Close()
+		defer n.ledgers.Close()
 	}
 	if n.member, err = cluster.Start(n.buildClusterConfig()); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.shutDown()) }()
-	if ledgers != nil {
-		ledgers.Serve(n.member.Router())
+	if n.ledgers != nil {
+		n.ledgers.Serve(n.member.Router())
 	}
+	n.signIn.SetStore(accountservice.ProviderStore{Router: n.member.Router()})
 	if err := n.startServers(listener); err != nil {
 		return err
 	}
@@ -106,21 +111,12 @@ func Run(ctx context.Context, config *Config) (err error) {
 	return n.waitForExit(ctx, reloads)
 }
 
-// openLedgers replaces a damaged store by an empty one, which the shards' leaders then fill.
 func (n *node) openLedgers() (*ledger.Store, error) {
 	directory := n.config.GetLedgerDirectory()
 	if relative, err := filepath.Rel(n.config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
 		return nil, fmt.Errorf("%s is inside data_directory, where a restore would roll it back", directory)
 	}
-	store, err := ledger.OpenStore(directory, n.config.NodeID)
-	if !errors.Is(err, ledger.ErrDamaged) {
-		return store, err
-	}
-	n.logger.Error("quarantining a corrupt ledger", "error", err)
-	if err := ledger.QuarantineStore(directory); err != nil {
-		return nil, err
-	}
-	return ledger.OpenStore(directory, n.config.NodeID)
+	return ledger.OpenStore(n.environment.FS, directory, n.config.NodeID, n.logger)
 }
 
 func (n *node) waitForExit(ctx context.Context, reloads <-chan os.Signal) error {
@@ -151,20 +147,21 @@ func (n *node) reloadSecrets() {
 	n.logger.Info("secrets reloaded")
 }
 
-func (c *Config) buildProviders() (signin.Providers, error) {
+func (c *Config) buildProviders(client *http.Client) (signin.Providers, error) {
 	var additional []signin.Config
 	for _, provider := range c.AdditionalSignIn {
-		additional = append(additional, provider.buildVerifierConfig())
+		additional = append(additional, provider.buildVerifierConfig(client))
 	}
-	return signin.NewProviders(c.SignIn.buildVerifierConfig(), additional...)
+	return signin.NewProviders(c.SignIn.buildVerifierConfig(client), additional...)
 }
 
-func (c SignInConfig) buildVerifierConfig() signin.Config {
+func (c SignInConfig) buildVerifierConfig(client *http.Client) signin.Config {
 	return signin.Config{
 		IssuerURL: c.IssuerURL, ClientID: c.ClientID, UserClaim: c.UserClaim, RequiredACR: c.RequiredACR, MaxAge: c.MaxAge.Duration,
-		Organization: c.Organization, OrganizationClaim: c.OrganizationClaim,
+		Organization: c.Organization, OrganizationClaim: c.OrganizationClaim, HTTPClient: client, SubjectClaim: c.SubjectClaim,
 		ClientSecret: c.ClientSecret, ACRClaim: c.ACRClaim, BindingVersion: uint64(c.BindingVersion),
-		AdministratorClaim: c.AdministratorClaim, AdministratorValue: c.AdministratorValue, AllowDevelopmentIssuer: c.AllowDevelopmentIssuer,
+		AdministratorClaim: c.AdministratorClaim, AdministratorValue: c.AdministratorValue,
+		AllowDevelopmentIssuer: c.AllowDevelopmentIssuer,
 	}
 }
 
@@ -179,6 +176,7 @@ func convertMembers(members []Member) (converted []cluster.Member) {
 func (n *node) buildClusterConfig() cluster.Config {
 	config := n.config.BuildClusterConfig()
 	config.TLS, config.Services, config.Logger = n.secrets.newPeerTLSConfig(), n.buildServices(), n.logger
+	config.Environment = n.environment
 	return config
 }
 
@@ -212,25 +210,29 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 	}
 	groups := groupservice.Config{
-		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.reserveForRefreshes,
+		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
 		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
-		SegmentAge: n.config.Storage.SegmentAge.Duration,
-		Retention:  policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
+		SegmentAge: n.config.Storage.SegmentAge.Duration, MaxSealWait: 3 * policy.SiblingTimeout.Duration,
+		MaxRepairedMembers: policy.MaxRepairedMembers,
+		Retention:          policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
 	}
 	newAccountService, newGroupService := n.buildFactories(accounts, groups, publisher)
 	return map[shard.Kind]shard.ServiceFactory{
-		shard.KindAccount: ledger.WrapFactory(publisher.WrapFactory(affinity.WrapAccountFactory(newAccountService)), n.logger),
-		shard.KindGroup:   ledger.WrapFactory(publisher.WrapFactory(gateway.WrapGroupFactory(newGroupService)), n.logger),
+		shard.KindAccount: n.guards.WrapFactory(publisher.WrapFactory(affinity.WrapAccountFactory(newAccountService)), n.logger),
+		shard.KindGroup:   n.guards.WrapFactory(publisher.WrapFactory(gateway.WrapGroupFactory(newGroupService)), n.logger),
 	}
 }
 
 // buildFactories adds the wake hook to both services if a webhook is configured.
-func (n *node) buildFactories(accounts accountservice.Config, groups groupservice.Config, publisher *push.Publisher) (newAccountService, newGroupService shard.ServiceFactory) {
+func (n *node) buildFactories(
+	accounts accountservice.Config, groups groupservice.Config, publisher *push.Publisher,
+) (newAccountService, newGroupService shard.ServiceFactory) {
 	if n.config.Service.WakeWebhookURL == "" {
 		return accountservice.NewFactory(accounts), groupservice.NewFactory(groups)
 	}
 	hook := wake.NewHook(wake.Config{
-		PostWakes: n.webhook.PostWakes, ListConnectedDevices: publisher.ListConnectedDevices, Interval: n.config.Service.WakeInterval.Duration,
+		PostWakes: n.webhook.PostWakes, ListConnectedDevices: publisher.ListConnectedDevices,
+		Interval: n.config.Service.WakeInterval.Duration,
 	})
 	publishEvents := groups.Publish
 	groups.Publish = func(id shard.ID, events []*servicepb.GroupEvent) {
@@ -255,10 +257,10 @@ func (n *node) computeLimits() gateway.Limits {
 
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
-		Router: n.member.Router(), Link: n.member.GetLink(), Pacer: n.member.Pacer(),
-		IsIsolated: n.member.IsIsolated, IsSlow: n.member.IsSlowForClients, ExchangePushLag: n.member.ExchangePushLag,
-		IsPreempted: n.member.IsPreempted,
-		BuildHello:  n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: runtime.GOMAXPROCS(0),
+		Router: n.member.Router(), Link: n.member.GetLink(),
+		GetProcessorDelay: n.member.GetProcessorDelay,
+		IsIsolated:        n.member.IsIsolated, IsSlow: n.member.IsSlowForClients, ExchangePushLag: n.member.ExchangePushLag,
+		BuildHello: n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: n.environment.CountCores(),
 		Zone: n.member.GetZone(), ClientAddress: n.config.getClientAddress(), IsGatewayOnly: n.config.GatewayOnly,
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})
@@ -271,7 +273,9 @@ func (n *node) startServers(listener net.Listener) error {
 	go n.server.Serve()
 	console := admin.NewConsole(adminServer)
 	return errors.Join(
-		n.startHTTPServer("listen.web", &http.Server{Addr: n.config.Listen.Web, Handler: console, TLSConfig: n.secrets.newClientTLSConfig()}),
+		n.startHTTPServer("listen.web", &http.Server{
+			Addr: n.config.Listen.Web, Handler: console, TLSConfig: n.secrets.newClientTLSConfig(),
+		}),
 		n.startHTTPServer("listen.operations", &http.Server{Addr: n.config.Listen.Operations, Handler: n.buildOperationsHandler()}),
 	)
 }

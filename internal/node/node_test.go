@@ -57,7 +57,9 @@ func enrolUser(ctx context.Context, t *testing.T, f *fixture.Fixture, user strin
 }
 
 // exchangeMessagesDuring checks that no call fails during operate, and that each message arrives once.
-func exchangeMessagesDuring(ctx context.Context, t *testing.T, f *fixture.Fixture, operate func(*fixture.Device, deviceengine.GroupID)) {
+func exchangeMessagesDuring(
+	ctx context.Context, t *testing.T, f *fixture.Fixture, operate func(*fixture.Device, deviceengine.GroupID),
+) {
 	sender, receiver := enrolUser(ctx, t, f, "sender"), enrolUser(ctx, t, f, "receiver")
 	group, err := sender.CreateGroupWith(ctx, "receiver")
 	requireNoError(t, err)
@@ -149,7 +151,8 @@ func TestReloadRefusesKeysOfAnotherCluster(t *testing.T) {
 
 func TestHealthAndReflection(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
-	channel, err := grpc.NewClient("passthrough:///"+f.Cluster.ClientAddresses()[0], grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(f.Cluster.ClientTLSConfig())))
+	channel, err := grpc.NewClient("passthrough:///"+f.Cluster.ClientAddresses()[0], grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(f.Cluster.ClientTLSConfig())))
 	requireNoError(t, err)
 	defer channel.Close()
 	if health, err := healthpb.NewHealthClient(channel).Check(ctx, &healthpb.HealthCheckRequest{}); health.GetStatus() != healthpb.HealthCheckResponse_SERVING {

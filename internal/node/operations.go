@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -13,6 +14,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/release"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -27,7 +29,7 @@ func (n *node) buildOperationsHandler() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.buildRegistry(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if err := n.gateway.CheckReadiness(r.Context()); err != nil {
+		if err := n.checkReadiness(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -43,18 +45,29 @@ func (n *node) buildOperationsHandler() http.Handler {
 	return mux
 }
 
+func (n *node) checkReadiness(ctx context.Context) error {
+	if expiry := n.secrets.Load().getExpiry(); time.Now().After(expiry) {
+		return fmt.Errorf("a certificate of this node expired at %s", expiry.UTC().Format(time.RFC3339))
+	}
+	return n.gateway.CheckReadiness(ctx)
+}
+
 func (n *node) buildRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(n.gateway.ListCollectors()...)
+	registry.MustRegister(n.guards.ListCollectors()...)
+	if n.ledgers != nil {
+		registry.MustRegister(n.ledgers.ListCollectors()...)
+	}
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		n.member.Collector(), n.accountMetrics, n.webhook,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "korvel_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of the node's loaded certificates.",
-		}, func() float64 {
-			s := n.secrets.Load()
-			return float64(min(s.identity.Certificate.Leaf.NotAfter.Unix(), s.clientCertificate.Leaf.NotAfter.Unix()))
-		}),
+		}, func() float64 { return float64(n.secrets.Load().getExpiry().Unix()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "korvel_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": release.Version},
+		}, func() float64 { return 1 }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "korvel_issuer_key_rotations", Help: "Rotations of the credential issuer key that the node has loaded.",
 		}, func() float64 { return float64(len(n.secrets.Load().keys.RetiredIssuers)) }),
@@ -69,7 +82,7 @@ type healthServer struct {
 }
 
 func (s healthServer) Check(ctx context.Context, _ *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
-	if s.node.gateway.CheckReadiness(ctx) != nil {
+	if s.node.checkReadiness(ctx) != nil {
 		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_NOT_SERVING}, nil
 	}
 	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil

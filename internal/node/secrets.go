@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/group"
@@ -44,6 +45,11 @@ func loadSecrets(config *Config) (s *secrets, err error) {
 	return s, err
 }
 
+// getExpiry returns the earliest expiry of the certificates.
+func (s *secrets) getExpiry() time.Time {
+	return slices.MinFunc([]time.Time{s.identity.Certificate.Leaf.NotAfter, s.clientCertificate.Leaf.NotAfter}, time.Time.Compare)
+}
+
 // secretStore gives the node's components the most recently loaded secrets.
 type secretStore struct{ atomic.Pointer[secrets] }
 
@@ -57,7 +63,9 @@ func (s *secretStore) reload(config *Config) error {
 		if !next.keys.Sender.Equal(current.keys.Sender) {
 			return errors.New(pki.ServiceKeysFile + " belongs to another cluster: its sender key differs")
 		}
-		if !slices.ContainsFunc(current.keys.ListTrustedIssuers(), func(key ed25519.PublicKey) bool { return key.Equal(next.issuer.PublicKey()) }) {
+		if !slices.ContainsFunc(current.keys.ListTrustedIssuers(), func(key ed25519.PublicKey) bool {
+			return key.Equal(next.issuer.PublicKey())
+		}) {
 			return fmt.Errorf("%s skips a rotation: its issuer key was not trusted before", pki.ServiceKeysFile)
 		}
 	}

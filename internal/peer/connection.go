@@ -27,6 +27,8 @@ const (
 	pingTicks       = 1
 	timeoutTicks    = 12
 	idleTicks       = 240
+	// keepaliveInterval bounds the silence of a writer that waits for the node's link. A ping and its pong may both wait.
+	keepaliveInterval = 2 * monitorInterval
 	// maxDriftPerPong exceeds the amount by which two clocks diverge between pongs.
 	maxDriftPerPong = 10 * time.Millisecond
 )
@@ -52,6 +54,8 @@ type connection struct {
 	// writeGranted is signalled by grantWrite, which a traffic.Link calls.
 	writeGranted chan struct{}
 	grantWrite   func()
+	// requestedBytes is the size of the grant that the writer has yet to receive, or 0.
+	requestedBytes int
 
 	mutex             sync.Mutex
 	failure           error
@@ -155,7 +159,7 @@ func (c *connection) sendReply(callID uint64, payload []byte, err error) {
 		err = newSizeError(len(payload))
 	}
 	if err == nil {
-		c.enqueueResponse(frame{Message{Tag: c.transport.processor.GetState().Encode(), Payload: payload}, frameReply, callID})
+		c.enqueueResponse(frame{Message{Tag: uint64(c.transport.processor.GetDelay()), Payload: payload}, frameReply, callID})
 		return
 	}
 	remote, isRemote := errors.AsType[*RemoteError](err)
@@ -195,13 +199,9 @@ func (c *connection) writeWithinLink(socket *secureSocket, data []byte) error {
 		return socket.writeAll(data)
 	}
 	for len(data) > 0 {
-		size := min(len(data), c.transport.link.GetWriteSize())
-		if !c.transport.link.RequestWrite(queue, size, c.grantWrite) {
-			select {
-			case <-c.writeGranted:
-			case <-c.failed:
-				return net.ErrClosed
-			}
+		size, err := c.awaitWriteGrant(queue, len(data))
+		if err != nil {
+			return err
 		}
 		if err := socket.writeAll(data[:size]); err != nil {
 			return err
@@ -209,6 +209,27 @@ func (c *connection) writeWithinLink(socket *secureSocket, data []byte) error {
 		data = data[size:]
 	}
 	return nil
+}
+
+// awaitWriteGrant returns how many of byteCount bytes may be written. After keepaliveInterval a few may without a grant.
+// Otherwise the connection would time out on a full link, and its partly sent frames would be sent again.
+func (c *connection) awaitWriteGrant(queue traffic.Queue, byteCount int) (size int, _ error) {
+	if c.requestedBytes == 0 {
+		size = min(byteCount, c.transport.link.GetWriteSize())
+		if c.transport.link.RequestWrite(queue, size, c.grantWrite) {
+			return size, nil
+		}
+		c.requestedBytes = size
+	}
+	select {
+	case <-c.writeGranted:
+		size, c.requestedBytes = c.requestedBytes, 0
+	case <-time.After(keepaliveInterval):
+		size = frameHeaderBytes
+	case <-c.failed:
+		return 0, net.ErrClosed
+	}
+	return min(byteCount, size), nil
 }
 
 // getWriteDelay returns how long queued frames wait for others. Raft frames do
@@ -249,8 +270,8 @@ func (c *connection) readFrames(socket io.Reader) error {
 			f.Lane = c.lane
 			c.dispatchMessage(f.Message, f.callID)
 		case frameReply:
-			if c.path.processorState.Load() != f.Tag {
-				c.path.processorState.Store(f.Tag)
+			if c.path.processorDelay.Load() != f.Tag {
+				c.path.processorDelay.Store(f.Tag)
 			}
 			c.completeCall(f.callID, f.Payload, nil)
 		case frameError:

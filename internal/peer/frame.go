@@ -16,7 +16,7 @@ type frameType uint8
 
 const (
 	frameMessage frameType = iota + 1 // a request if callID is not zero
-	frameReply                        // Tag holds the sender's traffic.ProcessorState
+	frameReply                        // Tag holds the sender's processor delay
 	frameError                        // Method holds RemoteError.Code
 	frameNoHandler
 	framePing

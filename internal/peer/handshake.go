@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,11 +13,12 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/rawsocket"
+	"korvel.example/korvel/internal/release"
 	"korvel.example/korvel/internal/traffic"
 )
 
 const (
-	protocolVersion  = 2
+	protocolVersion  = 3
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
 	// maxWriteBytes bounds the plaintext that is encrypted for one system call.
@@ -34,16 +36,50 @@ type hello struct {
 	Time      time.Duration // traffic.ReadClock
 }
 
+var errIncompatiblePeer = errors.New("incompatible peer")
+
+// addressChoice selects the address of the next dial to one peer.
+type addressChoice struct {
+	announced    string
+	failureCount int
+}
+
 func (t *Transport) dialPeer(to destination) (*secureSocket, error) {
+	value, _ := t.addressChoices.LoadOrStore(to.node, addressChoice{})
+	choice := value.(addressChoice)
+	addresses := t.config.ListAddresses(to.node, choice.announced)
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("node %d has no known address", to.node)
+	}
+	socket, err := t.dialAddress(to, addresses[choice.failureCount%len(addresses)])
+	if err != nil && choice.announced != "" {
+		t.addressChoices.CompareAndSwap(to.node, choice, addressChoice{})
+	} else if err != nil {
+		t.addressChoices.CompareAndSwap(to.node, choice, addressChoice{failureCount: choice.failureCount + 1})
+	}
+	return socket, err
+}
+
+// logRefusal warns of a failed handshake that needs an operator.
+func (t *Transport) logRefusal(err error, attributes ...any) {
+	attributes = append(attributes, "error", err)
+	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError ||
+		errors.As(err, new(x509.CertificateInvalidError)) || errors.Is(err, errIncompatiblePeer) {
+		t.refusalLog.Do(func() { t.config.Logger.Warn("peer refused", attributes...) })
+	} else {
+		t.config.Logger.Debug("peer connection failed", attributes...)
+	}
+}
+
+func (t *Transport) dialAddress(to destination, address string) (*secureSocket, error) {
 	node := to.node
-	value, _ := t.announced.Load(node)
-	announced, _ := value.(string)
-	address := t.config.ResolveAddress(node, announced)
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, fmt.Errorf("no usable address: %w", err)
 	}
-	raw, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(t.ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+	defer cancel()
+	raw, err := t.config.Environment.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -77,10 +113,11 @@ func (t *Transport) exchangeHello(socket *secureSocket, lane Lane) (hello, error
 	case remote.Lane >= laneCount:
 		return remote, fmt.Errorf("peer chose the unknown lane %d", remote.Lane)
 	case local.ClusterID != 0 && remote.ClusterID != 0 && local.ClusterID != remote.ClusterID:
-		return remote, fmt.Errorf("peer belongs to cluster %x, expected %x", remote.ClusterID, local.ClusterID)
+		return remote, fmt.Errorf("%w: it belongs to cluster %x, expected %x",
+			errIncompatiblePeer, remote.ClusterID, local.ClusterID)
 	}
 	keepOpen()
-	t.announced.Store(remote.NodeID, strings.TrimRight(string(remote.Address[:]), "\x00"))
+	t.addressChoices.Store(remote.NodeID, addressChoice{announced: strings.TrimRight(string(remote.Address[:]), "\x00")})
 	return remote, nil
 }
 
@@ -101,7 +138,8 @@ func (s *secureSocket) exchangeVersionedHello(local hello) (remote hello, err er
 		return remote, err
 	}
 	if version != protocolVersion {
-		return remote, fmt.Errorf("peer protocol version is %d, expected %d", version, protocolVersion)
+		return remote, fmt.Errorf("%w: it runs a release with protocol version %d, and this node release %s with version %d",
+			errIncompatiblePeer, version, release.Version, protocolVersion)
 	}
 	err = binary.Read(s, binary.LittleEndian, &remote)
 	s.clockOffset = remote.Time - traffic.ReadClock()

@@ -21,6 +21,7 @@ func (t *Transport) IsIsolated() bool {
 		case c.failure != nil:
 		case c.hasReceived.Load() || c.heardTickCount > 0:
 			heard[c.node] = true
+		case c.lane == LaneBulk: // A gateway dials all others at once when homes change, and nothing waits for that.
 		case c.silentTickCount >= unheardTicks || !c.isEstablished.Load():
 			silent[c.node] = true
 		}

@@ -8,7 +8,7 @@ import (
 func TestOnlySilenceOfMostPeersIsIsolation(t *testing.T) {
 	transport := &Transport{outbound: map[destination]*connection{}}
 	connect := func(node NodeID, lane Lane, isAnswering bool) *connection {
-		c := newConnection(&path{transport: transport, node: node}, LaneControl)
+		c := newConnection(&path{transport: transport, node: node}, lane)
 		c.isEstablished.Store(true)
 		for range unheardTicks {
 			c.hasSent = true
@@ -24,6 +24,9 @@ func TestOnlySilenceOfMostPeersIsIsolation(t *testing.T) {
 			t.Errorf("IsIsolated is %t when %s", !expected, state)
 		}
 	}
+	connect(4, LaneBulk, false).isEstablished.Store(false)
+	connect(5, LaneBulk, false).isEstablished.Store(false)
+	expectIsolation("only bulk connections are being opened", false)
 	connect(2, LaneRequest, false)
 	expectIsolation("one peer is silent", false)
 	connect(3, LaneRequest, false)

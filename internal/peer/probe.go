@@ -34,8 +34,8 @@ type path struct {
 	transport         *Transport
 	node              NodeID
 	pendingProbeCount atomic.Int32
-	// processorState is the encoded traffic.ProcessorState of the peer's latest reply.
-	processorState atomic.Uint64
+	// processorDelay is the traffic.ProcessorMeter.GetDelay in the peer's latest reply.
+	processorDelay atomic.Uint64
 
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
@@ -46,17 +46,22 @@ type path struct {
 func (p *path) sendProbe(link *traffic.Link, probe traffic.Probe) {
 	p.pendingProbeCount.Add(1)
 	p.transport.Call(p.node, LaneControl, Message{Method: methodProbe}, func(payload []byte, err error) {
-		p.pendingProbeCount.Add(-1)
 		var reply probeReply
 		if err == nil {
 			_, err = binary.Decode(payload, binary.LittleEndian, &reply)
 		}
 		if err != nil {
-			if link != nil {
-				go link.DiscardProbe(probe) // Call may have failed on the goroutine of RequestWrite
-			}
+			// A killed peer refuses at once. Until selectReferences has dropped it, it would otherwise get every probe
+			// and acknowledge any number of bytes.
+			time.AfterFunc(monitorInterval, func() {
+				p.pendingProbeCount.Add(-1)
+				if link != nil {
+					link.DiscardProbe(probe)
+				}
+			})
 			return
 		}
+		p.pendingProbeCount.Add(-1)
 		delay := p.recordReply(probe, reply)
 		if link != nil {
 			link.AcknowledgeProbe(probe, delay)
@@ -70,32 +75,12 @@ func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Du
 	defer p.mutex.Unlock()
 	p.lastReply = reply
 	delay = p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
-	processorDelay := p.transport.processor.GetState().Delay + p.getProcessorState().Delay
+	processorDelay := p.transport.processor.GetDelay() + time.Duration(p.processorDelay.Load())
 	return max(0, delay-processorWaitCount*processorDelay)
-}
-
-func (p *path) getProcessorState() traffic.ProcessorState {
-	return traffic.DecodeProcessorState(p.processorState.Load())
 }
 
 // GetProcessorMeter returns the meter of this node.
 func (t *Transport) GetProcessorMeter() *traffic.ProcessorMeter { return &t.processor }
-
-// RecordPreemptiveRequest is called when the node sends or serves a request of a traffic.WithPreemption context.
-func (t *Transport) RecordPreemptiveRequest() {
-	t.processor.RecordPreemptiveRequest()
-	t.link.RecordPreemptiveRequest()
-}
-
-// GetProcessorState returns what the peer node reported in its latest reply, or zero.
-func (t *Transport) GetProcessorState(node NodeID) traffic.ProcessorState {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	if p := t.paths[node]; p != nil {
-		return p.getProcessorState()
-	}
-	return traffic.ProcessorState{}
-}
 
 func (t *Transport) handleProbe(_ NodeID, _ Message, reply ReplyFunc) {
 	state := probeReply{traffic.ReadClock(), time.Duration(t.pushLag.Load())}
@@ -122,15 +107,19 @@ func (t *Transport) probeOwnLink(probe traffic.Probe) {
 }
 
 // selectReferences draws the reference peers from those that the control lane hears, and measures their
-// paths, so that the delay of an empty queue is known before the link fills.
+// paths, so that the delay of an empty queue is known before the link fills. If all are silent, the node's own link
+// may be the cause, so they remain references until their connections time out.
 func (t *Transport) selectReferences(connections []*connection) {
+	candidates := slices.DeleteFunc(connections, func(c *connection) bool {
+		return c.lane != LaneControl || !c.isOutbound()
+	})
+	if slices.ContainsFunc(candidates, (*connection).isHeard) {
+		candidates = slices.DeleteFunc(candidates, func(c *connection) bool { return !c.isHeard() })
+	}
 	var references []*path
-	for _, index := range rand.Perm(len(connections)) {
-		c := connections[index]
-		if len(references) < maxReferencePeers && c.lane == LaneControl && c.isOutbound() && c.isHeard() {
-			references = append(references, c.path)
-			c.path.sendProbe(nil, traffic.Probe{SendTime: traffic.ReadClock()})
-		}
+	for _, index := range rand.Perm(len(candidates))[:min(len(candidates), maxReferencePeers)] {
+		references = append(references, candidates[index].path)
+		candidates[index].path.sendProbe(nil, traffic.Probe{SendTime: traffic.ReadClock()})
 	}
 	t.references.Store(&references)
 }

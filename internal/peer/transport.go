@@ -9,6 +9,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,6 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/traffic"
 )
@@ -78,10 +82,12 @@ type Config struct {
 	AdvertiseAddress string
 	// TLS serves both directions. Client certificates are always required.
 	TLS *tls.Config
-	// ResolveAddress returns the address at which this node dials a peer, or "".
+	// ListAddresses returns the addresses at which this node dials a peer. Each failure moves on to the next.
 	// announced is the peer's AdvertiseAddress if it is known and has not failed.
-	ResolveAddress func(node NodeID, announced string) string
-	Logger         *slog.Logger
+	ListAddresses func(node NodeID, announced string) []string
+	Logger        *slog.Logger
+	// Environment defaults to env.System.
+	Environment *env.Environment
 }
 
 type destination struct {
@@ -96,7 +102,8 @@ type Transport struct {
 	cancel         context.CancelFunc
 	goroutines     sync.WaitGroup
 	handlers       sync.Map // Method to Handler
-	announced      sync.Map // NodeID to address
+	addressChoices sync.Map // NodeID to addressChoice
+	refusalLog     rate.Sometimes
 	clusterID      atomic.Uint64
 	writeCount     atomic.Uint64
 	sentBytes      atomic.Uint64
@@ -118,6 +125,7 @@ type Transport struct {
 // NewTransport returns a transport that can send at once, and that accepts
 // connections after StartAccepting.
 func NewTransport(config Config) *Transport {
+	config.Environment = cmp.Or(config.Environment, env.System)
 	config.TLS = config.TLS.Clone()
 	config.TLS.MinVersion = tls.VersionTLS13
 	config.TLS.DynamicRecordSizingDisabled = true
@@ -126,12 +134,13 @@ func NewTransport(config Config) *Transport {
 		config.TLS.ClientAuth = tls.RequireAndVerifyClientCert
 	}
 	t := &Transport{config: config, outbound: map[destination]*connection{}, connections: map[*connection]struct{}{}}
+	t.refusalLog.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.paths, t.link = map[NodeID]*path{}, traffic.NewLink(traffic.KindNodeLink, t.probeOwnLink)
 	t.references.Store(new([]*path))
 	t.RegisterHandler(methodProbe, t.handleProbe)
 	t.goroutines.Go(t.monitorConnections)
-	t.goroutines.Go(func() { t.processor.Run(t.ctx) })
+	t.goroutines.Go(func() { t.processor.Run(t.ctx, config.Environment.Yield) })
 	return t
 }
 
@@ -261,7 +270,7 @@ func (t *Transport) serveOutbound(to destination, c *connection) {
 	}
 	socket, err := t.dialPeer(to)
 	if err != nil {
-		t.announced.Delete(to.node)
+		t.logRefusal(err, "node", to.node)
 		c.fail(err)
 		time.Sleep(redialDelay)
 		unregister()
@@ -275,7 +284,7 @@ func (t *Transport) serveInbound(raw net.Conn) {
 	socket := newSecureSocket(raw, t.config.TLS, tls.Server)
 	remote, err := t.exchangeHello(socket, LaneControl)
 	if err != nil {
-		t.config.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr(), "error", err)
+		t.logRefusal(err, "address", raw.RemoteAddr())
 		return
 	}
 	t.mutex.Lock()
@@ -314,7 +323,7 @@ func (t *Transport) monitorConnections() {
 			c.checkLiveness()
 		}
 		t.selectReferences(connections)
-		t.pacer.AdjustPeriod(monitorInterval, activeCount)
+		t.pacer.AdjustPeriod(monitorInterval, activeCount, t.config.Environment.CountCores())
 	}
 }
 

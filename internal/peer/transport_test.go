@@ -27,9 +27,9 @@ type testPair struct {
 func startPair(t *testing.T, clientTLS *tls.Config) testPair {
 	listener, logger := peertest.Listen(t), slog.New(slog.DiscardHandler)
 	p := testPair{proxy: peertest.NewProxy(t, listener.Addr().String)}
-	p.client = NewTransport(Config{NodeID: 1, TLS: clientTLS, Logger: logger, ResolveAddress: func(NodeID, string) string { return p.proxy.Address }})
-	useAnnounced := func(_ NodeID, announced string) string { return announced }
-	p.server = NewTransport(Config{NodeID: 2, TLS: newClusterTLS(), Logger: logger, ResolveAddress: useAnnounced})
+	p.client = NewTransport(Config{NodeID: 1, TLS: clientTLS, Logger: logger, ListAddresses: func(NodeID, string) []string { return []string{p.proxy.Address} }})
+	useAnnounced := func(_ NodeID, announced string) []string { return []string{announced} }
+	p.server = NewTransport(Config{NodeID: 2, TLS: newClusterTLS(), Logger: logger, ListAddresses: useAnnounced})
 	p.server.RegisterHandler(methodEcho, func(_ NodeID, message Message, reply ReplyFunc) { reply(message.Payload, nil) })
 	p.server.StartAccepting(listener)
 	t.Cleanup(p.client.Close)
@@ -67,7 +67,8 @@ func TestCallsMatchRepliesAndMessagesKeepOrder(t *testing.T) {
 	var expectedTag uint64
 	for done, expected := range calls {
 		if result, tag := <-done, <-tags; result.err != nil || !bytes.Equal(result.payload, expected) || tag != expectedTag {
-			t.Fatalf("got %d bytes, error %v and tag %d, expected %d bytes and tag %d", len(result.payload), result.err, tag, len(expected), expectedTag)
+			t.Fatalf("got %d bytes, error %v and tag %d, expected %d bytes and tag %d",
+				len(result.payload), result.err, tag, len(expected), expectedTag)
 		}
 		expectedTag++
 	}

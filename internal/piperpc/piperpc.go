@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/rpc"
-	"os"
 	"os/exec"
 )
 
@@ -28,12 +27,12 @@ func StartServer(command *exec.Cmd, startCommand func(*exec.Cmd) error) (*rpc.Cl
 	return rpc.NewClient(pipePair{output, input}), nil
 }
 
-// ServeRequests calls the methods of receiver until requests ends, and replies on standard output.
-func ServeRequests(receiver any, requests io.Reader) error {
+// ServeRequests calls the methods of receiver until requests ends.
+func ServeRequests(receiver any, requests io.Reader, replies io.WriteCloser) error {
 	server := rpc.NewServer()
 	err := server.Register(receiver)
 	if err == nil {
-		server.ServeConn(pipePair{requests, os.Stdout})
+		server.ServeConn(pipePair{requests, replies})
 	}
 	return err
 }

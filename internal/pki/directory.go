@@ -39,7 +39,8 @@ func (d Directory) installAuthority(current *Authority, previous []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := WriteSecretFile(d.joinPath(TrustFile), slices.Concat(previous, current.EncodeCertificate(), next.EncodeCertificate())); err != nil {
+	certificates := slices.Concat(previous, current.EncodeCertificate(), next.EncodeCertificate())
+	if err := WriteSecretFile(d.joinPath(TrustFile), certificates); err != nil {
 		return err
 	}
 	if err := current.Save(d.joinPath(AuthorityFile)); err != nil {

@@ -71,7 +71,9 @@ func LoadServiceKeys(path string) (*ServiceKeys, error) {
 		return nil, err
 	}
 	k := &ServiceKeys{}
-	privateKeys := map[string]*ed25519.PrivateKey{blockSenderKey: &k.Sender, blockIssuerKey: &k.Issuer, blockNextIssuerKey: &k.NextIssuer}
+	privateKeys := map[string]*ed25519.PrivateKey{
+		blockSenderKey: &k.Sender, blockIssuerKey: &k.Issuer, blockNextIssuerKey: &k.NextIssuer,
+	}
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
 		switch {
 		case len(block.Bytes) != ed25519.SeedSize:

@@ -2,6 +2,7 @@
 package profile
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -45,9 +46,15 @@ func Load(path string) (p Profile, err error) {
 		return p, err
 	}
 	defer file.Close()
-	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	var consumed bytes.Buffer
+	decoder := json.NewDecoder(io.TeeReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), &consumed))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&p); err != nil && !errors.Is(err, io.EOF) {
+	err = decoder.Decode(&p)
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		line := 1 + bytes.Count(consumed.Next(int(syntaxError.Offset)-1), []byte("\n"))
+		return p, fmt.Errorf("profile %s: line %d is not valid JSON: %w", path, line, err)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
 		return p, fmt.Errorf("profile %s: %w", path, err)
 	}
 	if len(p.Addresses) == 0 {

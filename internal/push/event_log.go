@@ -13,12 +13,12 @@ import (
 const (
 	maxSegmentEvents = 1024
 	maxSegmentBytes  = 256 << 10
-	// A replica keeps up to 4 MiB of bodies and 8 MiB of headers. At the peak rate of a shard these
-	// last about 5 s and 2 minutes.
-	bodySegmentCount = 16
+	// A replica keeps up to 8 MiB of bodies and 8 MiB of headers. At 2,500 records a second these
+	// last longer than maxBodyAge, and about 50 s.
+	bodySegmentCount = 32
 	maxHeaderBytes   = 8 << 20
-	// entryOverheadBytes is charged for each event in addition to its header.
-	entryOverheadBytes = 96
+	// entryOverheadBytes is the size of a logEntry.
+	entryOverheadBytes = 32
 )
 
 // Topic identifies a group or an account. A collision only sends a gateway events that it ignores.
@@ -90,7 +90,7 @@ type eventLog struct {
 
 func (l *eventLog) appendEvent(event logEvent) {
 	if len(l.segments) == 0 || l.segments[len(l.segments)-1].isFull() {
-		l.startSegment()
+		l.startSegment(event.appendTime)
 	}
 	s, hash := l.segments[len(l.segments)-1], xxhash.Sum64(event.header)+xxhash.Sum64(event.body)
 	s.headers, s.bodies = append(s.headers, event.header...), append(s.bodies, event.body...)
@@ -101,16 +101,19 @@ func (l *eventLog) appendEvent(event logEvent) {
 	l.endPosition, l.lastHash = l.endPosition+1, hash
 }
 
-// startSegment allocates a little more than the previous segment needed. Growing the slices instead would
-// allocate five times their size.
-func (l *eventLog) startSegment() {
+// startSegment drops the bodies that are too many or too old to be sent. It allocates a little more than the
+// previous segment needed. Growing the slices instead would allocate five times their size.
+func (l *eventLog) startSegment(now time.Duration) {
 	next, count := &segment{firstPosition: l.endPosition}, len(l.segments)
-	if count >= bodySegmentCount {
-		oldest := l.segments[count-bodySegmentCount]
-		if cap(oldest.bodies) <= 2*maxSegmentBytes {
-			next.bodies = oldest.bodies[:0]
+	for index := max(0, count-bodySegmentCount); index < count; index++ {
+		old := l.segments[index]
+		if index > count-bodySegmentCount && now-old.entries[len(old.entries)-1].appendTime <= maxBodyAge {
+			break
 		}
-		oldest.bodies = nil
+		if old.bodies != nil && cap(old.bodies) <= 2*maxSegmentBytes {
+			next.bodies = old.bodies[:0]
+		}
+		old.bodies = nil
 	}
 	if count > 0 {
 		previous := l.segments[count-1]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"testing"
+	"time"
 )
 
 func buildEvent(number uint64) logEvent {
@@ -25,13 +26,28 @@ func TestLogDropsBodiesAndThenEvents(t *testing.T) {
 	for position, event := range log.scanEvents(log.firstPosition) {
 		expected := buildEvent(expectedPosition)
 		hasBody := len(event.body) > 0 || bodyBytes > 0
-		if position != expectedPosition || !bytes.Equal(event.header, expected.header) || hasBody && !bytes.Equal(event.body, expected.body) {
+		if position != expectedPosition || !bytes.Equal(event.header, expected.header) ||
+			hasBody && !bytes.Equal(event.body, expected.body) {
 			t.Fatalf("the event at %d is %v, expected %v at %d", position, event, expected, expectedPosition)
 		}
 		expectedPosition, bodyBytes = position+1, bodyBytes+len(event.body)
 	}
-	if log.hasPosition(eventCount/2) || expectedPosition != eventCount || bodyBytes < 2<<20 || bodyBytes > 4<<20 {
+	if log.hasPosition(eventCount/2) || expectedPosition != eventCount || bodyBytes < 4<<20 || bodyBytes > 8<<20 {
 		t.Errorf("the log has events [%d, %d) with %d bytes of bodies", log.firstPosition, expectedPosition, bodyBytes)
+	}
+}
+
+func TestLogKeepsOnlyTheBodiesThatCanBeSent(t *testing.T) {
+	const eventCount, interval = 1000, maxBodyAge / 100
+	var log eventLog
+	for number := range time.Duration(eventCount) {
+		log.appendEvent(logEvent{body: make([]byte, maxSegmentBytes/20), appendTime: number * interval})
+	}
+	for position, event := range log.scanEvents(0) {
+		age, hasBody := time.Duration(eventCount-1-position)*interval, event.body != nil
+		if age <= maxBodyAge && !hasBody || age > 2*maxBodyAge && hasBody {
+			t.Fatalf("the event of age %v has %d bytes of body", age, len(event.body))
+		}
 	}
 }
 

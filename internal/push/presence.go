@@ -3,8 +3,6 @@ package push
 import (
 	"context"
 	"crypto/ed25519"
-	"math/rand/v2"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -19,14 +17,12 @@ const (
 	presenceTimeout = time.Second
 	// reopenTimeout is the time in which the gateways open their streams at a new leader.
 	reopenTimeout = 4 * ReadTimeout
-	// memberPushTimeout is how long PushToOneMember waits for one gateway.
-	memberPushTimeout = 200 * time.Millisecond
 )
 
 func (s *service) listFollowingNodes(key []byte) (nodes []shard.NodeID) {
 	topic := ComputeTopic(key)
 	for _, candidate := range s.streams {
-		if candidate.isFollowing(topic) && !slices.Contains(nodes, candidate.node) {
+		if candidate.topics.hasTopic(topic) && !slices.Contains(nodes, candidate.node) {
 			nodes = append(nodes, candidate.node)
 		}
 	}
@@ -89,24 +85,4 @@ func (p *Publisher) queryGateways(
 	}
 	calls.Wait()
 	return keysOfUser, isComplete
-}
-
-// PushToOneMember pushes push.Update to one connected device of a member of its group, after the
-// records that the device lacks. It returns that member, or "" if no eligible one is available. The
-// push may be lost. This node must lead the group shard id.
-func (p *Publisher) PushToOneMember(ctx context.Context, id shard.ID, push *servicepb.MemberPushRequest) string {
-	s := p.lockService(id)
-	nodes := s.listFollowingNodes(push.Update.GroupId)
-	s.mutex.Unlock()
-	rand.Shuffle(len(nodes), reflect.Swapper(nodes))
-	request := wirefield.EncodeMessage(push)
-	for _, node := range nodes {
-		callContext, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Revocation), memberPushTimeout)
-		user, err := s.router.CallNode(callContext, node, servicepb.NodeMethodPushToMember, request)
-		cancel()
-		if err == nil && len(user) > 0 {
-			return string(user)
-		}
-	}
-	return ""
 }

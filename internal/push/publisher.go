@@ -26,6 +26,8 @@ const maxAbridgedBytes = 512 << 10
 // Publisher holds the streams of a node's replicas. The zero value is ready for use.
 type Publisher struct {
 	services sync.Map // shard.ID to *service
+	// overdueCounts maps a shard.NodeID to the *atomic.Int64 of pushThroughGateway.
+	overdueCounts sync.Map
 }
 
 // WrapFactory returns a factory whose services also serve streams.

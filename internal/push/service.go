@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
@@ -18,8 +20,8 @@ const (
 	ReadTimeout = 500 * time.Millisecond
 	// streamTimeout is how long a leader keeps a stream that is not read.
 	streamTimeout = 10 * time.Second
-	// maxReadBytes, plus one event, bounds the bytes in flight from one shard to one gateway.
-	maxReadBytes = 256 << 10
+	// MaxReadBytes, plus one event, bounds the bytes in flight from one shard to one gateway.
+	MaxReadBytes = 256 << 10
 	// A gateway that lags by maxBodyAge has probably lost its sessions. It reads the records that it still needs.
 	maxBodyAge = 3 * time.Second
 )
@@ -37,17 +39,18 @@ type service struct {
 	encoder eventEncoder
 	streams []*stream
 	// leaderTime is when the present leadership began, or zero.
-	leaderTime     time.Time
-	responseBuffer []byte
+	leaderTime time.Time
+	// selectedEvents is reused by answerRead.
+	selectedEvents []logEvent
 }
 
 // stream is one gateway's subscription during one leadership.
 type stream struct {
 	node shard.NodeID
 	id   uint64
-	// topics holds the followed topics. Those whose value is true get no bodies.
-	topics        map[Topic]bool
-	requestNumber uint64
+	// topics holds the followed topics. Those that are also in headerOnlyTopics get no bodies.
+	topics, headerOnlyTopics topicSet
+	requestNumber            uint64
 	// minPosition is that of the latest FollowResponse. A read that starts below it is not held.
 	minPosition uint64
 	expiry      *time.Timer
@@ -58,21 +61,14 @@ type stream struct {
 	readTimer                  *time.Timer
 }
 
-func (s *stream) isFollowing(topic Topic) bool {
-	_, found := s.topics[topic]
-	return found
-}
-
 func (s *stream) omitBodies(headerOnlyTopics, completeTopics []Topic) {
 	for _, topic := range headerOnlyTopics {
-		if s.isFollowing(topic) {
-			s.topics[topic] = true
+		if s.topics.hasTopic(topic) {
+			s.headerOnlyTopics.addTopic(topic)
 		}
 	}
 	for _, topic := range completeTopics {
-		if s.topics[topic] {
-			s.topics[topic] = false
-		}
+		s.headerOnlyTopics.removeTopic(topic)
 	}
 }
 
@@ -127,9 +123,9 @@ func (s *service) findStream(id uint64) *stream {
 func (s *service) openStream(
 	leadership context.Context, node shard.NodeID, request *servicepb.OpenStreamRequest,
 ) *servicepb.OpenStreamResponse {
-	opened := &stream{node: node, id: request.StreamId, topics: make(map[Topic]bool, len(request.Topics))}
+	opened := &stream{node: node, id: request.StreamId}
 	for _, topic := range request.Topics {
-		opened.topics[topic] = false
+		opened.topics.addTopic(topic)
 	}
 	opened.omitBodies(request.HeaderOnlyTopics, nil)
 	s.mutex.Lock()
@@ -212,24 +208,32 @@ func (s *service) answerRead(target *stream, isExpired bool) {
 		target.sendReply(encodeClosure())
 		return
 	}
-	events, now := s.responseBuffer[:0], traffic.ReadClock()
+	events, byteCount, now := s.selectedEvents, 0, traffic.ReadClock()
 	for position, event := range s.log.scanEvents(target.scanPosition) {
-		if len(events) >= maxReadBytes {
+		if byteCount >= MaxReadBytes {
 			break
 		}
-		isHeaderOnly, isFollowed := target.topics[event.topic]
-		if isFollowed && !isHeaderOnly && now-event.appendTime <= maxBodyAge {
-			events = wirefield.AppendMessage(events, fieldEvents, event.header, event.body)
-		} else if isFollowed || event.isBroadcast {
-			events = wirefield.AppendMessage(events, fieldEvents, event.header, nil)
-		}
 		target.scanPosition = position + 1
+		isFollowed := target.topics.hasTopic(event.topic)
+		if !isFollowed && !event.isBroadcast {
+			continue
+		} else if !isFollowed || target.headerOnlyTopics.hasTopic(event.topic) || now-event.appendTime > maxBodyAge {
+			event.body = nil
+		}
+		events = append(events, event)
+		byteCount += protowire.SizeTag(fieldEvents) + protowire.SizeBytes(len(event.header)+len(event.body))
 	}
-	s.responseBuffer = events
 	if len(events) > 0 || isExpired || target.readPosition < target.minPosition {
 		response := servicepb.ReadStreamResponse{Position: target.scanPosition, Cursor: s.log.getCursor(target.scanPosition)}
-		target.sendReply(slices.Concat(wirefield.EncodeMessage(&response), events))
+		encoded := make([]byte, response.SizeVT(), response.SizeVT()+byteCount)
+		_, _ = response.MarshalToSizedBufferVT(encoded) // The generated encoders never fail.
+		for _, event := range events {
+			encoded = wirefield.AppendMessage(encoded, fieldEvents, event.header, event.body)
+		}
+		target.sendReply(encoded)
 	}
+	clear(events)
+	s.selectedEvents = events[:0]
 }
 
 type followReply = func(*servicepb.FollowResponse, error)
@@ -264,12 +268,11 @@ func (s *service) changeTopics(request *servicepb.FollowRequest) *stream {
 	}
 	target.requestNumber = request.RequestNumber
 	for _, topic := range request.UnfollowedTopics {
-		delete(target.topics, topic)
+		target.topics.removeTopic(topic)
+		target.headerOnlyTopics.removeTopic(topic)
 	}
 	for _, topic := range followed {
-		if !target.isFollowing(topic) {
-			target.topics[topic] = false
-		}
+		target.topics.addTopic(topic)
 	}
 	return target
 }

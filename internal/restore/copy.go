@@ -29,42 +29,82 @@ func listNodeSources(cluster Cluster) (sources []ledger.Source) {
 // CopyLedgers adds the nodes' new entries to destination. If it returns nil, destination has every entry
 // that was acknowledged before the call.
 func CopyLedgers(ctx context.Context, cluster Cluster, destination *ledger.Store) error {
-	sources := listNodeSources(cluster)
-	return visitShards(cluster.Router().Layout().ListShards(shard.KindAccount, shard.KindGroup), func(id shard.ID) error {
+	return copyShards(ctx, cluster, destination, func(shard.ID, shard.NodeID) {})
+}
+
+// copyShards is CopyLedgers. It also calls visitVoter for each shard whose history continues that of destination.
+func copyShards(
+	ctx context.Context, cluster Cluster, destination *ledger.Store, visitVoter func(shard.ID, shard.NodeID),
+) error {
+	sources, router := listNodeSources(cluster), cluster.Router()
+	err := visitShards(router.Layout().ListShards(shard.KindAccount, shard.KindGroup), func(id shard.ID) error {
 		copies := ledger.FindCopies(ctx, id, sources)
+		if err := copies.CheckContinuation(ctx, router, destination); err != nil {
+			return err
+		}
+		for _, voter := range copies.GetNewestHead().GetVoterNodeIds() {
+			defer visitVoter(id, shard.NodeID(voter))
+		}
 		if err := copies.UpdateStore(ctx, destination); err != nil || copies.HasMajority() {
 			return err
 		}
 		return errors.New("a majority of the copies is unreachable")
 	})
+	if err == nil {
+		ledger.ReportCurrentCopy(ctx, sources)
+	}
+	return err
 }
 
 // FollowLedgers long-polls every voter of every shard until ctx ends, so an unresponsive node delays no entry.
 // It also calls CopyLedgers periodically, which finds the voters, and passes each result to reportResult.
-func FollowLedgers(ctx context.Context, cluster Cluster, destination *ledger.Store, reportResult func(error)) {
+// connect calls its argument with a new connection. A restore creates a cluster that refuses the earlier ones.
+func FollowLedgers[C Cluster](
+	ctx context.Context, connect func(context.Context, func(C) error) error, destination *ledger.Store,
+	reportResult func(error),
+) {
+	copyOnce := func(cluster C) error { return CopyLedgers(ctx, cluster, destination) }
+	// The long polls of a connection continue until another one has done better.
+	needsReconnection := func(err error) bool {
+		hasFailed := err != nil
+		if hasFailed {
+			err = connect(ctx, copyOnce)
+		}
+		if ctx.Err() == nil {
+			reportResult(err)
+		}
+		return hasFailed && err == nil
+	}
+	for ctx.Err() == nil {
+		err := connect(ctx, func(cluster C) error {
+			followCluster(ctx, cluster, destination, needsReconnection)
+			return nil
+		})
+		if err != nil && ctx.Err() == nil {
+			reportResult(err)
+			shard.SleepContext(ctx, copyInterval)
+		}
+	}
+}
+
+// followCluster returns when ctx ends, or when isFinal returns true for a result of CopyLedgers.
+func followCluster(ctx context.Context, cluster Cluster, destination *ledger.Store, isFinal func(error) bool) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var activePolls sync.Map
 	startPoll := func(id shard.ID, node shard.NodeID) {
 		key := [2]uint64{uint64(id), uint64(node)}
 		if _, isActive := activePolls.LoadOrStore(key, nil); !isActive {
 			polls.Go(func() {
 				defer activePolls.Delete(key)
-				// CopyLedgers reports the failures that leave the copy behind.
+				// copyShards reports the failures that leave the copy behind.
 				_ = destination.FollowSource(ctx, id, ledger.NodeSource{Router: cluster.Router(), NodeID: node})
 			})
 		}
 	}
-	for isActive := true; isActive; isActive = shard.SleepContext(ctx, copyInterval) {
-		err := CopyLedgers(ctx, cluster, destination)
-		for _, id := range cluster.Router().Layout().ListShards(shard.KindAccount, shard.KindGroup) {
-			head := ledger.FindCopies(ctx, id, []ledger.Source{destination}).GetNewestHead()
-			for _, voter := range head.GetVoterNodeIds() {
-				startPoll(id, shard.NodeID(voter))
-			}
-		}
-		if ctx.Err() == nil {
-			reportResult(err)
-		}
+	for isActive := true; isActive && !isFinal(copyShards(ctx, cluster, destination, startPoll)); {
+		isActive = shard.SleepContext(ctx, copyInterval)
 	}
 }

@@ -9,9 +9,12 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-const doubtOldData = "the restored data is from before the shard had a ledger"
+const (
+	doubtOldData    = "the restored data is from before the shard had a ledger"
+	doubtDivergence = "the shard has written entries since its rollback, and a copy has others"
+)
 
-// replayLedgers advances no shard until all are replayed, so a run that fails for want of a copy can be
+// replayLedgers advances no shard until all are replayed, so a run that fails because a copy is missing can be
 // repeated with one.
 func (r *resumption) replayLedgers(ctx context.Context) error {
 	ids := r.listRolledBack(shard.KindAccount, shard.KindGroup)
@@ -19,7 +22,9 @@ func (r *resumption) replayLedgers(ctx context.Context) error {
 		return err
 	}
 	return visitShards(ids, func(id shard.ID) error {
-		advance := &ledgerpb.Advance{Incarnation: r.incarnation, FollowsLoss: r.rolledBack[id].hasLostLedger}
+		advance := &ledgerpb.Advance{
+			Incarnation: r.incarnation, FollowsLoss: r.rolledBack[id].hasLostLedger, VerifiedPosition: r.rolledBack[id].verifiedPosition,
+		}
 		_, err := r.controlLedger(ctx, id, &ledgerpb.Command{Body: &ledgerpb.Command_Advance{Advance: advance}})
 		return err
 	})
@@ -32,6 +37,10 @@ func (r *resumption) replayLedger(ctx context.Context, id shard.ID) error {
 	if predatesLedger && r.Policy == RequireMajority {
 		return fmt.Errorf("%w: %s", ErrUnverifiedLedger, doubtOldData)
 	}
+	hasDiverged := r.hasLostHistory && !copies.PreferLongest(ctx, target.state)
+	if hasDiverged && r.Policy != RevokeAllDevices {
+		return fmt.Errorf("%w: %s", ErrUnverifiedLedger, doubtDivergence)
+	}
 	entryCount, isComplete, err := r.replayEntries(ctx, id, copies)
 	if err != nil {
 		return err
@@ -40,7 +49,11 @@ func (r *resumption) replayLedger(ctx context.Context, id shard.ID) error {
 	switch {
 	case !isComplete || target.state.HasLostEntries:
 		doubt = "no copy has all the entries that follow the restored data"
+	case hasDiverged:
+		doubt = doubtDivergence
 	case r.Policy == TrustNewestCopy:
+	case r.hasLostHistory:
+		doubt = "the ledgers were rolled back with the data; if the right volumes still exist, start the nodes on them instead"
 	case copies.GetNewestHead() == nil:
 		doubt = "no copy was found"
 	case !copies.HasMajority():
@@ -59,6 +72,9 @@ func (r *resumption) replayLedger(ctx context.Context, id shard.ID) error {
 		r.printProgress("%s: recent removals of members may be lost, because %s", id, doubt)
 	}
 	target.hasLostLedger = doubt != ""
+	if doubt == "" && r.Policy != TrustNewestCopy {
+		target.verifiedPosition = copies.GetNewestHead().GetPosition()
+	}
 	return nil
 }
 

@@ -71,11 +71,15 @@ type resumption struct {
 	mutex sync.Mutex
 	// rolledBack has the shards that are fenced.
 	rolledBack map[shard.ID]*rolledBackShard
+	// hasLostHistory means that a receipt has shown the ledgers of the nodes to be rolled back too.
+	hasLostHistory bool
 }
 
 type rolledBackShard struct {
 	state         *ledgerpb.State
 	hasLostLedger bool
+	// verifiedPosition is as in ledgerpb.Advance.
+	verifiedPosition uint64
 }
 
 // Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
@@ -94,7 +98,7 @@ func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation 
 		return 0, nil
 	}
 	for _, step := range []func(context.Context) error{
-		r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
+		r.printCopyAges, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
 		r.rebuildIndexes, r.restoreAccounts, r.liftFences,
 	} {
 		if err := step(ctx); err != nil {
@@ -152,16 +156,18 @@ func (r *resumption) findRolledBackShards(ctx context.Context) error {
 			status, err := r.controlLedger(ctx, id, command)
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(status.GetState().GetPosition()))
+			position := max(status.GetState().GetPosition(), status.GetState().GetLostPosition())
+			r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(position))
 			if cause := shard.RollbackCause(status.GetRollbackCause()); cause != "" {
 				r.rolledBack[id] = &rolledBackShard{state: status.State}
+				r.hasLostHistory = r.hasLostHistory || cause == shard.CauseLostHistory
 				isManualCopy = isManualCopy || cause == shard.CauseBehindLedger || cause == shard.CauseMissingLedger
 			}
 			return err
 		})
 	}
 	// A data directory holds many shards, and one that lost less than a second may not have noticed.
-	if err := inspect(&ledgerpb.Command{}); err != nil || !isManualCopy && !r.IncludesAllShards {
+	if err := inspect(&ledgerpb.Command{}); err != nil || !isManualCopy && !r.hasLostHistory && !r.IncludesAllShards {
 		return err
 	}
 	return inspect(&ledgerpb.Command{Body: &ledgerpb.Command_Fence{Fence: string(shard.CauseOperator)}})

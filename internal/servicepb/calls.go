@@ -4,6 +4,7 @@ package servicepb
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
@@ -32,10 +33,15 @@ const (
 	MethodListGroups
 	MethodReadRecords
 	MethodReportGateway
+	MethodOffer
+	MethodReportUnattended
 
 	// FirstServiceMethod is the lowest value for a method that a service defines for itself.
 	FirstServiceMethod shard.Method = 32
 )
+
+// MaxOfferInterval is the longest time between two Offer calls for a stale leaf.
+const MaxOfferInterval = 8 * time.Second
 
 // The typed form of each method.
 var (
@@ -49,8 +55,10 @@ var (
 	PrepareJoins      = NewStub[PrepareJoinRequest, PrepareJoinResponse](MethodPrepareJoin).WithClass(traffic.Revocation)
 	Expedite          = NewStub[ExpediteRequest, ExpediteResponse](MethodExpedite).WithClass(traffic.Revocation)
 	ReportMemberships = NewStub[MembershipReports, Empty](MethodReportMemberships).WithClass(traffic.Revocation)
+	ReportUnattended  = NewStub[UnattendedGroups, Empty](MethodReportUnattended).WithClass(traffic.Revocation)
 
 	// Served by group shards.
+	Offer        = NewStub[OfferRequest, Empty](MethodOffer).WithClass(traffic.Revocation)
 	ResolveJoins = NewStub[ResolveJoinRequest, MembershipReports](MethodResolveJoin).WithClass(traffic.Revocation)
 	Seal         = NewStub[SealRequest, Empty](MethodSeal).WithClass(traffic.Revocation)
 	Evict        = NewStub[EvictRequest, Empty](MethodEvict).WithClass(traffic.Revocation)
@@ -70,7 +78,9 @@ type Stub[In, Out any, InPointer Message[In], OutPointer Message[Out]] struct {
 }
 
 // NewStub returns the Stub of method.
-func NewStub[In, Out any, InPointer Message[In], OutPointer Message[Out]](method shard.Method) Stub[In, Out, InPointer, OutPointer] {
+func NewStub[In, Out any, InPointer Message[In], OutPointer Message[Out]](
+	method shard.Method,
+) Stub[In, Out, InPointer, OutPointer] {
 	return Stub[In, Out, InPointer, OutPointer]{Method: method}
 }
 
@@ -86,7 +96,9 @@ func (s Stub[In, Out, InPointer, OutPointer]) Call(ctx context.Context, router s
 }
 
 // CallAsync is the callback form of Call. callback must not block.
-func (s Stub[In, Out, InPointer, OutPointer]) CallAsync(ctx context.Context, router shard.Router, id shard.ID, input *In, callback func(*Out, error)) {
+func (s Stub[In, Out, InPointer, OutPointer]) CallAsync(
+	ctx context.Context, router shard.Router, id shard.ID, input *In, callback func(*Out, error),
+) {
 	payload, err := InPointer(input).MarshalVT()
 	if err != nil {
 		callback(nil, err)
@@ -124,8 +136,13 @@ func (Stub[In, Out, InPointer, OutPointer]) Serve(request shard.Request, handle 
 }
 
 // ServeInGoroutine decodes request and replies with the result of handle, which may block.
-func (s Stub[In, Out, InPointer, OutPointer]) ServeInGoroutine(request shard.Request, handle func(ctx context.Context, input *In) (*Out, error)) {
-	go s.Serve(request, func(input *In, reply func(*Out, error)) { reply(handle(request.Context, input)) })
+func (s Stub[In, Out, InPointer, OutPointer]) ServeInGoroutine(
+	request shard.Request, handle func(ctx context.Context, input *In) (*Out, error),
+) {
+	go func() {
+		shard.GrowStack(0)
+		s.Serve(request, func(input *In, reply func(*Out, error)) { reply(handle(request.Context, input)) })
+	}()
 }
 
 // LocateAccount returns the shard that holds the account of user.
@@ -144,6 +161,7 @@ const (
 	NodeMethodListConnectedDevices
 	NodeMethodPushToMember
 	NodeMethodRetainUsers
+	NodeMethodGetMetrics
 )
 
 // RequestLeaseRenewal asks the gateway on node to renew its lease of the account shard id

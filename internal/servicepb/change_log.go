@@ -17,8 +17,7 @@ var (
 	CountChanges = NewStub[ChangeQuery, ChangeCount](FirstServiceMethod + 24)
 	// ListChanges returns up to MaxChangesPerPage changes after the cursor, and no next_cursor.
 	ListChanges = NewStub[ChangeQuery, korvelv1.ListMembershipChangesResponse](FirstServiceMethod + 25)
-	UndoChanges = NewStub[ChangeQuery, korvelv1.UndoMembershipChangesResponse](FirstServiceMethod + 26).
-			WithClass(traffic.Revocation)
+	UndoChanges = NewStub[ChangeQuery, UndoResult](FirstServiceMethod + 26).WithClass(traffic.Revocation)
 )
 
 // BuildChangeCursor returns the cursor that continues a list after change.

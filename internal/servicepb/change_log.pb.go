@@ -288,6 +288,59 @@ func (x *ChangeCount) GetCount() uint32 {
 	return 0
 }
 
+// UndoResult lists the users whom an undo has removed from one group, and those whom it lets rejoin.
+type UndoResult struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RemovedUsers    []string               `protobuf:"bytes,1,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	ReinstatedUsers []string               `protobuf:"bytes,2,rep,name=reinstated_users,json=reinstatedUsers,proto3" json:"reinstated_users,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UndoResult) Reset() {
+	*x = UndoResult{}
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoResult) ProtoMessage() {}
+
+func (x *UndoResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoResult.ProtoReflect.Descriptor instead.
+func (*UndoResult) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UndoResult) GetRemovedUsers() []string {
+	if x != nil {
+		return x.RemovedUsers
+	}
+	return nil
+}
+
+func (x *UndoResult) GetReinstatedUsers() []string {
+	if x != nil {
+		return x.ReinstatedUsers
+	}
+	return nil
+}
+
 var File_internal_servicepb_change_log_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_change_log_proto_rawDesc = "" +
@@ -313,7 +366,11 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12;\n" +
 	"\x04undo\x18\x06 \x01(\v2'.korvel.v1.UndoMembershipChangesRequestR\x04undo\"#\n" +
 	"\vChangeCount\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05countB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
+	"\x05count\x18\x01 \x01(\rR\x05count\"\\\n" +
+	"\n" +
+	"UndoResult\x12#\n" +
+	"\rremoved_users\x18\x01 \x03(\tR\fremovedUsers\x12)\n" +
+	"\x10reinstated_users\x18\x02 \x03(\tR\x0freinstatedUsersB*Z(korvel.example/korvel/internal/servicepbb\x06proto3"
 
 var (
 	file_internal_servicepb_change_log_proto_rawDescOnce sync.Once
@@ -327,17 +384,18 @@ func file_internal_servicepb_change_log_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_change_log_proto_rawDescData
 }
 
-var file_internal_servicepb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_servicepb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_servicepb_change_log_proto_goTypes = []any{
 	(*Actor)(nil),                           // 0: korvel.service.Actor
 	(*ChangeLogEntry)(nil),                  // 1: korvel.service.ChangeLogEntry
 	(*ChangeQuery)(nil),                     // 2: korvel.service.ChangeQuery
 	(*ChangeCount)(nil),                     // 3: korvel.service.ChangeCount
-	(*v1.UndoMembershipChangesRequest)(nil), // 4: korvel.v1.UndoMembershipChangesRequest
+	(*UndoResult)(nil),                      // 4: korvel.service.UndoResult
+	(*v1.UndoMembershipChangesRequest)(nil), // 5: korvel.v1.UndoMembershipChangesRequest
 }
 var file_internal_servicepb_change_log_proto_depIdxs = []int32{
 	0, // 0: korvel.service.ChangeLogEntry.actor:type_name -> korvel.service.Actor
-	4, // 1: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
+	5, // 1: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -356,7 +414,7 @@ func file_internal_servicepb_change_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_change_log_proto_rawDesc), len(file_internal_servicepb_change_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,10 @@ type Binding struct {
 	// The provider's binding_version, from 1.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The user's name at the latest sign-in.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// With a subject_claim other than sub: a digest of the issuer and that claim's name. While it is
+	// unchanged, so are the subjects.
+	ScopeDigest   []byte `protobuf:"bytes,4,opt,name=scope_digest,json=scopeDigest,proto3" json:"scope_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +89,13 @@ func (x *Binding) GetName() string {
 	return ""
 }
 
+func (x *Binding) GetScopeDigest() []byte {
+	if x != nil {
+		return x.ScopeDigest
+	}
+	return nil
+}
+
 // VerifiedSignIn is what a verified ID token states.
 type VerifiedSignIn struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -95,8 +105,10 @@ type VerifiedSignIn struct {
 	IsFromFirstProvider bool `protobuf:"varint,3,opt,name=is_from_first_provider,json=isFromFirstProvider,proto3" json:"is_from_first_provider,omitempty"`
 	// The name is the subject, so the provider never gives it to another user.
 	IsNamePermanent bool `protobuf:"varint,4,opt,name=is_name_permanent,json=isNamePermanent,proto3" json:"is_name_permanent,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With a subject_claim other than sub: the subject digest that sub gives.
+	StandardSubjectDigest []byte `protobuf:"bytes,5,opt,name=standard_subject_digest,json=standardSubjectDigest,proto3" json:"standard_subject_digest,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *VerifiedSignIn) Reset() {
@@ -157,15 +169,22 @@ func (x *VerifiedSignIn) GetIsNamePermanent() bool {
 	return false
 }
 
+func (x *VerifiedSignIn) GetStandardSubjectDigest() []byte {
+	if x != nil {
+		return x.StandardSubjectDigest
+	}
+	return nil
+}
+
 // LookupRequest asks one account shard either for user, or for the accounts with a spelling of name or
-// with subject_digest.
+// with one of subject_digests.
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	SubjectDigest []byte                 `protobuf:"bytes,3,opt,name=subject_digest,json=subjectDigest,proto3" json:"subject_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	User           string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	SubjectDigests [][]byte               `protobuf:"bytes,3,rep,name=subject_digests,json=subjectDigests,proto3" json:"subject_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -212,9 +231,9 @@ func (x *LookupRequest) GetName() string {
 	return ""
 }
 
-func (x *LookupRequest) GetSubjectDigest() []byte {
+func (x *LookupRequest) GetSubjectDigests() [][]byte {
 	if x != nil {
-		return x.SubjectDigest
+		return x.SubjectDigests
 	}
 	return nil
 }
@@ -341,6 +360,59 @@ func (x *DirectoryEntry) GetIsNameReassigned() bool {
 	return false
 }
 
+// ProviderKeys is what package signin saves of one sign-in provider.
+type ProviderKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IssuerUrl     string                 `protobuf:"bytes,1,opt,name=issuer_url,json=issuerUrl,proto3" json:"issuer_url,omitempty"`
+	Encoded       []byte                 `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProviderKeys) Reset() {
+	*x = ProviderKeys{}
+	mi := &file_internal_servicepb_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProviderKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProviderKeys) ProtoMessage() {}
+
+func (x *ProviderKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProviderKeys.ProtoReflect.Descriptor instead.
+func (*ProviderKeys) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProviderKeys) GetIssuerUrl() string {
+	if x != nil {
+		return x.IssuerUrl
+	}
+	return ""
+}
+
+func (x *ProviderKeys) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
 // UserQuery and AuditQuery confine an administrator's request to one organization.
 type UserQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -352,7 +424,7 @@ type UserQuery struct {
 
 func (x *UserQuery) Reset() {
 	*x = UserQuery{}
-	mi := &file_internal_servicepb_directory_proto_msgTypes[5]
+	mi := &file_internal_servicepb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +436,7 @@ func (x *UserQuery) String() string {
 func (*UserQuery) ProtoMessage() {}
 
 func (x *UserQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_directory_proto_msgTypes[5]
+	mi := &file_internal_servicepb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +449,7 @@ func (x *UserQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserQuery.ProtoReflect.Descriptor instead.
 func (*UserQuery) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_servicepb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UserQuery) GetOrganization() string {
@@ -404,7 +476,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_servicepb_directory_proto_msgTypes[6]
+	mi := &file_internal_servicepb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +488,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_directory_proto_msgTypes[6]
+	mi := &file_internal_servicepb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +501,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_servicepb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditQuery) GetOrganization() string {
@@ -450,20 +522,22 @@ var File_internal_servicepb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_directory_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/servicepb/directory.proto\x12\x0ekorvel.service\x1a\x1bproto/korvel/v1/admin.proto\"^\n" +
+	"\"internal/servicepb/directory.proto\x12\x0ekorvel.service\x1a\x1bproto/korvel/v1/admin.proto\"\x81\x01\n" +
 	"\aBinding\x12%\n" +
 	"\x0esubject_digest\x18\x01 \x01(\fR\rsubjectDigest\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\xc8\x01\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
+	"\fscope_digest\x18\x04 \x01(\fR\vscopeDigest\"\x80\x02\n" +
 	"\x0eVerifiedSignIn\x121\n" +
 	"\abinding\x18\x01 \x01(\v2\x17.korvel.service.BindingR\abinding\x12\"\n" +
 	"\forganization\x18\x02 \x01(\tR\forganization\x123\n" +
 	"\x16is_from_first_provider\x18\x03 \x01(\bR\x13isFromFirstProvider\x12*\n" +
-	"\x11is_name_permanent\x18\x04 \x01(\bR\x0fisNamePermanent\"^\n" +
+	"\x11is_name_permanent\x18\x04 \x01(\bR\x0fisNamePermanent\x126\n" +
+	"\x17standard_subject_digest\x18\x05 \x01(\fR\x15standardSubjectDigest\"`\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0esubject_digest\x18\x03 \x01(\fR\rsubjectDigest\"J\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
+	"\x0fsubject_digests\x18\x03 \x03(\fR\x0esubjectDigests\"J\n" +
 	"\x0eLookupResponse\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.korvel.service.DirectoryEntryR\aentries\"\xd0\x01\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
@@ -471,7 +545,11 @@ const file_internal_servicepb_directory_proto_rawDesc = "" +
 	"\forganization\x18\x02 \x01(\tR\forganization\x121\n" +
 	"\abinding\x18\x03 \x01(\v2\x17.korvel.service.BindingR\abinding\x12%\n" +
 	"\x0eis_deactivated\x18\x04 \x01(\bR\risDeactivated\x12,\n" +
-	"\x12is_name_reassigned\x18\x05 \x01(\bR\x10isNameReassigned\"f\n" +
+	"\x12is_name_reassigned\x18\x05 \x01(\bR\x10isNameReassigned\"G\n" +
+	"\fProviderKeys\x12\x1d\n" +
+	"\n" +
+	"issuer_url\x18\x01 \x01(\tR\tissuerUrl\x12\x18\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"f\n" +
 	"\tUserQuery\x12\"\n" +
 	"\forganization\x18\x01 \x01(\tR\forganization\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.korvel.v1.FindUsersRequestR\arequest\"j\n" +
@@ -492,24 +570,25 @@ func file_internal_servicepb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_directory_proto_rawDescData
 }
 
-var file_internal_servicepb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_servicepb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_servicepb_directory_proto_goTypes = []any{
 	(*Binding)(nil),                // 0: korvel.service.Binding
 	(*VerifiedSignIn)(nil),         // 1: korvel.service.VerifiedSignIn
 	(*LookupRequest)(nil),          // 2: korvel.service.LookupRequest
 	(*LookupResponse)(nil),         // 3: korvel.service.LookupResponse
 	(*DirectoryEntry)(nil),         // 4: korvel.service.DirectoryEntry
-	(*UserQuery)(nil),              // 5: korvel.service.UserQuery
-	(*AuditQuery)(nil),             // 6: korvel.service.AuditQuery
-	(*v1.FindUsersRequest)(nil),    // 7: korvel.v1.FindUsersRequest
-	(*v1.ReadAuditLogRequest)(nil), // 8: korvel.v1.ReadAuditLogRequest
+	(*ProviderKeys)(nil),           // 5: korvel.service.ProviderKeys
+	(*UserQuery)(nil),              // 6: korvel.service.UserQuery
+	(*AuditQuery)(nil),             // 7: korvel.service.AuditQuery
+	(*v1.FindUsersRequest)(nil),    // 8: korvel.v1.FindUsersRequest
+	(*v1.ReadAuditLogRequest)(nil), // 9: korvel.v1.ReadAuditLogRequest
 }
 var file_internal_servicepb_directory_proto_depIdxs = []int32{
 	0, // 0: korvel.service.VerifiedSignIn.binding:type_name -> korvel.service.Binding
 	4, // 1: korvel.service.LookupResponse.entries:type_name -> korvel.service.DirectoryEntry
 	0, // 2: korvel.service.DirectoryEntry.binding:type_name -> korvel.service.Binding
-	7, // 3: korvel.service.UserQuery.request:type_name -> korvel.v1.FindUsersRequest
-	8, // 4: korvel.service.AuditQuery.request:type_name -> korvel.v1.ReadAuditLogRequest
+	8, // 3: korvel.service.UserQuery.request:type_name -> korvel.v1.FindUsersRequest
+	9, // 4: korvel.service.AuditQuery.request:type_name -> korvel.v1.ReadAuditLogRequest
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -528,7 +607,7 @@ func file_internal_servicepb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_directory_proto_rawDesc), len(file_internal_servicepb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

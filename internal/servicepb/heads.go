@@ -50,14 +50,12 @@ func NewGroupHeadsRequest(topics []GroupTopic) *HeadsRequest {
 	return r
 }
 
-// CountTopics returns the number of groups or accounts. r may be nil.
-func (r *HeadsRequest) CountTopics() int { return max(len(r.GetKnownSequences()), len(r.GetUsers())) }
-
 // ListGroupTopics reverses NewGroupHeadsRequest.
 func (r *HeadsRequest) ListGroupTopics() ([]GroupTopic, error) {
 	count := len(r.KnownSequences)
 	if len(r.GroupIds) != count*korvelv1.GroupIDBytes || len(r.UserNumbers) != count {
-		return nil, fmt.Errorf("HeadsRequest has %d known_sequences, %d user_numbers and %d bytes of group_ids", count, len(r.UserNumbers), len(r.GroupIds))
+		return nil, fmt.Errorf("HeadsRequest has %d known_sequences, %d user_numbers and %d bytes of group_ids",
+			count, len(r.UserNumbers), len(r.GroupIds))
 	}
 	topics := make([]GroupTopic, count)
 	for index, userNumber := range r.UserNumbers {

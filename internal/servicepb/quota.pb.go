@@ -27,8 +27,10 @@ type Quota struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	BytesPerDay       uint64                 `protobuf:"varint,1,opt,name=bytes_per_day,json=bytesPerDay,proto3" json:"bytes_per_day,omitempty"`
 	MembershipsPerDay uint64                 `protobuf:"varint,2,opt,name=memberships_per_day,json=membershipsPerDay,proto3" json:"memberships_per_day,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in a default quota.
+	LinksPerDay   uint64 `protobuf:"varint,80,opt,name=links_per_day,json=linksPerDay,proto3" json:"links_per_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -75,6 +77,13 @@ func (x *Quota) GetMembershipsPerDay() uint64 {
 	return 0
 }
 
+func (x *Quota) GetLinksPerDay() uint64 {
+	if x != nil {
+		return x.LinksPerDay
+	}
+	return 0
+}
+
 // ChargeRequest charges either bytes or memberships to the account of user.
 type ChargeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -85,8 +94,10 @@ type ChargeRequest struct {
 	// Charged in full or refused. A request that repeats a recent charge_id is free.
 	MembershipCount uint64 `protobuf:"varint,4,opt,name=membership_count,json=membershipCount,proto3" json:"membership_count,omitempty"`
 	ChargeId        []byte `protobuf:"bytes,5,opt,name=charge_id,json=chargeId,proto3" json:"charge_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The present or former members who get a new leaf. Charged together with membership_count.
+	ReplacementCount uint64 `protobuf:"varint,6,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChargeRequest) Reset() {
@@ -152,6 +163,13 @@ func (x *ChargeRequest) GetChargeId() []byte {
 		return x.ChargeId
 	}
 	return nil
+}
+
+func (x *ChargeRequest) GetReplacementCount() uint64 {
+	if x != nil {
+		return x.ReplacementCount
+	}
+	return 0
 }
 
 type ChargeResponse struct {
@@ -403,10 +421,11 @@ var File_internal_servicepb_quota_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/servicepb/quota.proto\x12\x0ekorvel.service\x1a\x1bproto/korvel/v1/error.proto\"[\n" +
+	"\x1einternal/servicepb/quota.proto\x12\x0ekorvel.service\x1a\x1bproto/korvel/v1/error.proto\"\x7f\n" +
 	"\x05Quota\x12\"\n" +
 	"\rbytes_per_day\x18\x01 \x01(\x04R\vbytesPerDay\x12.\n" +
-	"\x13memberships_per_day\x18\x02 \x01(\x04R\x11membershipsPerDay\"\xa9\x01\n" +
+	"\x13memberships_per_day\x18\x02 \x01(\x04R\x11membershipsPerDay\x12\"\n" +
+	"\rlinks_per_day\x18P \x01(\x04R\vlinksPerDay\"\xd6\x01\n" +
 	"\rChargeRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -414,7 +433,8 @@ const file_internal_servicepb_quota_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x12)\n" +
 	"\x10membership_count\x18\x04 \x01(\x04R\x0fmembershipCount\x12\x1b\n" +
-	"\tcharge_id\x18\x05 \x01(\fR\bchargeId\"\x99\x01\n" +
+	"\tcharge_id\x18\x05 \x01(\fR\bchargeId\x12+\n" +
+	"\x11replacement_count\x18\x06 \x01(\x04R\x10replacementCount\"\x99\x01\n" +
 	"\x0eChargeResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12,\n" +
 	"\x12charged_byte_count\x18\x02 \x01(\x04R\x10chargedByteCount\x121\n" +

@@ -27,6 +27,7 @@ func (m *Quota) CloneVT() *Quota {
 	r := new(Quota)
 	r.BytesPerDay = m.BytesPerDay
 	r.MembershipsPerDay = m.MembershipsPerDay
+	r.LinksPerDay = m.LinksPerDay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -46,6 +47,7 @@ func (m *ChargeRequest) CloneVT() *ChargeRequest {
 	r.User = m.User
 	r.ByteCount = m.ByteCount
 	r.MembershipCount = m.MembershipCount
+	r.ReplacementCount = m.ReplacementCount
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -195,6 +197,13 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinksPerDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinksPerDay))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MembershipsPerDay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipsPerDay))
 		i--
@@ -237,6 +246,11 @@ func (m *ChargeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacementCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.ChargeId) > 0 {
 		i -= len(m.ChargeId)
@@ -533,6 +547,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.MembershipsPerDay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipsPerDay))
 	}
+	if m.LinksPerDay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinksPerDay))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -560,6 +577,9 @@ func (m *ChargeRequest) SizeVT() (n int) {
 	l = len(m.ChargeId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacementCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacementCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -726,6 +746,25 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MembershipsPerDay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinksPerDay", wireType)
+			}
+			m.LinksPerDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinksPerDay |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -919,6 +958,25 @@ func (m *ChargeRequest) UnmarshalVT(dAtA []byte) error {
 				m.ChargeId = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementCount", wireType)
+			}
+			m.ReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacementCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 const (
 	MethodControlLedger = FirstServiceMethod - 1 - iota
 	MethodRestore
+	MethodCheckHistory
 )
 
 // The node methods of a ledger directory.

@@ -116,7 +116,7 @@ type RestoreStep struct {
 	IsGroupShardRolledBack []bool         `protobuf:"varint,7,rep,packed,name=is_group_shard_rolled_back,json=isGroupShardRolledBack,proto3" json:"is_group_shard_rolled_back,omitempty"`
 	Seals                  []*SealRequest `protobuf:"bytes,8,rep,name=seals,proto3" json:"seals,omitempty"`
 	// With APPLY_REMOVALS from the ledger: who made them.
-	Change        *ChangeLogEntry `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
+	Changes       []*ChangeLogEntry `protobuf:"bytes,20,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,9 +207,9 @@ func (x *RestoreStep) GetSeals() []*SealRequest {
 	return nil
 }
 
-func (x *RestoreStep) GetChange() *ChangeLogEntry {
+func (x *RestoreStep) GetChanges() []*ChangeLogEntry {
 	if x != nil {
-		return x.Change
+		return x.Changes
 	}
 	return nil
 }
@@ -304,7 +304,7 @@ var File_internal_servicepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_restore_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/restore.proto\x12\x0ekorvel.service\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/service.proto\"\xe6\x04\n" +
+	" internal/servicepb/restore.proto\x12\x0ekorvel.service\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/service.proto\"\xe8\x04\n" +
 	"\vRestoreStep\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .korvel.service.RestoreStep.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -313,8 +313,8 @@ const file_internal_servicepb_restore_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x12.\n" +
 	"\x13revokes_all_devices\x18\x06 \x01(\bR\x11revokesAllDevices\x12:\n" +
 	"\x1ais_group_shard_rolled_back\x18\a \x03(\bR\x16isGroupShardRolledBack\x121\n" +
-	"\x05seals\x18\b \x03(\v2\x1b.korvel.service.SealRequestR\x05seals\x126\n" +
-	"\x06change\x18\x14 \x01(\v2\x1e.korvel.service.ChangeLogEntryR\x06change\"\xad\x01\n" +
+	"\x05seals\x18\b \x03(\v2\x1b.korvel.service.SealRequestR\x05seals\x128\n" +
+	"\achanges\x18\x14 \x03(\v2\x1e.korvel.service.ChangeLogEntryR\achanges\"\xad\x01\n" +
 	"\x04Kind\x12\x13\n" +
 	"\x0fGET_INCARNATION\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\x11\n" +
@@ -360,7 +360,7 @@ var file_internal_servicepb_restore_proto_depIdxs = []int32{
 	0, // 0: korvel.service.RestoreStep.kind:type_name -> korvel.service.RestoreStep.Kind
 	3, // 1: korvel.service.RestoreStep.reports:type_name -> korvel.service.MembershipReport
 	4, // 2: korvel.service.RestoreStep.seals:type_name -> korvel.service.SealRequest
-	5, // 3: korvel.service.RestoreStep.change:type_name -> korvel.service.ChangeLogEntry
+	5, // 3: korvel.service.RestoreStep.changes:type_name -> korvel.service.ChangeLogEntry
 	3, // 4: korvel.service.RestoreResult.reports:type_name -> korvel.service.MembershipReport
 	4, // 5: korvel.service.RestoreResult.seals:type_name -> korvel.service.SealRequest
 	6, // [6:6] is the sub-list for method output_type

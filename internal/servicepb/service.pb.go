@@ -75,7 +75,7 @@ func (x ExpediteResponse_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExpediteResponse_Verdict.Descriptor instead.
 func (ExpediteResponse_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Caller is the identity that a gateway authenticated.
@@ -93,6 +93,9 @@ type Caller struct {
 	IsDelayed bool `protobuf:"varint,15,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	// As in AuthenticateRequest.
 	HandlesDeposits bool `protobuf:"varint,14,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	// As in AuthenticateRequest. They are set only for GetDeviceState.
+	HistoryReceipts []*v1.HistoryReceipt `protobuf:"bytes,50,rep,name=history_receipts,json=historyReceipts,proto3" json:"history_receipts,omitempty"`
+	AccountSequence uint64               `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -174,6 +177,20 @@ func (x *Caller) GetHandlesDeposits() bool {
 		return x.HandlesDeposits
 	}
 	return false
+}
+
+func (x *Caller) GetHistoryReceipts() []*v1.HistoryReceipt {
+	if x != nil {
+		return x.HistoryReceipts
+	}
+	return nil
+}
+
+func (x *Caller) GetAccountSequence() uint64 {
+	if x != nil {
+		return x.AccountSequence
+	}
+	return 0
 }
 
 type DeviceRequest struct {
@@ -786,6 +803,130 @@ func (x *SealRequest) GetDeviceKeys() [][]byte {
 	return nil
 }
 
+// OfferRequest has the leader of a group shard invite other members to commit the Replacement of user.
+type OfferRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// That of the replacement's credential.
+	RevocationCount uint64          `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	Replacement     *v1.Replacement `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// The groups in which the leaf of user is stale.
+	GroupIds      [][]byte `protobuf:"bytes,4,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferRequest) Reset() {
+	*x = OfferRequest{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferRequest) ProtoMessage() {}
+
+func (x *OfferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferRequest.ProtoReflect.Descriptor instead.
+func (*OfferRequest) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OfferRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *OfferRequest) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *OfferRequest) GetReplacement() *v1.Replacement {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+func (x *OfferRequest) GetGroupIds() [][]byte {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+// UnattendedGroups lists groups in which no other member commits the Replacement of user.
+type UnattendedGroups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	GroupIds      [][]byte               `protobuf:"bytes,2,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnattendedGroups) Reset() {
+	*x = UnattendedGroups{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnattendedGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnattendedGroups) ProtoMessage() {}
+
+func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnattendedGroups.ProtoReflect.Descriptor instead.
+func (*UnattendedGroups) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UnattendedGroups) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UnattendedGroups) GetGroupIds() [][]byte {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
 // ExpediteRequest says that a member of a sealed group waits for users of one account shard.
 type ExpediteRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +942,7 @@ type ExpediteRequest struct {
 
 func (x *ExpediteRequest) Reset() {
 	*x = ExpediteRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_servicepb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +954,7 @@ func (x *ExpediteRequest) String() string {
 func (*ExpediteRequest) ProtoMessage() {}
 
 func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_servicepb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +967,7 @@ func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteRequest.ProtoReflect.Descriptor instead.
 func (*ExpediteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExpediteRequest) GetGroupId() []byte {
@@ -867,7 +1008,7 @@ type ExpediteResponse struct {
 
 func (x *ExpediteResponse) Reset() {
 	*x = ExpediteResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1020,7 @@ func (x *ExpediteResponse) String() string {
 func (*ExpediteResponse) ProtoMessage() {}
 
 func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1033,7 @@ func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteResponse.ProtoReflect.Descriptor instead.
 func (*ExpediteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpediteResponse) GetVerdicts() []ExpediteResponse_Verdict {
@@ -923,7 +1064,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1076,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1089,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupEvent) GetGroupId() []byte {
@@ -1014,7 +1155,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1167,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1180,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaseRequest) GetGatewayId() uint64 {
@@ -1075,7 +1216,7 @@ type RevokedDevice struct {
 
 func (x *RevokedDevice) Reset() {
 	*x = RevokedDevice{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1228,7 @@ func (x *RevokedDevice) String() string {
 func (*RevokedDevice) ProtoMessage() {}
 
 func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1241,7 @@ func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedDevice.ProtoReflect.Descriptor instead.
 func (*RevokedDevice) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokedDevice) GetUser() string {
@@ -1144,7 +1285,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1297,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1310,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaseGrant) GetCursor() uint64 {
@@ -1203,7 +1344,7 @@ func (x *LeaseGrant) GetResetSessions() bool {
 // DeviceState is the linearizable state of the device that a Caller names.
 type DeviceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// DEVICE_REVOKED or ACCOUNT_DEACTIVATED.
+	// DEVICE_REVOKED, ACCOUNT_DEACTIVATED, or UNAVAILABLE for an enrolled device of which the shard has no record.
 	Error *v1.Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// UNSPECIFIED for an unknown user or key.
 	State           v1.Device_State `protobuf:"varint,2,opt,name=state,proto3,enum=korvel.v1.Device_State" json:"state,omitempty"`
@@ -1214,13 +1355,16 @@ type DeviceState struct {
 	Organization string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
 	// The caller has not set handles_deposits, but an earlier session of its device has.
 	HandlesDeposits bool `protobuf:"varint,14,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in AuthenticateResponse.
+	HistoryReceipt   *v1.HistoryReceipt `protobuf:"bytes,50,opt,name=history_receipt,json=historyReceipt,proto3" json:"history_receipt,omitempty"`
+	RetentionClockMs int64              `protobuf:"varint,51,opt,name=retention_clock_ms,json=retentionClockMs,proto3" json:"retention_clock_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1376,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1389,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeviceState) GetError() *v1.Error {
@@ -1290,6 +1434,20 @@ func (x *DeviceState) GetHandlesDeposits() bool {
 	return false
 }
 
+func (x *DeviceState) GetHistoryReceipt() *v1.HistoryReceipt {
+	if x != nil {
+		return x.HistoryReceipt
+	}
+	return nil
+}
+
+func (x *DeviceState) GetRetentionClockMs() int64 {
+	if x != nil {
+		return x.RetentionClockMs
+	}
+	return 0
+}
+
 // HeadsRequest holds topics of one shard. A gateway sends millions after another has failed, so groups
 // are in columns, each with one element for each GroupTopic of heads.go.
 type HeadsRequest struct {
@@ -1307,7 +1465,7 @@ type HeadsRequest struct {
 
 func (x *HeadsRequest) Reset() {
 	*x = HeadsRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1477,7 @@ func (x *HeadsRequest) String() string {
 func (*HeadsRequest) ProtoMessage() {}
 
 func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1490,7 @@ func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
 func (*HeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeadsRequest) GetUsers() []string {
@@ -1378,7 +1536,7 @@ type HeadsResponse struct {
 
 func (x *HeadsResponse) Reset() {
 	*x = HeadsResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1548,7 @@ func (x *HeadsResponse) String() string {
 func (*HeadsResponse) ProtoMessage() {}
 
 func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1561,7 @@ func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
 func (*HeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
@@ -1443,7 +1601,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1613,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1626,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -1486,7 +1644,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1656,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1669,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 // ChunkedResponse is an encoded korvel.v1.Response: the concatenation of its chunks.
@@ -1524,7 +1682,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1694,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1707,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -1570,7 +1728,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1740,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1753,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1616,7 +1774,7 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\"\xfa\x01\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xeb\x02\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1627,7 +1785,9 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	" \x01(\tR\forganization\x12\x1d\n" +
 	"\n" +
 	"is_delayed\x18\x0f \x01(\bR\tisDelayed\x12)\n" +
-	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\"m\n" +
+	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\x12D\n" +
+	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
+	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\"m\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\"s\n" +
@@ -1675,7 +1835,15 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1b\n" +
 	"\tgroup_ids\x18\x03 \x03(\fR\bgroupIds\x12\x1f\n" +
 	"\vdevice_keys\x18\x04 \x03(\fR\n" +
-	"deviceKeys\"\x82\x01\n" +
+	"deviceKeys\"\xa4\x01\n" +
+	"\fOfferRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x128\n" +
+	"\vreplacement\x18\x03 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\x12\x1b\n" +
+	"\tgroup_ids\x18\x04 \x03(\fR\bgroupIds\"C\n" +
+	"\x10UnattendedGroups\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
+	"\tgroup_ids\x18\x02 \x03(\fR\bgroupIds\"\x82\x01\n" +
 	"\x0fExpediteRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12!\n" +
@@ -1716,7 +1884,7 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x127\n" +
 	"\arevoked\x18\x02 \x03(\v2\x1d.korvel.service.RevokedDeviceR\arevoked\x12\x17\n" +
 	"\aterm_ms\x18\x03 \x01(\rR\x06termMs\x12%\n" +
-	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessions\"\xf6\x01\n" +
+	"\x0ereset_sessions\x18\x04 \x01(\bR\rresetSessions\"\xe8\x02\n" +
 	"\vDeviceState\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
@@ -1724,7 +1892,9 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12\"\n" +
 	"\forganization\x18\n" +
 	" \x01(\tR\forganization\x12)\n" +
-	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\"\x8d\x01\n" +
+	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\x12B\n" +
+	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12,\n" +
+	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"\x8d\x01\n" +
 	"\fHeadsRequest\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x01(\fR\bgroupIds\x12'\n" +
@@ -1757,7 +1927,7 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_servicepb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_servicepb_service_proto_goTypes = []any{
 	(ExpediteResponse_Verdict)(0), // 0: korvel.service.ExpediteResponse.Verdict
 	(*Caller)(nil),                // 1: korvel.service.Caller
@@ -1771,50 +1941,57 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*ResolveJoinRequest)(nil),    // 9: korvel.service.ResolveJoinRequest
 	(*EvictRequest)(nil),          // 10: korvel.service.EvictRequest
 	(*SealRequest)(nil),           // 11: korvel.service.SealRequest
-	(*ExpediteRequest)(nil),       // 12: korvel.service.ExpediteRequest
-	(*ExpediteResponse)(nil),      // 13: korvel.service.ExpediteResponse
-	(*GroupEvent)(nil),            // 14: korvel.service.GroupEvent
-	(*LeaseRequest)(nil),          // 15: korvel.service.LeaseRequest
-	(*RevokedDevice)(nil),         // 16: korvel.service.RevokedDevice
-	(*LeaseGrant)(nil),            // 17: korvel.service.LeaseGrant
-	(*DeviceState)(nil),           // 18: korvel.service.DeviceState
-	(*HeadsRequest)(nil),          // 19: korvel.service.HeadsRequest
-	(*HeadsResponse)(nil),         // 20: korvel.service.HeadsResponse
-	(*RenewalRequest)(nil),        // 21: korvel.service.RenewalRequest
-	(*Empty)(nil),                 // 22: korvel.service.Empty
-	(*ChunkedResponse)(nil),       // 23: korvel.service.ChunkedResponse
-	(*Chunk)(nil),                 // 24: korvel.service.Chunk
-	(*v1.Request)(nil),            // 25: korvel.v1.Request
-	(*Inviter)(nil),               // 26: korvel.service.Inviter
-	(*v1.Error)(nil),              // 27: korvel.v1.Error
-	(*v1.Membership)(nil),         // 28: korvel.v1.Membership
-	(*v1.Record)(nil),             // 29: korvel.v1.Record
-	(v1.Device_State)(0),          // 30: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),      // 31: korvel.v1.AccountUpdate
+	(*OfferRequest)(nil),          // 12: korvel.service.OfferRequest
+	(*UnattendedGroups)(nil),      // 13: korvel.service.UnattendedGroups
+	(*ExpediteRequest)(nil),       // 14: korvel.service.ExpediteRequest
+	(*ExpediteResponse)(nil),      // 15: korvel.service.ExpediteResponse
+	(*GroupEvent)(nil),            // 16: korvel.service.GroupEvent
+	(*LeaseRequest)(nil),          // 17: korvel.service.LeaseRequest
+	(*RevokedDevice)(nil),         // 18: korvel.service.RevokedDevice
+	(*LeaseGrant)(nil),            // 19: korvel.service.LeaseGrant
+	(*DeviceState)(nil),           // 20: korvel.service.DeviceState
+	(*HeadsRequest)(nil),          // 21: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),         // 22: korvel.service.HeadsResponse
+	(*RenewalRequest)(nil),        // 23: korvel.service.RenewalRequest
+	(*Empty)(nil),                 // 24: korvel.service.Empty
+	(*ChunkedResponse)(nil),       // 25: korvel.service.ChunkedResponse
+	(*Chunk)(nil),                 // 26: korvel.service.Chunk
+	(*v1.HistoryReceipt)(nil),     // 27: korvel.v1.HistoryReceipt
+	(*v1.Request)(nil),            // 28: korvel.v1.Request
+	(*Inviter)(nil),               // 29: korvel.service.Inviter
+	(*v1.Error)(nil),              // 30: korvel.v1.Error
+	(*v1.Membership)(nil),         // 31: korvel.v1.Membership
+	(*v1.Replacement)(nil),        // 32: korvel.v1.Replacement
+	(*v1.Record)(nil),             // 33: korvel.v1.Record
+	(v1.Device_State)(0),          // 34: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),      // 35: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
-	1,  // 0: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	25, // 1: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
-	3,  // 2: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
-	4,  // 3: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	26, // 4: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
-	27, // 5: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	28, // 6: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
-	3,  // 7: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
-	7,  // 8: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
-	3,  // 9: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	0,  // 10: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
-	29, // 11: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
-	16, // 12: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	27, // 13: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	30, // 14: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	31, // 15: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	24, // 16: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	27, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
+	1,  // 1: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
+	28, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	3,  // 3: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
+	4,  // 4: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
+	29, // 5: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
+	30, // 6: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	31, // 7: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	3,  // 8: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
+	7,  // 9: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
+	3,  // 10: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
+	32, // 11: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
+	0,  // 12: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
+	33, // 13: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	18, // 14: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
+	30, // 15: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	34, // 16: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	27, // 17: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	35, // 18: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	26, // 19: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -1829,7 +2006,7 @@ func file_internal_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

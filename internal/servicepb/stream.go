@@ -7,9 +7,8 @@ const MaxPushedRecordBytes = 2 << 20
 
 // The methods that gateways use for push.
 var (
-	// Served by package push for both kinds of shard.
+	// Served by package push for both kinds of shard. MethodReadStream has no stub: both sides encode it themselves.
 	OpenStream   = NewStub[OpenStreamRequest, OpenStreamResponse](MethodOpenStream)
-	ReadStream   = NewStub[ReadStreamRequest, ReadStreamResponse](MethodReadStream)
 	FollowTopics = NewStub[FollowRequest, FollowResponse](MethodFollowTopics)
 
 	// ListGroups is served by account shards, and ReadRecords by group shards.

@@ -12,6 +12,7 @@ const (
 	CauseUnsafeRecovery RollbackCause = "recovered unsafely"
 	CauseBehindLedger   RollbackCause = "its data is older than its ledger"
 	CauseMissingLedger  RollbackCause = "none of its nodes has its ledger"
+	CauseLostHistory    RollbackCause = "the volumes are older than a device's receipt or a copy of the ledgers, or empty"
 	CauseOperator       RollbackCause = "included in a restore"
 )
 

@@ -86,6 +86,9 @@ type Replica interface {
 	// given to RunLeader), or nil if this replica is not leader. A deposed
 	// leader may not know it yet: only ReadBarrier and Propose confirm.
 	LeaderContext() context.Context
+	// IsPreferredLeader reports whether placement assigns the leadership to this
+	// replica, which gets it a few seconds after it has caught up.
+	IsPreferredLeader() bool
 	// Propose returns the result of command after a quorum has synced it and
 	// this replica has applied it. It takes ownership of command. A command is
 	// not appended once ctx is cancelled, so a ctx derived from LeaderContext

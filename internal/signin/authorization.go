@@ -40,11 +40,12 @@ func (v *Verifier) buildOAuthConfig(redirectURL string) (*oauth2.Config, error) 
 	}
 	scopes := []string{oidc.ScopeOpenID}
 	for _, scope := range []string{"profile", "email", v.config.AdministratorClaim} {
-		if slices.Contains(provider.supportedScopes, scope) {
+		if slices.Contains(provider.Metadata.Scopes, scope) {
 			scopes = append(scopes, scope)
 		}
 	}
-	return &oauth2.Config{ClientID: v.config.ClientID, Endpoint: provider.endpoint, RedirectURL: redirectURL, Scopes: scopes}, nil
+	endpoint := oauth2.Endpoint{AuthURL: provider.Metadata.AuthorizationURL, TokenURL: provider.Metadata.TokenURL}
+	return &oauth2.Config{ClientID: v.config.ClientID, Endpoint: endpoint, RedirectURL: redirectURL, Scopes: scopes}, nil
 }
 
 // BuildAuthorizationURL returns the URL to open in the browser. It demands re-authentication,
@@ -87,7 +88,8 @@ func (v *Verifier) RedeemCode(ctx context.Context, authorization Authorization, 
 	if config.ClientSecret = v.config.ClientSecret; config.ClientSecret == "" {
 		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
-	return extractIDToken(config.Exchange(oidc.ClientContext(ctx, v.tokenClient), query.Get("code"), oauth2.VerifierOption(authorization.CodeVerifier)))
+	ctx = oidc.ClientContext(ctx, v.tokenClient)
+	return extractIDToken(config.Exchange(ctx, query.Get("code"), oauth2.VerifierOption(authorization.CodeVerifier)))
 }
 
 func extractIDToken(token *oauth2.Token, err error) (string, error) {

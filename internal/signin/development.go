@@ -30,6 +30,8 @@ const (
 	DevelopmentAdministratorGroup = "korvel-administrators"
 	// DevelopmentOrganizationClaim is the claim that IssueOrganizationToken adds.
 	DevelopmentOrganizationClaim = "organization"
+	// DevelopmentNameClaim repeats the subject by default.
+	DevelopmentNameClaim = "preferred_username"
 
 	// developmentClaim marks development tokens, so that a Verifier refuses them by default.
 	developmentClaim         = "korvel_development"
@@ -49,21 +51,36 @@ type DevelopmentIssuer struct {
 
 // StartDevelopmentIssuer serves an issuer with a new key on listenAddress, a loopback address.
 func StartDevelopmentIssuer(listenAddress string) (*DevelopmentIssuer, error) {
+	return StartDevelopmentIssuerOn(listenTCP, listenAddress)
+}
+
+// StartDevelopmentIssuerOn is StartDevelopmentIssuer on the network of listen.
+func StartDevelopmentIssuerOn(listen listenFunc, listenAddress string) (*DevelopmentIssuer, error) {
 	_, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	return StartDevelopmentIssuerWithKey(listenAddress, privateKey)
+	return startIssuer(listen, listenAddress, privateKey)
 }
 
 // StartDevelopmentIssuerWithKey is StartDevelopmentIssuer with a given key. Issuers with equal
 // addresses and keys on different machines are interchangeable.
 func StartDevelopmentIssuerWithKey(listenAddress string, privateKey ed25519.PrivateKey) (*DevelopmentIssuer, error) {
+	return startIssuer(listenTCP, listenAddress, privateKey)
+}
+
+type listenFunc = func(address string) (net.Listener, error)
+
+func listenTCP(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+func startIssuer(listen listenFunc, listenAddress string, privateKey ed25519.PrivateKey) (*DevelopmentIssuer, error) {
 	if host, _, err := net.SplitHostPort(listenAddress); err != nil || !isLoopbackHost(host) {
 		return nil, fmt.Errorf("development issuer address %q is not a loopback HOST:PORT", listenAddress)
 	}
 	var err error
-	key := jose.JSONWebKey{Key: privateKey, KeyID: fmt.Sprintf("%.8x", privateKey.Public()), Algorithm: string(jose.EdDSA), Use: "sig"}
+	key := jose.JSONWebKey{
+		Key: privateKey, KeyID: fmt.Sprintf("%.8x", privateKey.Public()), Algorithm: string(jose.EdDSA), Use: "sig",
+	}
 	issuer := &DevelopmentIssuer{}
 	if issuer.signer, err = jose.NewSigner(jose.SigningKey{Algorithm: jose.EdDSA, Key: key}, nil); err != nil {
 		return nil, err
@@ -71,7 +88,7 @@ func StartDevelopmentIssuerWithKey(listenAddress string, privateKey ed25519.Priv
 	if issuer.codes, err = lru.New[string, url.Values](maxAuthorizationCodes); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", listenAddress)
+	listener, err := listen(listenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("start development issuer: %w", err)
 	}
@@ -90,12 +107,7 @@ func (i *DevelopmentIssuer) Close() error {
 	return i.server.Close()
 }
 
-// IssueToken returns an ID token for user with the given nonce.
-func (i *DevelopmentIssuer) IssueToken(user, nonce string) (string, error) {
-	return i.IssueOrganizationToken("", user, nonce)
-}
-
-// IssueOrganizationToken is IssueToken with DevelopmentOrganizationClaim, unless organization is empty.
+// IssueOrganizationToken returns an ID token for user with DevelopmentOrganizationClaim, unless organization is empty.
 func (i *DevelopmentIssuer) IssueOrganizationToken(organization, user, nonce string) (string, error) {
 	claims := map[string]any{}
 	if organization != "" {
@@ -104,12 +116,13 @@ func (i *DevelopmentIssuer) IssueOrganizationToken(organization, user, nonce str
 	return i.IssueTokenWithClaims(user, nonce, claims)
 }
 
-// IssueTokenWithClaims is IssueToken with further claims.
+// IssueTokenWithClaims returns an ID token for user with nonce and furtherClaims.
 func (i *DevelopmentIssuer) IssueTokenWithClaims(user, nonce string, furtherClaims map[string]any) (string, error) {
 	now := time.Now()
 	claims := map[string]any{
 		"iss": i.url, "aud": DevelopmentClientID, "sub": user, "nonce": nonce, developmentClaim: true,
-		"iat": now.Unix(), "auth_time": now.Unix(), "exp": now.Add(developmentTokenLifetime).Unix(),
+		DevelopmentNameClaim: user,
+		"iat":                now.Unix(), "auth_time": now.Unix(), "exp": now.Add(developmentTokenLifetime).Unix(),
 	}
 	maps.Copy(claims, furtherClaims)
 	if user == DevelopmentAdministrator {
@@ -122,7 +135,8 @@ func (i *DevelopmentIssuer) buildHandler(publicKey jose.JSONWebKey) http.Handler
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, map[string]any{
-			"issuer": i.url, "authorization_endpoint": i.url + "/authorize", "token_endpoint": i.url + "/token", "jwks_uri": i.url + "/keys",
+			"issuer": i.url, "authorization_endpoint": i.url + "/authorize", "token_endpoint": i.url + "/token",
+			"jwks_uri":                 i.url + "/keys",
 			"response_types_supported": []string{"code"}, "subject_types_supported": []string{"public"},
 			"id_token_signing_alg_values_supported": []string{publicKey.Algorithm},
 		})
@@ -164,7 +178,8 @@ func (i *DevelopmentIssuer) serveToken(w http.ResponseWriter, r *http.Request) {
 	getParameter := r.FormValue
 	if r.FormValue("grant_type") == "authorization_code" {
 		parameters, _ := i.codes.Peek(r.FormValue("code"))
-		if !i.codes.Remove(r.FormValue("code")) || parameters.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
+		if !i.codes.Remove(r.FormValue("code")) ||
+			parameters.Get("code_challenge") != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
 			http.Error(w, "unknown code or wrong code_verifier", http.StatusBadRequest)
 			return
 		}
@@ -183,7 +198,9 @@ func writeJSON(w http.ResponseWriter, value any) {
 	_ = json.NewEncoder(w).Encode(value) // Fails only if the client has disconnected.
 }
 
-var developmentClient = &http.Client{Transport: &http.Transport{MaxConnsPerHost: 32, MaxIdleConnsPerHost: 32, IdleConnTimeout: 30 * time.Second}}
+var developmentClient = &http.Client{
+	Transport: &http.Transport{MaxConnsPerHost: 32, MaxIdleConnsPerHost: 32, IdleConnTimeout: 30 * time.Second},
+}
 
 // FetchDevelopmentToken requests a token for user from the DevelopmentIssuer at issuerURL.
 func FetchDevelopmentToken(ctx context.Context, issuerURL, user, nonce string) (string, error) {

@@ -65,7 +65,9 @@ func (p *zitadelProvider) fetchToken(t *testing.T, clientID string, levels ...st
 		}
 		defer form.Body.Close()
 		formURL := form.Request.URL
-		return submitForm(formURL.String(), url.Values{"id": {formURL.Query().Get("authRequestID")}, "username": {"test-user2"}, "password": {"verysecure"}})
+		return submitForm(formURL.String(), url.Values{
+			"id": {formURL.Query().Get("authRequestID")}, "username": {"test-user2"}, "password": {"verysecure"},
+		})
 	}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -21,7 +21,8 @@ type Providers []*Verifier
 func NewProviders(first Config, additional ...Config) (providers Providers, err error) {
 	for index, config := range append([]Config{first}, additional...) {
 		if index > 0 && (config.Organization == "" || config.OrganizationClaim != "") {
-			return nil, fmt.Errorf("additional provider %q needs organization, and cannot have organization_claim", config.IssuerURL)
+			return nil, fmt.Errorf("additional provider %q needs organization, and cannot have organization_claim",
+				config.IssuerURL)
 		}
 		verifier, err := NewVerifier(config)
 		if err != nil {
@@ -29,7 +30,8 @@ func NewProviders(first Config, additional ...Config) (providers Providers, err 
 		}
 		for _, other := range providers {
 			if other.config.IssuerURL == config.IssuerURL || other.config.Organization == config.Organization {
-				return nil, fmt.Errorf("providers %q and %q have the same issuer_url or organization", other.config.IssuerURL, config.IssuerURL)
+				return nil, fmt.Errorf("providers %q and %q have the same issuer_url or organization",
+					other.config.IssuerURL, config.IssuerURL)
 			}
 		}
 		verifier.isFirst = index == 0

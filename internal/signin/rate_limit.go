@@ -19,7 +19,9 @@ type rateLimitedTransport struct {
 }
 
 func limitRequestRate(client http.Client) *http.Client {
-	client.Transport = rateLimitedTransport{cmp.Or(client.Transport, http.DefaultTransport), rate.NewLimiter(providerRequestsPerSecond, providerRequestBurst)}
+	client.Transport = rateLimitedTransport{
+		cmp.Or(client.Transport, http.DefaultTransport), rate.NewLimiter(providerRequestsPerSecond, providerRequestBurst),
+	}
 	return &client
 }
 

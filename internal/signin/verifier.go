@@ -49,6 +49,8 @@ type Config struct {
 	ClientSecret string
 	// UserClaim is the claim that holds the user name. The default is "sub".
 	UserClaim string
+	// SubjectClaim is the claim that identifies a user for good. The default is "sub".
+	SubjectClaim string
 	// OrganizationClaim is the claim that holds the user's organization, and Organization is that of a
 	// token without the claim. If both are empty, all users belong to korvelv1.DefaultOrganization.
 	OrganizationClaim, Organization string
@@ -75,6 +77,8 @@ type Identity struct {
 	IssuerURL, Subject, User string
 	Nonce                    string
 	BindingVersion           uint64
+	// SubjectClaim and ClaimedSubject are the name and value of Config.SubjectClaim, unless that is "sub".
+	SubjectClaim, ClaimedSubject string
 	// IsFromFirstProvider refers to the order of Providers.
 	IsFromFirstProvider bool
 	// Organization is empty if neither the token nor Config.Organization names one.
@@ -88,6 +92,7 @@ type Verifier struct {
 	isFirst   bool
 	discovery singleflight.Group
 	provider  atomic.Pointer[provider]
+	archive   providerArchive
 	// Separate limits keep the redemption of codes from delaying the download of keys.
 	keyClient, tokenClient *http.Client
 	// administrators is indexed by token. A help desk polls each revocation's status with the same one.
@@ -108,6 +113,9 @@ func NewVerifier(config Config) (*Verifier, error) {
 		return nil, errors.New("OIDC client ID is empty")
 	}
 	config.UserClaim = cmp.Or(config.UserClaim, "sub")
+	if config.SubjectClaim == "sub" {
+		config.SubjectClaim = ""
+	}
 	config.ACRClaim, config.BindingVersion = cmp.Or(config.ACRClaim, standardACRClaim), cmp.Or(config.BindingVersion, 1)
 	if config.OrganizationClaim == "" {
 		config.Organization = cmp.Or(config.Organization, korvelv1.DefaultOrganization)
@@ -118,7 +126,7 @@ func NewVerifier(config Config) (*Verifier, error) {
 	administrators, err := lru.New[string, cachedAdministrator](maxCachedAdministrators)
 	return &Verifier{
 		config: config, keyClient: limitRequestRate(*config.HTTPClient), tokenClient: limitRequestRate(*config.HTTPClient),
-		administrators: administrators,
+		administrators: administrators, archive: providerArchive{issuerURL: config.IssuerURL},
 	}, err
 }
 
@@ -149,7 +157,8 @@ func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity,
 		return nil, fmt.Errorf("%w: claim auth_time is missing", ErrInvalidToken)
 	}
 	if age := time.Since(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
-		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s", ErrInvalidToken, age.Round(time.Second), v.config.MaxAge)
+		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s",
+			ErrInvalidToken, age.Round(time.Second), v.config.MaxAge)
 	}
 	return identity, nil
 }
@@ -195,11 +204,7 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 	if len(rawToken) == 0 || len(rawToken) > MaxTokenBytes {
 		return nil, nil, fmt.Errorf("%w: token has %d bytes, expected 1 to %d", ErrInvalidToken, len(rawToken), MaxTokenBytes)
 	}
-	provider, err := v.getProvider()
-	if err != nil {
-		return nil, nil, err
-	}
-	token, err := provider.verifyToken(ctx, rawToken)
+	token, err := v.verifySignedToken(ctx, rawToken)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -208,6 +213,7 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 	}
 	user, _ := claims[v.config.UserClaim].(string)
+	claimedSubject, _ := claims[v.config.SubjectClaim].(string)
 	acr := claims[v.config.ACRClaim]
 	switch {
 	case claims[developmentClaim] != nil && !v.config.AllowDevelopmentIssuer:
@@ -216,6 +222,8 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 		err = fmt.Errorf("claim azp differs from client ID %q", v.config.ClientID)
 	case token.Subject == "":
 		err = errors.New("claim sub is missing")
+	case v.config.SubjectClaim != "" && claimedSubject == "":
+		err = fmt.Errorf("claim %s is missing or is not a string", v.config.SubjectClaim)
 	case user == "":
 		err = fmt.Errorf("claim %s is missing or is not a string", v.config.UserClaim)
 	case v.config.UserClaim == "email" && claims["email_verified"] != true:
@@ -227,6 +235,7 @@ func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity
 		return &Identity{
 			IssuerURL: v.config.IssuerURL, Subject: token.Subject, User: user, Nonce: token.Nonce, Organization: v.readOrganization(claims),
 			BindingVersion: v.config.BindingVersion, IsFromFirstProvider: v.isFirst,
+			SubjectClaim: v.config.SubjectClaim, ClaimedSubject: claimedSubject,
 		}, claims, nil
 	}
 	return nil, nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)

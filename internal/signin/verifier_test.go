@@ -32,7 +32,9 @@ func startTestIssuer(t *testing.T) *DevelopmentIssuer {
 
 func TestClaimsAreChecked(t *testing.T) {
 	issuer, now := startTestIssuer(t), time.Now().Unix()
-	verifier := newTestVerifier(t, Config{IssuerURL: issuer.URL(), ClientID: "korvel", UserClaim: "email", RequiredACR: []string{"mfa"}, AdministratorValue: "help-desk"})
+	verifier := newTestVerifier(t, Config{
+		IssuerURL: issuer.URL(), ClientID: "korvel", UserClaim: "email", RequiredACR: []string{"mfa"}, AdministratorValue: "help-desk",
+	})
 	type claims = map[string]any
 	overage := claims{"groups": nil, "_claim_names": claims{"groups": "src1"}, "_claim_sources": claims{"src1": claims{}}}
 	for name, test := range map[string]struct {
@@ -73,7 +75,10 @@ func TestClaimsAreChecked(t *testing.T) {
 }
 
 func TestDevelopmentIssuerNeedsExplicitTrust(t *testing.T) {
-	config := Config{IssuerURL: startTestIssuer(t).URL(), ClientID: DevelopmentClientID, AdministratorValue: DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true}
+	config := Config{
+		IssuerURL: startTestIssuer(t).URL(), ClientID: DevelopmentClientID,
+		AdministratorValue: DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true,
+	}
 	token, err := FetchDevelopmentToken(t.Context(), config.IssuerURL, DevelopmentAdministrator, "nonce")
 	requireError(t, err, nil)
 	_, err = newTestVerifier(t, config).VerifyAdministrator(t.Context(), token)

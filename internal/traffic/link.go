@@ -11,6 +11,8 @@ const (
 	writesPerWindow      = 4
 	minWriteBytes        = 16 << 10
 	minProbeSpacingBytes = 6 << 10
+	// maxProbeInterval applies while the window is far larger than the traffic, which would hide a loss of capacity.
+	maxProbeInterval = 25 * time.Millisecond
 	// While writes wait and nothing is acknowledged, a probe is repeated after a delay that doubles
 	// between these bounds.
 	minProbeRetryDelay, maxProbeRetryDelay = 5 * time.Millisecond, 200 * time.Millisecond
@@ -24,8 +26,10 @@ type Queue uint8
 const (
 	// QueuePeer holds Interactive traffic between nodes.
 	QueuePeer Queue = iota
-	// QueueResponse holds large responses to devices.
+	// QueueResponse holds responses to devices, except for those of QueueDownload.
 	QueueResponse
+	// QueueDownload holds the large responses to reads, such as trees.
+	QueueDownload
 	// QueuePush holds new records for devices.
 	QueuePush
 	// QueueCatchUp holds older records and lazy commits for devices.
@@ -38,7 +42,7 @@ const (
 
 // String returns the label of q in metrics.
 func (q Queue) String() string {
-	return [QueueCount]string{"peer", "response", "push", "catch_up", "bulk"}[q]
+	return [QueueCount]string{"peer", "response", "download", "push", "catch_up", "bulk"}[q]
 }
 
 // Probe marks a position in the bytes that a Link has granted.
@@ -53,13 +57,13 @@ type Probe struct {
 // A probe travels through the same bottleneck, so its reply acknowledges every byte granted before it.
 // A Link is safe for concurrent use. A nil Link grants every write.
 type Link struct {
-	sendProbe  func(Probe)
-	preemption preemption
+	sendProbe func(Probe)
 
 	mutex  sync.Mutex
 	window Window
 	// These are offsets in the sequence of granted bytes.
 	grantedOffset, probedOffset, acknowledgedOffset int64
+	probeTime                                       time.Duration
 	queues                                          [QueueCount]writeQueue
 	waitingCount                                    int
 	// waitStopwatch runs while waitingCount is positive.
@@ -160,26 +164,12 @@ func (l *Link) DiscardProbe(probe Probe) {
 	}
 }
 
-// RecordPreemptiveRequest empties the queue of a full link for the next requests of a revocation.
-func (l *Link) RecordPreemptiveRequest() {
-	waits := l.GetStatistics().WaitDurations
-	if max(waits[QueuePeer], waits[QueuePush]) > fullLinkWait {
-		l.preemption.extendBy(preemptionDuration)
-	}
-}
-
-func (l *Link) getLimit() int64 {
-	if l.waitingCount > 0 && l.preemption.isActive() {
-		return l.window.GetSize() / preemptedLinkDivisor
-	}
-	return l.window.GetSize()
-}
-
-func (l *Link) hasSpace() bool { return l.grantedOffset-l.acknowledgedOffset < l.getLimit() }
+func (l *Link) hasSpace() bool { return l.grantedOffset-l.acknowledgedOffset < l.window.GetSize() }
 
 func (l *Link) isProbeDue() bool {
-	limit := l.getLimit()
-	return l.grantedOffset-l.probedOffset >= min(max(limit/probesPerWindow, minProbeSpacingBytes), limit)
+	limit, unprobedBytes := l.window.GetSize(), l.grantedOffset-l.probedOffset
+	return unprobedBytes >= min(max(limit/probesPerWindow, minProbeSpacingBytes), limit) ||
+		unprobedBytes >= minProbeSpacingBytes && ReadClock()-l.probeTime >= maxProbeInterval
 }
 
 func (l *Link) takeNextWrite() (grant func()) {
@@ -203,8 +193,8 @@ func (l *Link) takeNextWrite() (grant func()) {
 }
 
 func (l *Link) takeProbe() Probe {
-	l.probedOffset = l.grantedOffset
-	return Probe{ReadClock(), l.grantedOffset, l.grantedOffset - l.acknowledgedOffset}
+	l.probedOffset, l.probeTime = l.grantedOffset, ReadClock()
+	return Probe{l.probeTime, l.grantedOffset, l.grantedOffset - l.acknowledgedOffset}
 }
 
 func (l *Link) unlockAndProbe(isRetry bool) {

@@ -2,8 +2,8 @@ package traffic
 
 import "time"
 
-// This file holds every parameter of flow control. Package flowcontrol states the model, and
-// journal/controllers.md what each row gains.
+// This file holds what differs between kinds of traffic, and the shares of the memory pools. The constants of a
+// control law are beside its code. Package flowcontrol states the model and lists the loops.
 
 // Kind is a row of the policy table: a kind of request, or of link.
 type Kind uint8
@@ -81,7 +81,9 @@ var policies = [kindCount]Policy{
 }
 
 // queueWeights are the shares of a full link among the queues that have waiting writes.
-var queueWeights = [QueueCount]float64{QueuePeer: 12, QueueResponse: 4, QueuePush: 12, QueueCatchUp: 2, QueueBulk: 3}
+var queueWeights = [QueueCount]float64{
+	QueuePeer: 12, QueueResponse: 12, QueueDownload: 12, QueuePush: 12, QueueCatchUp: 2, QueueBulk: 3,
+}
 
 // The parameters that all kinds of request share.
 const (
@@ -111,20 +113,6 @@ const (
 	FairSharePenalty = 500 * time.Millisecond
 	// TargetPushLag is how long most nodes may need for their queued pushes.
 	TargetPushLag = 400 * time.Millisecond
-	// PreemptedWindowDivisor divides a window that has a backlog while a revocation preempts it.
-	PreemptedWindowDivisor = 64
-
-	// saturatedProcessorDelay is the wait of a goroutine above which a revocation preempts ordinary requests.
-	saturatedProcessorDelay = time.Millisecond
-	// fullLinkWait is the same for a write that waits for the node's link, and preemptedLinkDivisor divides its window.
-	fullLinkWait         = 100 * time.Millisecond
-	preemptedLinkDivisor = 4
-	// preemptionDuration bridges the round trips between the requests of a revocation.
-	preemptionDuration = 200 * time.Millisecond
-	// Preemption can stop nearly all ordinary work, and any user can cause it. So beyond preemptionBudget it
-	// takes one part in preemptionShareDivisor of the time.
-	preemptionBudget       = 2 * time.Second
-	preemptionShareDivisor = 10
 )
 
 func newRequestWindow(targetDelay time.Duration, minCount int64) WindowPolicy {

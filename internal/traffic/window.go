@@ -15,6 +15,18 @@ const (
 	slowStartIntervalCount = 16
 	// The target is at least this part of a long round trip, over which a window reacts slowly.
 	roundTripTargetDivisor = 2
+	// The target is at least jitterFactor times the mean difference between about jitterSampleCount consecutive
+	// samples. A standing queue changes slowly, and a smaller window would not remove a delay that does not. Uniform
+	// jitter spans three times that difference, and most probes are near its maximum, because each waits for the
+	// earlier ones on its connection. With fewer samples, a queue that has just started to grow would raise its own
+	// target. See journal/recovery.md.
+	jitterFactor, jitterSampleCount = 3, 24
+	// A delay that remains when 1/unresponsiveDivisor as much is in flight becomes part of the base, up to
+	// maxUnresponsiveDelay. That of a full queue, which drops packets, also remains. So a sample that shows a
+	// retransmission, after TCP's minimum timeout, takes it out again.
+	unresponsiveDivisor  = 4
+	maxUnresponsiveDelay = 100 * time.Millisecond
+	retransmissionDelay  = 200 * time.Millisecond
 	// baseDelayDivisor is the inverse of the part of a foreign delay that one interval adds to the base.
 	baseDelayDivisor = 8
 	// slowBaseDelayStep, in each interval, follows a route that has become longer.
@@ -55,11 +67,15 @@ type Window struct {
 	policy    WindowPolicy
 	size      int64
 	baseDelay time.Duration
+	// jitter is zero unless the policy has a MaxForeignDelay.
+	previousDelay, jitter time.Duration
 	// decreaseTime excludes the samples that were sent under a larger size.
 	decreaseTime time.Duration
 	// cautiousIntervalCount counts down to the next slow start.
 	cautiousIntervalCount int
 	interval              windowInterval
+	// reference is the first of the consecutive intervals with about the same standing delay, or zero.
+	reference windowInterval
 }
 
 type windowInterval struct {
@@ -85,12 +101,15 @@ func (w *Window) AddSample(sample Sample) {
 		w.baseDelay = min(w.baseDelay, sample.Delay)
 	}
 	w.baseDelay -= max(0, w.baseDelay-sample.Delay) / baseDelayDivisor
+	if w.policy.MaxForeignDelay != 0 {
+		w.updateForeignDelay(sample.Delay)
+	}
 	if sample.SendTime < w.decreaseTime {
 		return
 	}
 	delay := max(0, sample.Delay-w.baseDelay)
 	roundTrip := max(sample.ReplyTime-sample.SendTime, delay, time.Microsecond)
-	target := max(w.policy.TargetDelay, (roundTrip-delay)/roundTripTargetDivisor)
+	target := max(w.policy.TargetDelay, (roundTrip-delay)/roundTripTargetDivisor, jitterFactor*w.jitter)
 	interval := &w.interval
 	if interval.sampleCount == 0 {
 		*interval = windowInterval{endTime: sample.ReplyTime + max(minIntervalDuration, roundTrip-delay), minDelay: delay}
@@ -110,6 +129,31 @@ func (w *Window) AddSample(sample Sample) {
 	}
 }
 
+func (w *Window) updateForeignDelay(delay time.Duration) {
+	if delay >= retransmissionDelay {
+		w.jitter, w.baseDelay, w.reference = 0, min(w.baseDelay, w.policy.MaxForeignDelay), windowInterval{}
+		return
+	}
+	w.jitter += ((delay - w.previousDelay).Abs() - w.jitter) / jitterSampleCount
+	w.previousDelay = delay
+}
+
+// adoptUnresponsiveDelay reverses the decreases that have not shortened the delay, and reports whether it did.
+func (w *Window) adoptUnresponsiveDelay() bool {
+	interval := w.interval
+	if w.reference.sampleCount == 0 || interval.minDelay < w.reference.minDelay/2 {
+		w.reference = interval
+	}
+	if w.policy.MaxForeignDelay == 0 || interval.maxInFlight > w.reference.maxInFlight/unresponsiveDivisor ||
+		w.baseDelay+interval.minDelay > maxUnresponsiveDelay {
+		return false
+	}
+	w.baseDelay += interval.minDelay
+	w.size, w.cautiousIntervalCount = min(max(w.size, w.reference.maxInFlight), w.policy.MaxSize), 0
+	w.reference = windowInterval{}
+	return true
+}
+
 func (w *Window) getShortFraction() float64 {
 	const variableDelayFactor = 4
 	fraction := float64(w.interval.shortCount) / float64(w.interval.sampleCount)
@@ -122,17 +166,26 @@ func (w *Window) getShortFraction() float64 {
 func (w *Window) finishInterval(now time.Duration) {
 	switch interval, shortFraction := w.interval, w.getShortFraction(); {
 	case shortFraction >= 0.5:
-		w.cautiousIntervalCount = max(0, w.cautiousIntervalCount-1)
+		w.cautiousIntervalCount, w.reference = max(0, w.cautiousIntervalCount-1), windowInterval{}
 		usedSize := min(w.size, interval.maxInFlight)
 		w.size = min(max(w.size, usedSize+int64(float64(usedSize)*shortFraction/4)), w.policy.MaxSize)
 	case shortFraction >= 0.25:
+	default:
+		w.handleStandingDelay(now)
+	}
+	w.interval.sampleCount = 0
+}
+
+func (w *Window) handleStandingDelay(now time.Duration) {
+	isAdopted := w.adoptUnresponsiveDelay()
+	switch interval := w.interval; {
+	case isAdopted:
 	case w.size == w.policy.MinSize:
 		limit := max(cmp.Or(w.policy.MaxForeignDelay, math.MaxInt64), w.baseDelay+slowBaseDelayStep)
 		w.baseDelay = min(w.baseDelay+interval.minDelay/baseDelayDivisor, limit)
 	default:
 		w.reduceSize(max(interval.idealSizeSum/interval.sampleCount, min(w.size, interval.maxInFlight)/2), now)
 	}
-	w.interval.sampleCount = 0
 }
 
 func (w *Window) reduceSize(size int64, now time.Duration) {

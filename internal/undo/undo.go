@@ -1,4 +1,5 @@
-// Package undo lists and undoes a revoked device's membership changes, over the device or the Admin API.
+// Package undo lists a revoked device's messages and membership changes, and undoes the changes, over the device or the
+// Admin API.
 package undo
 
 import (
@@ -22,6 +23,8 @@ type Client struct {
 	Since     time.Time
 	CallList  func(context.Context, *korvelv1.ListMembershipChangesRequest) (*korvelv1.ListMembershipChangesResponse, error)
 	CallUndo  func(context.Context, *korvelv1.UndoMembershipChangesRequest) error
+
+	CallListMessages func(context.Context, *korvelv1.ListSentMessagesRequest) (*korvelv1.ListSentMessagesResponse, error)
 }
 
 // ListChanges returns the changes of all pages, oldest first.
@@ -44,25 +47,39 @@ func (c Client) ListChanges(ctx context.Context) (changes []*korvelv1.Membership
 
 // UndoChanges undoes those of selected that are undoable, and returns the new list.
 func (c Client) UndoChanges(ctx context.Context, selected []*korvelv1.MembershipChange) ([]*korvelv1.MembershipChange, error) {
-	return c.undoInBatches(ctx, selected, false)
-}
-
-// UndoAllChanges is UndoChanges for every change, in one atomic step for each group.
-func (c Client) UndoAllChanges(ctx context.Context) ([]*korvelv1.MembershipChange, error) {
-	changes, err := c.ListChanges(ctx)
+	var additions, removals []*korvelv1.MembershipChange
+	for _, change := range selected {
+		if change.GetKind() == korvelv1.MembershipChange_ADDED {
+			additions = append(additions, change)
+		} else {
+			removals = append(removals, change)
+		}
+	}
+	// A group undoes no removal before its additions.
+	err := cmp.Or(c.undoInBatches(ctx, additions, false), c.undoInBatches(ctx, removals, false))
 	if err != nil {
 		return nil, err
 	}
-	return c.undoInBatches(ctx, SelectByState(changes, korvelv1.MembershipChange_UNDOABLE), true)
+	return c.ListChanges(ctx)
+}
+
+// UndoAllChanges is UndoChanges for every change. No commit of a group interrupts its part.
+func (c Client) UndoAllChanges(ctx context.Context) ([]*korvelv1.MembershipChange, error) {
+	changes, err := c.ListChanges(ctx)
+	if err == nil {
+		err = c.undoInBatches(ctx, SelectByState(changes, korvelv1.MembershipChange_UNDOABLE), true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.ListChanges(ctx)
 }
 
 func compareGroups(a, b *korvelv1.MembershipChange) int {
 	return bytes.Compare(a.GetGroupId(), b.GetGroupId())
 }
 
-func (c Client) undoInBatches(
-	ctx context.Context, selected []*korvelv1.MembershipChange, selectsAll bool,
-) ([]*korvelv1.MembershipChange, error) {
+func (c Client) undoInBatches(ctx context.Context, selected []*korvelv1.MembershipChange, selectsAll bool) error {
 	selected = slices.SortedStableFunc(slices.Values(selected), compareGroups)
 	if selectsAll {
 		selected = slices.CompactFunc(selected, func(a, b *korvelv1.MembershipChange) bool { return compareGroups(a, b) == 0 })
@@ -80,10 +97,7 @@ func (c Client) undoInBatches(
 		request.GroupIds = slices.CompactFunc(request.GroupIds, bytes.Equal)
 		calls.Go(func() error { return c.CallUndo(ctx, request) })
 	}
-	if err := calls.Wait(); err != nil {
-		return nil, err
-	}
-	return c.ListChanges(ctx)
+	return calls.Wait()
 }
 
 // SelectByState returns the changes that have state.

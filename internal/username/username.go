@@ -3,6 +3,7 @@ package username
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,8 +12,12 @@ import (
 )
 
 var (
-	separators = regexp.MustCompile(`[^\pL\pM\pN]+`)
-	numbers    = regexp.MustCompile(`(#[0-9]+)+$`)
+	separators  = regexp.MustCompile(`[^\pL\pM\pN]+`)
+	numbers     = regexp.MustCompile(`(#[0-9]+)+$`)
+	accents     = regexp.MustCompile(`[\x{300}-\x{36f}]`)
+	apostrophes = regexp.MustCompile("['`‘’ʻʼ]")
+	// baseLetters replaces the Latin letters that have no Unicode decomposition.
+	baseLetters = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ð", "d", "ħ", "h", "ı", "i", "æ", "ae", "œ", "oe")
 )
 
 // Fold returns the form that all spellings of name share, whatever their case and Unicode form.
@@ -27,15 +32,23 @@ func AppendNumber(name string, number int) string { return name + "#" + strconv.
 // TrimNumber reverses AppendNumber.
 func TrimNumber(name string) string { return numbers.ReplaceAllString(name, "") }
 
-// BuildSearchTerm folds text, and separates its words by one space.
-func BuildSearchTerm(text string) string {
-	return strings.TrimPrefix(separators.ReplaceAllString(Fold(text), " "), " ")
+func splitWords(text, apostropheReplacement string) []string {
+	text = baseLetters.Replace(accents.ReplaceAllString(norm.NFD.String(Fold(text)), ""))
+	text = apostrophes.ReplaceAllString(norm.NFC.String(text), apostropheReplacement)
+	return strings.Fields(separators.ReplaceAllString(text, " "))
 }
 
-// ListSearchTerms returns the suffixes of BuildSearchTerm(name) that start at a word.
+// ListSearchWords returns the folded words of text, without accents and apostrophes.
+func ListSearchWords(text string) []string { return splitWords(text, "") }
+
+// ListSearchTerms returns the sorted suffixes of name that start at a word, folded like ListSearchWords. An
+// apostrophe both joins and separates, so "obrien" and "brien" are terms of "o'brien".
 func ListSearchTerms(name string) (terms []string) {
-	for term := BuildSearchTerm(name); term != ""; _, term, _ = strings.Cut(term, " ") {
-		terms = append(terms, term)
+	for _, words := range [][]string{ListSearchWords(name), splitWords(name, " ")} {
+		for index := range words {
+			terms = append(terms, strings.Join(words[index:], " "))
+		}
 	}
-	return terms
+	slices.Sort(terms)
+	return slices.Compact(terms)
 }

@@ -20,7 +20,9 @@ type coalescer[K comparable, V any] struct {
 }
 
 func newCoalescer[K comparable, V any](interval time.Duration, mergeValues func(V, V) V) *coalescer[K, V] {
-	return &coalescer[K, V]{interval: interval, mergeValues: mergeValues, incoming: map[K]V{}, pending: map[K]V{}, releaseTimes: map[K]time.Time{}}
+	return &coalescer[K, V]{
+		interval: interval, mergeValues: mergeValues, incoming: map[K]V{}, pending: map[K]V{}, releaseTimes: map[K]time.Time{},
+	}
 }
 
 func (c *coalescer[K, V]) mergeInto(values map[K]V, key K, value V) {

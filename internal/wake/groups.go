@@ -30,7 +30,9 @@ type groupService struct {
 // WrapGroupFactory returns a factory whose services act on ObserveGroupEvents.
 func (h *Hook) WrapGroupFactory(factory shard.ServiceFactory) shard.ServiceFactory {
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		service := &groupService{factory(replica, router), replica, router, newCoalescer[group.ID](min(groupInterval, h.config.Interval), mergeSenders)}
+		service := &groupService{
+			factory(replica, router), replica, router, newCoalescer[group.ID](min(groupInterval, h.config.Interval), mergeSenders),
+		}
 		h.groupServices.Store(replica.ShardID(), service)
 		return service
 	}

@@ -39,7 +39,9 @@ func NewWebhook(url string, logger *slog.Logger) *Webhook {
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxIdleConnections, maxResponseBytes
 	// Following a redirect would turn the POST into a GET without a body.
 	stopAtRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	counts := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "korvel_wakes_total", Help: "Wakes posted to the webhook. A failed one is retried."}, []string{"result"})
+	counts := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "korvel_wakes_total", Help: "Wakes posted to the webhook. A failed one is retried.",
+	}, []string{"result"})
 	return &Webhook{
 		Collector: counts, deliveredCount: counts.WithLabelValues("delivered"), failedCount: counts.WithLabelValues("failed"),
 		url: url, client: &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: stopAtRedirect},

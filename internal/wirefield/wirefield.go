@@ -1,5 +1,6 @@
 // Package wirefield builds protobuf encodings from parts that are already encoded. Concatenating
-// encodings merges their fields, so a shared message gets each recipient's fields as a suffix.
+// encodings merges their fields, so a shared message gets each recipient's fields as a suffix. It also
+// decodes large fields without copying them.
 package wirefield
 
 import (

@@ -21,11 +21,14 @@ type HPKECiphertext struct {
 type Recipient struct {
 	PublicKey []byte
 	Plaintext []byte
+	// Seed, if not nil, is a secret from which the ephemeral key is derived, so its holder can repeat the encryption.
+	// One seed serves any number of encryptions, because the key also depends on every other input.
+	Seed []byte
 }
 
 // EncryptWithLabel is defined in RFC 9420 section 5.1.3.
 func (s *Suite) EncryptWithLabel(public []byte, label string, context, plaintext []byte) (HPKECiphertext, error) {
-	ciphertexts, err := s.EncryptBatchWithLabel(label, context, []Recipient{{public, plaintext}})
+	ciphertexts, err := s.EncryptBatchWithLabel(label, context, []Recipient{{PublicKey: public, Plaintext: plaintext}})
 	if err != nil {
 		return HPKECiphertext{}, err
 	}
@@ -58,7 +61,7 @@ func (s *Suite) sealBatchInParallel(out []HPKECiphertext, scheduleContext []byte
 }
 
 func (s *Suite) sealBatch(out []HPKECiphertext, scheduleContext []byte, recipients []Recipient) error {
-	encapsulations, err := s.encapsulate(recipients)
+	encapsulations, err := s.encapsulate(recipients, scheduleContext)
 	if err != nil {
 		return err
 	}
@@ -87,7 +90,7 @@ func (s *Suite) DecryptWithLabel(key KeyPair, label string, context []byte, ciph
 // SendExport is the single-shot secret export of RFC 9180 section 6.2, which
 // RFC 9420 section 8.3 uses for external initialisation.
 func (s *Suite) SendExport(public, info []byte, exporterContext string, length int) (kemOutput, secret []byte, err error) {
-	encapsulations, err := s.encapsulate([]Recipient{{PublicKey: public}})
+	encapsulations, err := s.encapsulate([]Recipient{{PublicKey: public}}, nil)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -72,6 +72,12 @@ func (s *Suite) VerifyWithLabel(public []byte, label string, content, signature 
 	return nil
 }
 
+// VerifyEd25519 reports whether signature is that of message, which has no label. It accepts what crypto/ed25519
+// accepts, and is faster on processors with AVX2.
+func VerifyEd25519(public, message, signature []byte) bool {
+	return len(public) == ed25519.PublicKeySize && curve25519.Verify(public, message, signature)
+}
+
 func encodeSignContent(label string, content []byte) []byte {
 	const maxHeaderBytes = 8
 	return appendLabeledContent(make([]byte, 0, maxHeaderBytes+len(labelPrefix)+len(label)+len(content)), label, content)

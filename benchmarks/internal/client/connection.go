@@ -41,6 +41,7 @@ type Connection struct {
 	sendMutex sync.Mutex
 	callCount atomic.Uint64
 	calls     sync.Map // request ID to response channel
+	devices   sync.Map // session ID to device
 }
 
 // LoadProfile loads the profile of a running cluster that has a development issuer.

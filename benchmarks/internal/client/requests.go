@@ -46,6 +46,53 @@ func EncodeMessage(groupID []byte, epoch, seed uint64, size int) (encoded, gener
 	}}).Marshal(), payload[:generationIDBytes]
 }
 
+// device is what authenticates a session.
+type device struct {
+	user string
+	key  ed25519.PrivateKey
+}
+
+func (c *Connection) buildAuthentication(d device) *korvelv1.Request {
+	return &korvelv1.Request{Body: &korvelv1.Request_Authenticate{Authenticate: &korvelv1.AuthenticateRequest{
+		User: d.user, DeviceKey: d.key.Public().(ed25519.PublicKey), HandlesDeposits: true,
+		Signature: ed25519.Sign(d.key, korvelv1.BuildAuthenticationMessage(c.hello.Challenge, d.user)),
+	}}}
+}
+
+// ResumeSession opens a session of the user whom previous enrolled under sessionID.
+func (c *Connection) ResumeSession(ctx context.Context, previous *Connection, sessionID uint32) error {
+	enrolled, _ := previous.devices.Load(sessionID)
+	c.devices.Store(sessionID, enrolled)
+	_, err := c.CallService(ctx, sessionID, c.buildAuthentication(enrolled.(device)))
+	return err
+}
+
+// EnrolMember is EnrolUser for a user whom others add. It returns the user's last-resort KeyPackage.
+func (c *Connection) EnrolMember(ctx context.Context, sessionID uint32) (*mls.KeyPackage, error) {
+	leaf, err := c.EnrolUser(ctx, sessionID)
+	if err != nil {
+		return nil, err
+	}
+	keyPackage, _, err := mls.NewKeyPackage(ciphersuite.Default(), mls.KeyPackageOptions{Leaf: leaf, LastResort: true})
+	if err != nil {
+		return nil, err
+	}
+	upload := &korvelv1.UploadKeyPackagesRequest{KeyPackages: [][]byte{keyPackage.Marshal()}}
+	_, err = c.CallService(ctx, sessionID, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: upload}})
+	return keyPackage, err
+}
+
+// BuildCommitRequest returns the request that submits result.
+func BuildCommitRequest(result *mls.CommitResult, afterSequence uint64) *korvelv1.Request {
+	commit := &korvelv1.CommitRequest{
+		Commit: result.Message.Marshal(), CompactGroupInfo: result.GroupInfo.MarshalCompact(), AfterSequence: afterSequence,
+	}
+	if result.Welcome != nil {
+		commit.Welcome = (&mls.Message{Welcome: result.Welcome}).Marshal()
+	}
+	return &korvelv1.Request{GroupId: result.GroupInfo.Context.GroupID, Body: &korvelv1.Request_Commit{Commit: commit}}
+}
+
 // EnrolUser opens a session of a new account and returns the options of its leaves.
 func (c *Connection) EnrolUser(ctx context.Context, sessionID uint32) (leaf mls.LeafOptions, err error) {
 	suite, name := ciphersuite.Default(), fmt.Sprintf("%016x@example.com", rand.Uint64())
@@ -60,9 +107,8 @@ func (c *Connection) EnrolUser(ctx context.Context, sessionID uint32) (leaf mls.
 	if err = errors.Join(err, treeErr); err != nil {
 		return leaf, err
 	}
-	authenticate := &korvelv1.Request{Body: &korvelv1.Request_Authenticate{Authenticate: &korvelv1.AuthenticateRequest{
-		User: name, DeviceKey: publicKey, Signature: ed25519.Sign(deviceKey, korvelv1.BuildAuthenticationMessage(c.hello.Challenge, name)),
-	}}}
+	c.devices.Store(sessionID, device{name, deviceKey})
+	authenticate := c.buildAuthentication(device{name, deviceKey})
 	enrol := &korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{
 		SignIn: signIn, DeviceName: "generator", GroupInfo: inner.GroupInfo.Marshal(), Tree: tree,
 		Credential: &korvelv1.CredentialRequest{EpochId: inner.Epoch.ID(), SigningKey: signingKey.Public},

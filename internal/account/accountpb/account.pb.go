@@ -37,10 +37,12 @@ type ShardState struct {
 	Incarnation         uint64 `protobuf:"varint,14,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RollbackIncarnation uint64 `protobuf:"varint,15,opt,name=rollback_incarnation,json=rollbackIncarnation,proto3" json:"rollback_incarnation,omitempty"`
 	// The name index covers all accounts, or at least those of the users below index_cursor.
-	IsIndexed     bool   `protobuf:"varint,40,opt,name=is_indexed,json=isIndexed,proto3" json:"is_indexed,omitempty"`
-	IndexCursor   []byte `protobuf:"bytes,41,opt,name=index_cursor,json=indexCursor,proto3" json:"index_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIndexed   bool   `protobuf:"varint,42,opt,name=is_indexed,json=isIndexed,proto3" json:"is_indexed,omitempty"`
+	IndexCursor []byte `protobuf:"bytes,43,opt,name=index_cursor,json=indexCursor,proto3" json:"index_cursor,omitempty"`
+	// The clock of the expiry table. It is zero until the first ExpireRows that has one.
+	RetentionClockMs int64 `protobuf:"varint,50,opt,name=retention_clock_ms,json=retentionClockMs,proto3" json:"retention_clock_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -129,6 +131,13 @@ func (x *ShardState) GetIndexCursor() []byte {
 	return nil
 }
 
+func (x *ShardState) GetRetentionClockMs() int64 {
+	if x != nil {
+		return x.RetentionClockMs
+	}
+	return 0
+}
+
 // Account holds what most commands need. Its size does not depend on the number of groups.
 type Account struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -182,8 +191,18 @@ type Account struct {
 	ReopenedUnixMs int64 `protobuf:"varint,51,opt,name=reopened_unix_ms,json=reopenedUnixMs,proto3" json:"reopened_unix_ms,omitempty"`
 	// The sequences after trimmed_sequence that restores have skipped.
 	SkippedSequenceCount uint64 `protobuf:"varint,52,opt,name=skipped_sequence_count,json=skippedSequenceCount,proto3" json:"skipped_sequence_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Until ShardState.retention_clock_ms has this value, a recovery needs one of recovery_approvals.
+	RecoveryHoldEndClockMs int64 `protobuf:"varint,80,opt,name=recovery_hold_end_clock_ms,json=recoveryHoldEndClockMs,proto3" json:"recovery_hold_end_clock_ms,omitempty"`
+	// At most one of each device, and one of the help desk.
+	RecoveryApprovals []*RecoveryApproval `protobuf:"bytes,81,rep,name=recovery_approvals,json=recoveryApprovals,proto3" json:"recovery_approvals,omitempty"`
+	// The time at which the whole quota of links is available again.
+	LinksFullUnixNs int64 `protobuf:"varint,82,opt,name=links_full_unix_ns,json=linksFullUnixNs,proto3" json:"links_full_unix_ns,omitempty"`
+	// The revocation count of the latest Replacement, which may be void.
+	ReplacementCount uint64 `protobuf:"varint,90,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
+	// The revocations up to this count are acknowledged only once they are sealed, which voids a Replacement (P2).
+	VoidingCount  uint64 `protobuf:"varint,91,opt,name=voiding_count,json=voidingCount,proto3" json:"voiding_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -440,6 +459,102 @@ func (x *Account) GetSkippedSequenceCount() uint64 {
 	return 0
 }
 
+func (x *Account) GetRecoveryHoldEndClockMs() int64 {
+	if x != nil {
+		return x.RecoveryHoldEndClockMs
+	}
+	return 0
+}
+
+func (x *Account) GetRecoveryApprovals() []*RecoveryApproval {
+	if x != nil {
+		return x.RecoveryApprovals
+	}
+	return nil
+}
+
+func (x *Account) GetLinksFullUnixNs() int64 {
+	if x != nil {
+		return x.LinksFullUnixNs
+	}
+	return 0
+}
+
+func (x *Account) GetReplacementCount() uint64 {
+	if x != nil {
+		return x.ReplacementCount
+	}
+	return 0
+}
+
+func (x *Account) GetVoidingCount() uint64 {
+	if x != nil {
+		return x.VoidingCount
+	}
+	return 0
+}
+
+type RecoveryApproval struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	KeyFingerprint []byte                 `protobuf:"bytes,1,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	// Empty for the help desk.
+	ApproverKey   []byte `protobuf:"bytes,2,opt,name=approver_key,json=approverKey,proto3" json:"approver_key,omitempty"`
+	ExpiryUnixMs  int64  `protobuf:"varint,3,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryApproval) Reset() {
+	*x = RecoveryApproval{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryApproval) ProtoMessage() {}
+
+func (x *RecoveryApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryApproval.ProtoReflect.Descriptor instead.
+func (*RecoveryApproval) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecoveryApproval) GetKeyFingerprint() []byte {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return nil
+}
+
+func (x *RecoveryApproval) GetApproverKey() []byte {
+	if x != nil {
+		return x.ApproverKey
+	}
+	return nil
+}
+
+func (x *RecoveryApproval) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
 // SealProgress states that all group shards but those listed enforce revocation_count (P8).
 type SealProgress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +566,7 @@ type SealProgress struct {
 
 func (x *SealProgress) Reset() {
 	*x = SealProgress{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +578,7 @@ func (x *SealProgress) String() string {
 func (*SealProgress) ProtoMessage() {}
 
 func (x *SealProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[2]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +591,7 @@ func (x *SealProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealProgress.ProtoReflect.Descriptor instead.
 func (*SealProgress) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{2}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SealProgress) GetRevocationCount() uint64 {
@@ -503,7 +618,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +630,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[3]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +643,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{3}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bucket) GetRevocationCount() uint64 {
@@ -549,14 +664,18 @@ type DeviceRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Device *v1.Device             `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
 	// Set when the device's revocation is done.
-	FinalStatus   *v1.RevocationStatus `protobuf:"bytes,2,opt,name=final_status,json=finalStatus,proto3" json:"final_status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FinalStatus *v1.RevocationStatus `protobuf:"bytes,2,opt,name=final_status,json=finalStatus,proto3" json:"final_status,omitempty"`
+	// The escrow key whose private key the active device has, if it has named one.
+	EscrowKey []byte `protobuf:"bytes,3,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	// While the device is linking: as in RequestLinkRequest.
+	AcceptsEscrowKey bool `protobuf:"varint,4,opt,name=accepts_escrow_key,json=acceptsEscrowKey,proto3" json:"accepts_escrow_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeviceRow) Reset() {
 	*x = DeviceRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +687,7 @@ func (x *DeviceRow) String() string {
 func (*DeviceRow) ProtoMessage() {}
 
 func (x *DeviceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[4]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +700,7 @@ func (x *DeviceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceRow.ProtoReflect.Descriptor instead.
 func (*DeviceRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{4}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeviceRow) GetDevice() *v1.Device {
@@ -598,6 +717,20 @@ func (x *DeviceRow) GetFinalStatus() *v1.RevocationStatus {
 	return nil
 }
 
+func (x *DeviceRow) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *DeviceRow) GetAcceptsEscrowKey() bool {
+	if x != nil {
+		return x.AcceptsEscrowKey
+	}
+	return false
+}
+
 type InnerGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An mls.PublicGroup state, its tree snapshot, and the signed GroupInfo.
@@ -610,7 +743,7 @@ type InnerGroup struct {
 
 func (x *InnerGroup) Reset() {
 	*x = InnerGroup{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +755,7 @@ func (x *InnerGroup) String() string {
 func (*InnerGroup) ProtoMessage() {}
 
 func (x *InnerGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[5]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +768,7 @@ func (x *InnerGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerGroup.ProtoReflect.Descriptor instead.
 func (*InnerGroup) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{5}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InnerGroup) GetPublicState() []byte {
@@ -671,7 +804,7 @@ type GenerationCounters struct {
 
 func (x *GenerationCounters) Reset() {
 	*x = GenerationCounters{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +816,7 @@ func (x *GenerationCounters) String() string {
 func (*GenerationCounters) ProtoMessage() {}
 
 func (x *GenerationCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +829,7 @@ func (x *GenerationCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCounters.ProtoReflect.Descriptor instead.
 func (*GenerationCounters) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{6}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GenerationCounters) GetEpochId() []byte {
@@ -736,7 +869,7 @@ type MembershipRow struct {
 
 func (x *MembershipRow) Reset() {
 	*x = MembershipRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +881,7 @@ func (x *MembershipRow) String() string {
 func (*MembershipRow) ProtoMessage() {}
 
 func (x *MembershipRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +894,7 @@ func (x *MembershipRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRow.ProtoReflect.Descriptor instead.
 func (*MembershipRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{7}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MembershipRow) GetMembership() *v1.Membership {
@@ -812,7 +945,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +957,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +970,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{8}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Intent) GetJoin() *servicepb.PrepareJoin {
@@ -870,15 +1003,16 @@ type QuotaRow struct {
 	BytesFullUnixNs       int64    `protobuf:"varint,3,opt,name=bytes_full_unix_ns,json=bytesFullUnixNs,proto3" json:"bytes_full_unix_ns,omitempty"`
 	MembershipsFullUnixNs int64    `protobuf:"varint,4,opt,name=memberships_full_unix_ns,json=membershipsFullUnixNs,proto3" json:"memberships_full_unix_ns,omitempty"`
 	RecentChargeIds       [][]byte `protobuf:"bytes,5,rep,name=recent_charge_ids,json=recentChargeIds,proto3" json:"recent_charge_ids,omitempty"`
-	// When a revocation last refilled both quotas.
-	RefilledUnixMs int64 `protobuf:"varint,6,opt,name=refilled_unix_ms,json=refilledUnixMs,proto3" json:"refilled_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When a revocation last refilled the bytes and memberships.
+	RefilledUnixMs         int64 `protobuf:"varint,6,opt,name=refilled_unix_ms,json=refilledUnixMs,proto3" json:"refilled_unix_ms,omitempty"`
+	ReplacementsFullUnixNs int64 `protobuf:"varint,7,opt,name=replacements_full_unix_ns,json=replacementsFullUnixNs,proto3" json:"replacements_full_unix_ns,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *QuotaRow) Reset() {
 	*x = QuotaRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1024,7 @@ func (x *QuotaRow) String() string {
 func (*QuotaRow) ProtoMessage() {}
 
 func (x *QuotaRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1037,7 @@ func (x *QuotaRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
 func (*QuotaRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuotaRow) GetBytesPerDay() uint64 {
@@ -948,6 +1082,13 @@ func (x *QuotaRow) GetRefilledUnixMs() int64 {
 	return 0
 }
 
+func (x *QuotaRow) GetReplacementsFullUnixNs() int64 {
+	if x != nil {
+		return x.ReplacementsFullUnixNs
+	}
+	return 0
+}
+
 type KeyPackageRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty once a single-use package is used.
@@ -965,7 +1106,7 @@ type KeyPackageRow struct {
 
 func (x *KeyPackageRow) Reset() {
 	*x = KeyPackageRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1118,7 @@ func (x *KeyPackageRow) String() string {
 func (*KeyPackageRow) ProtoMessage() {}
 
 func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1131,7 @@ func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPackageRow.ProtoReflect.Descriptor instead.
 func (*KeyPackageRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyPackageRow) GetKeyPackage() []byte {
@@ -1043,13 +1184,15 @@ type Expiry struct {
 	LinkingKey     []byte                 `protobuf:"bytes,3,opt,name=linking_key,json=linkingKey,proto3" json:"linking_key,omitempty"`
 	WelcomedKey    []byte                 `protobuf:"bytes,4,opt,name=welcomed_key,json=welcomedKey,proto3" json:"welcomed_key,omitempty"`
 	Tombstone      *MembershipRow         `protobuf:"bytes,5,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The wall-clock expiry of key_package_refs. If it is zero, the time in the key of the row is.
+	KeyPackageUnixMs int64 `protobuf:"varint,50,opt,name=key_package_unix_ms,json=keyPackageUnixMs,proto3" json:"key_package_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1204,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1217,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Expiry) GetUser() string {
@@ -1110,6 +1253,13 @@ func (x *Expiry) GetTombstone() *MembershipRow {
 		return x.Tombstone
 	}
 	return nil
+}
+
+func (x *Expiry) GetKeyPackageUnixMs() int64 {
+	if x != nil {
+		return x.KeyPackageUnixMs
+	}
+	return 0
 }
 
 type Command struct {
@@ -1148,6 +1298,8 @@ type Command struct {
 	//	*Command_ReassignName
 	//	*Command_RecordUndo
 	//	*Command_RecordAuthentications
+	//	*Command_ApproveRecovery
+	//	*Command_SaveProviderKeys
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1155,7 +1307,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1319,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1332,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetFormatVersion() uint32 {
@@ -1441,6 +1593,24 @@ func (x *Command) GetRecordAuthentications() *Authentications {
 	return nil
 }
 
+func (x *Command) GetApproveRecovery() *ApproveRecovery {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ApproveRecovery); ok {
+			return x.ApproveRecovery
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSaveProviderKeys() *servicepb.ProviderKeys {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SaveProviderKeys); ok {
+			return x.SaveProviderKeys
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1542,6 +1712,14 @@ type Command_RecordAuthentications struct {
 	RecordAuthentications *Authentications `protobuf:"bytes,61,opt,name=record_authentications,json=recordAuthentications,proto3,oneof"`
 }
 
+type Command_ApproveRecovery struct {
+	ApproveRecovery *ApproveRecovery `protobuf:"bytes,80,opt,name=approve_recovery,json=approveRecovery,proto3,oneof"`
+}
+
+type Command_SaveProviderKeys struct {
+	SaveProviderKeys *servicepb.ProviderKeys `protobuf:"bytes,81,opt,name=save_provider_keys,json=saveProviderKeys,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1590,6 +1768,10 @@ func (*Command_RecordUndo) isCommand_Body() {}
 
 func (*Command_RecordAuthentications) isCommand_Body() {}
 
+func (*Command_ApproveRecovery) isCommand_Body() {}
+
+func (*Command_SaveProviderKeys) isCommand_Body() {}
+
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1600,18 +1782,20 @@ type InnerTransition struct {
 	// Empty for a resync that leaves a revoked device in the group.
 	Credential []byte `protobuf:"bytes,4,opt,name=credential,proto3" json:"credential,omitempty"`
 	// The commit, or the GroupInfo of a creation.
-	Body          []byte              `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
-	Group         *InnerGroup         `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
-	LeafKeys      [][]byte            `protobuf:"bytes,7,rep,name=leaf_keys,json=leafKeys,proto3" json:"leaf_keys,omitempty"`
-	AddedKey      []byte              `protobuf:"bytes,8,opt,name=added_key,json=addedKey,proto3" json:"added_key,omitempty"`
-	Link          *v1.GetLinkResponse `protobuf:"bytes,9,opt,name=link,proto3" json:"link,omitempty"`
+	Body     []byte              `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Group    *InnerGroup         `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	LeafKeys [][]byte            `protobuf:"bytes,7,rep,name=leaf_keys,json=leafKeys,proto3" json:"leaf_keys,omitempty"`
+	AddedKey []byte              `protobuf:"bytes,8,opt,name=added_key,json=addedKey,proto3" json:"added_key,omitempty"`
+	Link     *v1.GetLinkResponse `protobuf:"bytes,9,opt,name=link,proto3" json:"link,omitempty"`
+	// The escrow key of credential, if the request has named one. It becomes that of the committer's DeviceRow.
+	EscrowKey     []byte `protobuf:"bytes,10,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InnerTransition) Reset() {
 	*x = InnerTransition{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1807,7 @@ func (x *InnerTransition) String() string {
 func (*InnerTransition) ProtoMessage() {}
 
 func (x *InnerTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1820,7 @@ func (x *InnerTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerTransition.ProtoReflect.Descriptor instead.
 func (*InnerTransition) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InnerTransition) GetCredentialEpoch() uint64 {
@@ -1702,6 +1886,13 @@ func (x *InnerTransition) GetLink() *v1.GetLinkResponse {
 	return nil
 }
 
+func (x *InnerTransition) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
+}
+
 type Enrol struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
@@ -1716,7 +1907,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1919,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1932,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Enrol) GetSignInRevocationCount() uint64 {
@@ -1784,13 +1975,14 @@ type RequestLink struct {
 	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
 	DeviceName            string                 `protobuf:"bytes,2,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
 	KeyPackage            []byte                 `protobuf:"bytes,3,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
+	AcceptsEscrowKey      bool                   `protobuf:"varint,4,opt,name=accepts_escrow_key,json=acceptsEscrowKey,proto3" json:"accepts_escrow_key,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RequestLink) Reset() {
 	*x = RequestLink{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1994,7 @@ func (x *RequestLink) String() string {
 func (*RequestLink) ProtoMessage() {}
 
 func (x *RequestLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2007,7 @@ func (x *RequestLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLink.ProtoReflect.Descriptor instead.
 func (*RequestLink) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestLink) GetSignInRevocationCount() uint64 {
@@ -1839,6 +2031,13 @@ func (x *RequestLink) GetKeyPackage() []byte {
 	return nil
 }
 
+func (x *RequestLink) GetAcceptsEscrowKey() bool {
+	if x != nil {
+		return x.AcceptsEscrowKey
+	}
+	return false
+}
+
 type Revoke struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
@@ -1850,7 +2049,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2061,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2074,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revoke) GetSignInRevocationCount() uint64 {
@@ -1899,6 +2098,58 @@ func (x *Revoke) GetInnerCommit() *InnerTransition {
 	return nil
 }
 
+type ApproveRecovery struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
+	KeyFingerprint        []byte                 `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *ApproveRecovery) Reset() {
+	*x = ApproveRecovery{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveRecovery) ProtoMessage() {}
+
+func (x *ApproveRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveRecovery.ProtoReflect.Descriptor instead.
+func (*ApproveRecovery) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ApproveRecovery) GetSignInRevocationCount() uint64 {
+	if x != nil {
+		return x.SignInRevocationCount
+	}
+	return 0
+}
+
+func (x *ApproveRecovery) GetKeyFingerprint() []byte {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return nil
+}
+
 type Deactivate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1907,7 +2158,7 @@ type Deactivate struct {
 
 func (x *Deactivate) Reset() {
 	*x = Deactivate{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2170,7 @@ func (x *Deactivate) String() string {
 func (*Deactivate) ProtoMessage() {}
 
 func (x *Deactivate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2183,7 @@ func (x *Deactivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deactivate.ProtoReflect.Descriptor instead.
 func (*Deactivate) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
 }
 
 type Upload struct {
@@ -1941,13 +2192,15 @@ type Upload struct {
 	// The lowest count in the packages' credentials.
 	RevocationCount uint64          `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	Entries         []*Upload_Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With it, entries has one element, for its KeyPackage.
+	Replacement   *v1.Replacement `protobuf:"bytes,4,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2212,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2225,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Upload) GetUpload() []byte {
@@ -1996,6 +2249,13 @@ func (x *Upload) GetEntries() []*Upload_Entry {
 	return nil
 }
 
+func (x *Upload) GetReplacement() *v1.Replacement {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
 // ConfirmLeases states that no gateway serves a device that was revoked up to cursor.
 type ConfirmLeases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2006,7 +2266,7 @@ type ConfirmLeases struct {
 
 func (x *ConfirmLeases) Reset() {
 	*x = ConfirmLeases{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2278,7 @@ func (x *ConfirmLeases) String() string {
 func (*ConfirmLeases) ProtoMessage() {}
 
 func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2291,7 @@ func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeases.ProtoReflect.Descriptor instead.
 func (*ConfirmLeases) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmLeases) GetCursor() uint64 {
@@ -2052,7 +2312,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2324,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2337,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseHolder) GetGatewayId() uint64 {
@@ -2105,7 +2365,7 @@ type ChangeLeaseHolders struct {
 
 func (x *ChangeLeaseHolders) Reset() {
 	*x = ChangeLeaseHolders{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2377,7 @@ func (x *ChangeLeaseHolders) String() string {
 func (*ChangeLeaseHolders) ProtoMessage() {}
 
 func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2390,7 @@ func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLeaseHolders.ProtoReflect.Descriptor instead.
 func (*ChangeLeaseHolders) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeLeaseHolders) GetAdded() *LeaseHolder {
@@ -2160,7 +2420,7 @@ type RecordEviction struct {
 
 func (x *RecordEviction) Reset() {
 	*x = RecordEviction{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2432,7 @@ func (x *RecordEviction) String() string {
 func (*RecordEviction) ProtoMessage() {}
 
 func (x *RecordEviction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2445,7 @@ func (x *RecordEviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEviction.ProtoReflect.Descriptor instead.
 func (*RecordEviction) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordEviction) GetUser() string {
@@ -2209,19 +2469,22 @@ func (x *RecordEviction) GetDeactivated() bool {
 	return false
 }
 
-// RecordUndo states that a group has removed users who had entered it through a revoked device.
+// RecordUndo states that a group has undone membership changes of a revoked device.
 type RecordUndo struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	DeviceKey        []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	GroupId          []byte                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	RemovedUserCount uint32                 `protobuf:"varint,3,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	GroupId   []byte                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Only a command of release 0.2.0 has this count instead of the users.
+	RemovedUserCount uint32   `protobuf:"varint,3,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
+	RemovedUsers     []string `protobuf:"bytes,5,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	ReinstatedUsers  []string `protobuf:"bytes,6,rep,name=reinstated_users,json=reinstatedUsers,proto3" json:"reinstated_users,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordUndo) Reset() {
 	*x = RecordUndo{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2496,7 @@ func (x *RecordUndo) String() string {
 func (*RecordUndo) ProtoMessage() {}
 
 func (x *RecordUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2509,7 @@ func (x *RecordUndo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordUndo.ProtoReflect.Descriptor instead.
 func (*RecordUndo) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordUndo) GetDeviceKey() []byte {
@@ -2270,6 +2533,20 @@ func (x *RecordUndo) GetRemovedUserCount() uint32 {
 	return 0
 }
 
+func (x *RecordUndo) GetRemovedUsers() []string {
+	if x != nil {
+		return x.RemovedUsers
+	}
+	return nil
+}
+
+func (x *RecordUndo) GetReinstatedUsers() []string {
+	if x != nil {
+		return x.ReinstatedUsers
+	}
+	return nil
+}
+
 type Authentications struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Authentication      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -2279,7 +2556,7 @@ type Authentications struct {
 
 func (x *Authentications) Reset() {
 	*x = Authentications{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2568,7 @@ func (x *Authentications) String() string {
 func (*Authentications) ProtoMessage() {}
 
 func (x *Authentications) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2581,7 @@ func (x *Authentications) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentications.ProtoReflect.Descriptor instead.
 func (*Authentications) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Authentications) GetEntries() []*Authentication {
@@ -2326,7 +2603,7 @@ type Authentication struct {
 
 func (x *Authentication) Reset() {
 	*x = Authentication{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2615,7 @@ func (x *Authentication) String() string {
 func (*Authentication) ProtoMessage() {}
 
 func (x *Authentication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2628,7 @@ func (x *Authentication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentication.ProtoReflect.Descriptor instead.
 func (*Authentication) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Authentication) GetUser() string {
@@ -2383,14 +2660,16 @@ func (x *Authentication) GetHandlesDeposits() bool {
 }
 
 type ExpireRows struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new ShardState.retention_clock_ms. It is zero in the commands of release 0.2.0.
+	RetentionClockMs int64 `protobuf:"varint,1,opt,name=retention_clock_ms,json=retentionClockMs,proto3" json:"retention_clock_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2681,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2694,14 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ExpireRows) GetRetentionClockMs() int64 {
+	if x != nil {
+		return x.RetentionClockMs
+	}
+	return 0
 }
 
 type IndexAccounts struct {
@@ -2426,7 +2712,7 @@ type IndexAccounts struct {
 
 func (x *IndexAccounts) Reset() {
 	*x = IndexAccounts{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2724,7 @@ func (x *IndexAccounts) String() string {
 func (*IndexAccounts) ProtoMessage() {}
 
 func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2737,7 @@ func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAccounts.ProtoReflect.Descriptor instead.
 func (*IndexAccounts) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{29}
 }
 
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
@@ -2461,14 +2747,16 @@ type Replay struct {
 	// Absent if a restore revoked all devices.
 	Command *Command `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// Only the fields that decide who has access.
-	Outcome       *Account `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Outcome *Account `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Set instead of command and outcome: an entry that a command outside the ledger has appended.
+	AuditEntry    *v1.AuditEntry `protobuf:"bytes,50,opt,name=audit_entry,json=auditEntry,proto3" json:"audit_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2768,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2781,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{28}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Replay) GetUser() string {
@@ -2517,6 +2805,13 @@ func (x *Replay) GetOutcome() *Account {
 	return nil
 }
 
+func (x *Replay) GetAuditEntry() *v1.AuditEntry {
+	if x != nil {
+		return x.AuditEntry
+	}
+	return nil
+}
+
 type SealProgress_Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2527,7 +2822,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2834,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2847,7 @@ func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealProgress_Shard.ProtoReflect.Descriptor instead.
 func (*SealProgress_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *SealProgress_Shard) GetId() uint32 {
@@ -2579,7 +2874,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2886,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2899,7 @@ func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload_Entry.ProtoReflect.Descriptor instead.
 func (*Upload_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Upload_Entry) GetRef() []byte {
@@ -2625,7 +2920,7 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\"\xb9\x02\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a!proto/korvel/v1/replacement.proto\"\xf3\x02\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -2636,8 +2931,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vincarnation\x18\x0e \x01(\x04R\vincarnation\x121\n" +
 	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\x12\x1d\n" +
 	"\n" +
-	"is_indexed\x18( \x01(\bR\tisIndexed\x12!\n" +
-	"\findex_cursor\x18) \x01(\fR\vindexCursor\"\xa6\v\n" +
+	"is_indexed\x18* \x01(\bR\tisIndexed\x12!\n" +
+	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12,\n" +
+	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMsJ\x04\b(\x10)J\x04\b)\x10*\"\xb2\r\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -2673,7 +2969,16 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x13leaving_group_count\x18* \x01(\rR\x11leavingGroupCount\x120\n" +
 	"\x14min_credential_epoch\x182 \x01(\x04R\x12minCredentialEpoch\x12(\n" +
 	"\x10reopened_unix_ms\x183 \x01(\x03R\x0ereopenedUnixMs\x124\n" +
-	"\x16skipped_sequence_count\x184 \x01(\x04R\x14skippedSequenceCount\"\xc0\x01\n" +
+	"\x16skipped_sequence_count\x184 \x01(\x04R\x14skippedSequenceCount\x12:\n" +
+	"\x1arecovery_hold_end_clock_ms\x18P \x01(\x03R\x16recoveryHoldEndClockMs\x12O\n" +
+	"\x12recovery_approvals\x18Q \x03(\v2 .korvel.account.RecoveryApprovalR\x11recoveryApprovals\x12+\n" +
+	"\x12links_full_unix_ns\x18R \x01(\x03R\x0flinksFullUnixNs\x12+\n" +
+	"\x11replacement_count\x18Z \x01(\x04R\x10replacementCount\x12#\n" +
+	"\rvoiding_count\x18[ \x01(\x04R\fvoidingCount\"\x84\x01\n" +
+	"\x10RecoveryApproval\x12'\n" +
+	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12!\n" +
+	"\fapprover_key\x18\x02 \x01(\fR\vapproverKey\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\"\xc0\x01\n" +
 	"\fSealProgress\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12K\n" +
 	"\x0funsealed_shards\x18\x02 \x03(\v2\".korvel.account.SealProgress.ShardR\x0eunsealedShards\x1a8\n" +
@@ -2683,10 +2988,13 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"groupCount\"G\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"v\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xc3\x01\n" +
 	"\tDeviceRow\x12)\n" +
 	"\x06device\x18\x01 \x01(\v2\x11.korvel.v1.DeviceR\x06device\x12>\n" +
-	"\ffinal_status\x18\x02 \x01(\v2\x1b.korvel.v1.RevocationStatusR\vfinalStatus\"s\n" +
+	"\ffinal_status\x18\x02 \x01(\v2\x1b.korvel.v1.RevocationStatusR\vfinalStatus\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x03 \x01(\fR\tescrowKey\x12,\n" +
+	"\x12accepts_escrow_key\x18\x04 \x01(\bR\x10acceptsEscrowKey\"s\n" +
 	"\n" +
 	"InnerGroup\x12!\n" +
 	"\fpublic_state\x18\x01 \x01(\fR\vpublicState\x12#\n" +
@@ -2712,14 +3020,15 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x04join\x18\x01 \x01(\v2\x1b.korvel.service.PrepareJoinR\x04join\x12/\n" +
 	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\x12\x1f\n" +
 	"\vslot_holder\x18\x03 \x01(\tR\n" +
-	"slotHolder\"\x9a\x02\n" +
+	"slotHolder\"\xd5\x02\n" +
 	"\bQuotaRow\x12\"\n" +
 	"\rbytes_per_day\x18\x01 \x01(\x04R\vbytesPerDay\x12.\n" +
 	"\x13memberships_per_day\x18\x02 \x01(\x04R\x11membershipsPerDay\x12+\n" +
 	"\x12bytes_full_unix_ns\x18\x03 \x01(\x03R\x0fbytesFullUnixNs\x127\n" +
 	"\x18memberships_full_unix_ns\x18\x04 \x01(\x03R\x15membershipsFullUnixNs\x12*\n" +
 	"\x11recent_charge_ids\x18\x05 \x03(\fR\x0frecentChargeIds\x12(\n" +
-	"\x10refilled_unix_ms\x18\x06 \x01(\x03R\x0erefilledUnixMs\"\xfe\x01\n" +
+	"\x10refilled_unix_ms\x18\x06 \x01(\x03R\x0erefilledUnixMs\x129\n" +
+	"\x19replacements_full_unix_ns\x18\a \x01(\x03R\x16replacementsFullUnixNs\"\xfe\x01\n" +
 	"\rKeyPackageRow\x12\x1f\n" +
 	"\vkey_package\x18\x01 \x01(\fR\n" +
 	"keyPackage\x12\x1f\n" +
@@ -2728,14 +3037,15 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\x12!\n" +
 	"\fclaim_digest\x18\x04 \x01(\fR\vclaimDigest\x127\n" +
 	"\battempts\x18\x05 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\x12)\n" +
-	"\x10credential_epoch\x18\x06 \x01(\x04R\x0fcredentialEpoch\"\xc7\x01\n" +
+	"\x10credential_epoch\x18\x06 \x01(\x04R\x0fcredentialEpoch\"\xf6\x01\n" +
 	"\x06Expiry\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12(\n" +
 	"\x10key_package_refs\x18\x02 \x03(\fR\x0ekeyPackageRefs\x12\x1f\n" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\"\x89\x0e\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xa5\x0f\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -2771,8 +3081,10 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\rreassign_name\x18- \x01(\tH\x00R\freassignName\x12=\n" +
 	"\vrecord_undo\x18< \x01(\v2\x1a.korvel.account.RecordUndoH\x00R\n" +
 	"recordUndo\x12X\n" +
-	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthenticationsB\x06\n" +
-	"\x04body\"\xd2\x02\n" +
+	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthentications\x12L\n" +
+	"\x10approve_recovery\x18P \x01(\v2\x1f.korvel.account.ApproveRecoveryH\x00R\x0fapproveRecovery\x12L\n" +
+	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeysB\x06\n" +
+	"\x04body\"\xf1\x02\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x19\n" +
@@ -2784,31 +3096,39 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x05group\x18\x06 \x01(\v2\x1a.korvel.account.InnerGroupR\x05group\x12\x1b\n" +
 	"\tleaf_keys\x18\a \x03(\fR\bleafKeys\x12\x1b\n" +
 	"\tadded_key\x18\b \x01(\fR\baddedKey\x12.\n" +
-	"\x04link\x18\t \x01(\v2\x1a.korvel.v1.GetLinkResponseR\x04link\"\xdc\x01\n" +
+	"\x04link\x18\t \x01(\v2\x1a.korvel.v1.GetLinkResponseR\x04link\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\n" +
+	" \x01(\fR\tescrowKey\"\xdc\x01\n" +
 	"\x05Enrol\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
 	"deviceName\x12\x18\n" +
 	"\arecover\x18\x03 \x01(\bR\arecover\x12;\n" +
 	"\bcreation\x18\x04 \x01(\v2\x1f.korvel.account.InnerTransitionR\bcreation\x12\"\n" +
-	"\forganization\x18\x05 \x01(\tR\forganization\"\x88\x01\n" +
+	"\forganization\x18\x05 \x01(\tR\forganization\"\xb6\x01\n" +
 	"\vRequestLink\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
 	"deviceName\x12\x1f\n" +
 	"\vkey_package\x18\x03 \x01(\fR\n" +
-	"keyPackage\"\xa4\x01\n" +
+	"keyPackage\x12,\n" +
+	"\x12accepts_escrow_key\x18\x04 \x01(\bR\x10acceptsEscrowKey\"\xa4\x01\n" +
 	"\x06Revoke\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12B\n" +
-	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\f\n" +
+	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"s\n" +
+	"\x0fApproveRecovery\x127\n" +
+	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
+	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\"\f\n" +
 	"\n" +
-	"Deactivate\"\xcf\x01\n" +
+	"Deactivate\"\x89\x02\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x126\n" +
-	"\aentries\x18\x03 \x03(\v2\x1c.korvel.account.Upload.EntryR\aentries\x1aJ\n" +
+	"\aentries\x18\x03 \x03(\v2\x1c.korvel.account.Upload.EntryR\aentries\x128\n" +
+	"\vreplacement\x18\x04 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\x1aJ\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.korvel.account.KeyPackageRowR\x03row\"'\n" +
@@ -2824,13 +3144,15 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0eRecordEviction\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
-	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"t\n" +
+	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\xca\x01\n" +
 	"\n" +
 	"RecordUndo\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12,\n" +
-	"\x12removed_user_count\x18\x03 \x01(\rR\x10removedUserCount\"K\n" +
+	"\x12removed_user_count\x18\x03 \x01(\rR\x10removedUserCount\x12#\n" +
+	"\rremoved_users\x18\x05 \x03(\tR\fremovedUsers\x12)\n" +
+	"\x10reinstated_users\x18\x06 \x03(\tR\x0freinstatedUsersJ\x04\b\x04\x10\x05\"K\n" +
 	"\x0fAuthentications\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.korvel.account.AuthenticationR\aentries\"\x87\x01\n" +
 	"\x0eAuthentication\x12\x12\n" +
@@ -2838,14 +3160,17 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12)\n" +
-	"\x10handles_deposits\x18\x04 \x01(\bR\x0fhandlesDeposits\"\f\n" +
+	"\x10handles_deposits\x18\x04 \x01(\bR\x0fhandlesDeposits\":\n" +
 	"\n" +
-	"ExpireRows\"\x0f\n" +
-	"\rIndexAccounts\"\x82\x01\n" +
+	"ExpireRows\x12,\n" +
+	"\x12retention_clock_ms\x18\x01 \x01(\x03R\x10retentionClockMs\"\x0f\n" +
+	"\rIndexAccounts\"\xba\x01\n" +
 	"\x06Replay\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.korvel.account.CommandR\acommand\x121\n" +
-	"\aoutcome\x18\x03 \x01(\v2\x17.korvel.account.AccountR\aoutcomeB2Z0korvel.example/korvel/internal/account/accountpbb\x06proto3"
+	"\aoutcome\x18\x03 \x01(\v2\x17.korvel.account.AccountR\aoutcome\x126\n" +
+	"\vaudit_entry\x182 \x01(\v2\x15.korvel.v1.AuditEntryR\n" +
+	"auditEntryB2Z0korvel.example/korvel/internal/account/accountpbb\x06proto3"
 
 var (
 	file_internal_account_accountpb_account_proto_rawDescOnce sync.Once
@@ -2859,112 +3184,122 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
-	(*SealProgress)(nil),                 // 2: korvel.account.SealProgress
-	(*Bucket)(nil),                       // 3: korvel.account.Bucket
-	(*DeviceRow)(nil),                    // 4: korvel.account.DeviceRow
-	(*InnerGroup)(nil),                   // 5: korvel.account.InnerGroup
-	(*GenerationCounters)(nil),           // 6: korvel.account.GenerationCounters
-	(*MembershipRow)(nil),                // 7: korvel.account.MembershipRow
-	(*Intent)(nil),                       // 8: korvel.account.Intent
-	(*QuotaRow)(nil),                     // 9: korvel.account.QuotaRow
-	(*KeyPackageRow)(nil),                // 10: korvel.account.KeyPackageRow
-	(*Expiry)(nil),                       // 11: korvel.account.Expiry
-	(*Command)(nil),                      // 12: korvel.account.Command
-	(*InnerTransition)(nil),              // 13: korvel.account.InnerTransition
-	(*Enrol)(nil),                        // 14: korvel.account.Enrol
-	(*RequestLink)(nil),                  // 15: korvel.account.RequestLink
-	(*Revoke)(nil),                       // 16: korvel.account.Revoke
-	(*Deactivate)(nil),                   // 17: korvel.account.Deactivate
-	(*Upload)(nil),                       // 18: korvel.account.Upload
-	(*ConfirmLeases)(nil),                // 19: korvel.account.ConfirmLeases
-	(*LeaseHolder)(nil),                  // 20: korvel.account.LeaseHolder
-	(*ChangeLeaseHolders)(nil),           // 21: korvel.account.ChangeLeaseHolders
-	(*RecordEviction)(nil),               // 22: korvel.account.RecordEviction
-	(*RecordUndo)(nil),                   // 23: korvel.account.RecordUndo
-	(*Authentications)(nil),              // 24: korvel.account.Authentications
-	(*Authentication)(nil),               // 25: korvel.account.Authentication
-	(*ExpireRows)(nil),                   // 26: korvel.account.ExpireRows
-	(*IndexAccounts)(nil),                // 27: korvel.account.IndexAccounts
-	(*Replay)(nil),                       // 28: korvel.account.Replay
-	(*SealProgress_Shard)(nil),           // 29: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 30: korvel.account.Upload.Entry
-	(*servicepb.Binding)(nil),            // 31: korvel.service.Binding
-	(*v1.RevocationStatus)(nil),          // 32: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 33: korvel.v1.Device
-	(*v1.Membership)(nil),                // 34: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 35: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 36: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 37: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 38: korvel.service.Quota
-	(*servicepb.VerifiedSignIn)(nil),     // 39: korvel.service.VerifiedSignIn
-	(*v1.InnerMessageRequest)(nil),       // 40: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 41: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 42: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 43: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 44: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 45: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 46: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 47: korvel.service.SetQuotaRequest
-	(*v1.GetLinkResponse)(nil),           // 48: korvel.v1.GetLinkResponse
+	(*RecoveryApproval)(nil),             // 2: korvel.account.RecoveryApproval
+	(*SealProgress)(nil),                 // 3: korvel.account.SealProgress
+	(*Bucket)(nil),                       // 4: korvel.account.Bucket
+	(*DeviceRow)(nil),                    // 5: korvel.account.DeviceRow
+	(*InnerGroup)(nil),                   // 6: korvel.account.InnerGroup
+	(*GenerationCounters)(nil),           // 7: korvel.account.GenerationCounters
+	(*MembershipRow)(nil),                // 8: korvel.account.MembershipRow
+	(*Intent)(nil),                       // 9: korvel.account.Intent
+	(*QuotaRow)(nil),                     // 10: korvel.account.QuotaRow
+	(*KeyPackageRow)(nil),                // 11: korvel.account.KeyPackageRow
+	(*Expiry)(nil),                       // 12: korvel.account.Expiry
+	(*Command)(nil),                      // 13: korvel.account.Command
+	(*InnerTransition)(nil),              // 14: korvel.account.InnerTransition
+	(*Enrol)(nil),                        // 15: korvel.account.Enrol
+	(*RequestLink)(nil),                  // 16: korvel.account.RequestLink
+	(*Revoke)(nil),                       // 17: korvel.account.Revoke
+	(*ApproveRecovery)(nil),              // 18: korvel.account.ApproveRecovery
+	(*Deactivate)(nil),                   // 19: korvel.account.Deactivate
+	(*Upload)(nil),                       // 20: korvel.account.Upload
+	(*ConfirmLeases)(nil),                // 21: korvel.account.ConfirmLeases
+	(*LeaseHolder)(nil),                  // 22: korvel.account.LeaseHolder
+	(*ChangeLeaseHolders)(nil),           // 23: korvel.account.ChangeLeaseHolders
+	(*RecordEviction)(nil),               // 24: korvel.account.RecordEviction
+	(*RecordUndo)(nil),                   // 25: korvel.account.RecordUndo
+	(*Authentications)(nil),              // 26: korvel.account.Authentications
+	(*Authentication)(nil),               // 27: korvel.account.Authentication
+	(*ExpireRows)(nil),                   // 28: korvel.account.ExpireRows
+	(*IndexAccounts)(nil),                // 29: korvel.account.IndexAccounts
+	(*Replay)(nil),                       // 30: korvel.account.Replay
+	(*SealProgress_Shard)(nil),           // 31: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 32: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 33: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 34: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 35: korvel.v1.Device
+	(*v1.Membership)(nil),                // 36: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 37: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 38: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 39: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 40: korvel.service.Quota
+	(*servicepb.VerifiedSignIn)(nil),     // 41: korvel.service.VerifiedSignIn
+	(*v1.InnerMessageRequest)(nil),       // 42: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 43: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 44: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 45: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 46: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 47: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 48: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 49: korvel.service.SetQuotaRequest
+	(*servicepb.ProviderKeys)(nil),       // 50: korvel.service.ProviderKeys
+	(*v1.GetLinkResponse)(nil),           // 51: korvel.v1.GetLinkResponse
+	(*v1.Replacement)(nil),               // 52: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 53: korvel.v1.AuditEntry
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	31, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
-	3,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
-	3,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	32, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
-	2,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
-	29, // 5: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	33, // 6: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	32, // 7: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	34, // 8: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	35, // 9: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	36, // 10: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
-	7,  // 11: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	37, // 12: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	38, // 13: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	39, // 14: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
-	14, // 15: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
-	15, // 16: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	13, // 17: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	40, // 18: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	16, // 19: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	17, // 20: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	41, // 21: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	18, // 22: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	42, // 23: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	43, // 24: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	44, // 25: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	19, // 26: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	22, // 27: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	26, // 28: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	21, // 29: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	45, // 30: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	28, // 31: korvel.account.Command.replay:type_name -> korvel.account.Replay
-	2,  // 32: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	46, // 33: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	47, // 34: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	27, // 35: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
-	23, // 36: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
-	24, // 37: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
-	5,  // 38: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	48, // 39: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	13, // 40: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	13, // 41: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	30, // 42: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	20, // 43: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	25, // 44: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	12, // 45: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 46: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	10, // 47: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	33, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	4,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
+	4,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
+	34, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	3,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
+	2,  // 5: korvel.account.Account.recovery_approvals:type_name -> korvel.account.RecoveryApproval
+	31, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	35, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	34, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	36, // 9: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	37, // 10: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	38, // 11: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	8,  // 12: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
+	39, // 13: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	40, // 14: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	41, // 15: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	15, // 16: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
+	16, // 17: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
+	14, // 18: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
+	42, // 19: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	17, // 20: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
+	19, // 21: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	43, // 22: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	20, // 23: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	44, // 24: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	45, // 25: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	46, // 26: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	21, // 27: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	24, // 28: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	28, // 29: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	23, // 30: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	47, // 31: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	30, // 32: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	3,  // 33: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	48, // 34: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	49, // 35: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	29, // 36: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	25, // 37: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
+	26, // 38: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
+	18, // 39: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
+	50, // 40: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
+	6,  // 41: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	51, // 42: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	14, // 43: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	14, // 44: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	32, // 45: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	52, // 46: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	22, // 47: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	27, // 48: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	13, // 49: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 50: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	53, // 51: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	11, // 52: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -2972,7 +3307,7 @@ func file_internal_account_accountpb_account_proto_init() {
 	if File_internal_account_accountpb_account_proto != nil {
 		return
 	}
-	file_internal_account_accountpb_account_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_account_accountpb_account_proto_msgTypes[13].OneofWrappers = []any{
 		(*Command_Enrol)(nil),
 		(*Command_RequestLink)(nil),
 		(*Command_InnerCommit)(nil),
@@ -2997,6 +3332,8 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_ReassignName)(nil),
 		(*Command_RecordUndo)(nil),
 		(*Command_RecordAuthentications)(nil),
+		(*Command_ApproveRecovery)(nil),
+		(*Command_SaveProviderKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3004,7 +3341,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Incarnation = m.Incarnation
 	r.RollbackIncarnation = m.RollbackIncarnation
 	r.IsIndexed = m.IsIndexed
+	r.RetentionClockMs = m.RetentionClockMs
 	if rhs := m.IndexCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -77,6 +78,10 @@ func (m *Account) CloneVT() *Account {
 	r.MinCredentialEpoch = m.MinCredentialEpoch
 	r.ReopenedUnixMs = m.ReopenedUnixMs
 	r.SkippedSequenceCount = m.SkippedSequenceCount
+	r.RecoveryHoldEndClockMs = m.RecoveryHoldEndClockMs
+	r.LinksFullUnixNs = m.LinksFullUnixNs
+	r.ReplacementCount = m.ReplacementCount
+	r.VoidingCount = m.VoidingCount
 	if rhs := m.ActiveKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -144,6 +149,13 @@ func (m *Account) CloneVT() *Account {
 		}
 		r.Seals = tmpContainer
 	}
+	if rhs := m.RecoveryApprovals; rhs != nil {
+		tmpContainer := make([]*RecoveryApproval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RecoveryApprovals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -152,6 +164,33 @@ func (m *Account) CloneVT() *Account {
 }
 
 func (m *Account) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RecoveryApproval) CloneVT() *RecoveryApproval {
+	if m == nil {
+		return (*RecoveryApproval)(nil)
+	}
+	r := new(RecoveryApproval)
+	r.ExpiryUnixMs = m.ExpiryUnixMs
+	if rhs := m.KeyFingerprint; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.KeyFingerprint = tmpBytes
+	}
+	if rhs := m.ApproverKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ApproverKey = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RecoveryApproval) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -220,6 +259,7 @@ func (m *DeviceRow) CloneVT() *DeviceRow {
 		return (*DeviceRow)(nil)
 	}
 	r := new(DeviceRow)
+	r.AcceptsEscrowKey = m.AcceptsEscrowKey
 	if rhs := m.Device; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Device }); ok {
 			r.Device = vtpb.CloneVT()
@@ -233,6 +273,11 @@ func (m *DeviceRow) CloneVT() *DeviceRow {
 		} else {
 			r.FinalStatus = proto.Clone(rhs).(*v1.RevocationStatus)
 		}
+	}
+	if rhs := m.EscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -361,6 +406,7 @@ func (m *QuotaRow) CloneVT() *QuotaRow {
 	r.BytesFullUnixNs = m.BytesFullUnixNs
 	r.MembershipsFullUnixNs = m.MembershipsFullUnixNs
 	r.RefilledUnixMs = m.RefilledUnixMs
+	r.ReplacementsFullUnixNs = m.ReplacementsFullUnixNs
 	if rhs := m.RecentChargeIds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -428,6 +474,7 @@ func (m *Expiry) CloneVT() *Expiry {
 	r := new(Expiry)
 	r.User = m.User
 	r.Tombstone = m.Tombstone.CloneVT()
+	r.KeyPackageUnixMs = m.KeyPackageUnixMs
 	if rhs := m.KeyPackageRefs; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -780,6 +827,32 @@ func (m *Command_RecordAuthentications) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_ApproveRecovery) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_ApproveRecovery)(nil)
+	}
+	r := new(Command_ApproveRecovery)
+	r.ApproveRecovery = m.ApproveRecovery.CloneVT()
+	return r
+}
+
+func (m *Command_SaveProviderKeys) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_SaveProviderKeys)(nil)
+	}
+	r := new(Command_SaveProviderKeys)
+	if rhs := m.SaveProviderKeys; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *servicepb.ProviderKeys
+		}); ok {
+			r.SaveProviderKeys = vtpb.CloneVT()
+		} else {
+			r.SaveProviderKeys = proto.Clone(rhs).(*servicepb.ProviderKeys)
+		}
+	}
+	return r
+}
+
 func (m *InnerTransition) CloneVT() *InnerTransition {
 	if m == nil {
 		return (*InnerTransition)(nil)
@@ -824,6 +897,11 @@ func (m *InnerTransition) CloneVT() *InnerTransition {
 			r.Link = proto.Clone(rhs).(*v1.GetLinkResponse)
 		}
 	}
+	if rhs := m.EscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -863,6 +941,7 @@ func (m *RequestLink) CloneVT() *RequestLink {
 	r := new(RequestLink)
 	r.SignInRevocationCount = m.SignInRevocationCount
 	r.DeviceName = m.DeviceName
+	r.AcceptsEscrowKey = m.AcceptsEscrowKey
 	if rhs := m.KeyPackage; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -899,6 +978,28 @@ func (m *Revoke) CloneVT() *Revoke {
 }
 
 func (m *Revoke) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ApproveRecovery) CloneVT() *ApproveRecovery {
+	if m == nil {
+		return (*ApproveRecovery)(nil)
+	}
+	r := new(ApproveRecovery)
+	r.SignInRevocationCount = m.SignInRevocationCount
+	if rhs := m.KeyFingerprint; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.KeyFingerprint = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ApproveRecovery) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -957,6 +1058,13 @@ func (m *Upload) CloneVT() *Upload {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.Replacement; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Replacement }); ok {
+			r.Replacement = vtpb.CloneVT()
+		} else {
+			r.Replacement = proto.Clone(rhs).(*v1.Replacement)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1061,6 +1169,16 @@ func (m *RecordUndo) CloneVT() *RecordUndo {
 		copy(tmpBytes, rhs)
 		r.GroupId = tmpBytes
 	}
+	if rhs := m.RemovedUsers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedUsers = tmpContainer
+	}
+	if rhs := m.ReinstatedUsers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReinstatedUsers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1124,6 +1242,7 @@ func (m *ExpireRows) CloneVT() *ExpireRows {
 		return (*ExpireRows)(nil)
 	}
 	r := new(ExpireRows)
+	r.RetentionClockMs = m.RetentionClockMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1159,6 +1278,13 @@ func (m *Replay) CloneVT() *Replay {
 	r.User = m.User
 	r.Command = m.Command.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
+	if rhs := m.AuditEntry; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AuditEntry }); ok {
+			r.AuditEntry = vtpb.CloneVT()
+		} else {
+			r.AuditEntry = proto.Clone(rhs).(*v1.AuditEntry)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1200,6 +1326,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionClockMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.IndexCursor) > 0 {
 		i -= len(m.IndexCursor)
 		copy(dAtA[i:], m.IndexCursor)
@@ -1207,7 +1340,7 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xca
+		dAtA[i] = 0xda
 	}
 	if m.IsIndexed {
 		i--
@@ -1219,7 +1352,7 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xd0
 	}
 	if m.RollbackIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RollbackIncarnation))
@@ -1283,6 +1416,48 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VoidingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidingCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.ReplacementCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacementCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.LinksFullUnixNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinksFullUnixNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.RecoveryApprovals) > 0 {
+		for iNdEx := len(m.RecoveryApprovals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecoveryApprovals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.RecoveryHoldEndClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryHoldEndClockMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SkippedSequenceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedSequenceCount))
@@ -1562,6 +1737,58 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *RecoveryApproval) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RecoveryApproval) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecoveryApproval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUnixMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.ApproverKey) > 0 {
+		i -= len(m.ApproverKey)
+		copy(dAtA[i:], m.ApproverKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ApproverKey)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.KeyFingerprint) > 0 {
+		i -= len(m.KeyFingerprint)
+		copy(dAtA[i:], m.KeyFingerprint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyFingerprint)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *SealProgress_Shard) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1727,6 +1954,23 @@ func (m *DeviceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsEscrowKey {
+		i--
+		if m.AcceptsEscrowKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.EscrowKey) > 0 {
+		i -= len(m.EscrowKey)
+		copy(dAtA[i:], m.EscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKey)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.FinalStatus != nil {
 		if vtmsg, ok := interface{}(m.FinalStatus).(interface {
@@ -2063,6 +2307,11 @@ func (m *QuotaRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacementsFullUnixNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacementsFullUnixNs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RefilledUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefilledUnixMs))
 		i--
@@ -2220,6 +2469,13 @@ func (m *Expiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyPackageUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyPackageUnixMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Tombstone != nil {
 		size, err := m.Tombstone.MarshalToSizedBufferVT(dAtA[:i])
@@ -2957,6 +3213,60 @@ func (m *Command_RecordAuthentications) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_ApproveRecovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ApproveRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ApproveRecovery != nil {
+		size, err := m.ApproveRecovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_SaveProviderKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SaveProviderKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SaveProviderKeys != nil {
+		if vtmsg, ok := interface{}(m.SaveProviderKeys).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SaveProviderKeys)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *InnerTransition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2986,6 +3296,13 @@ func (m *InnerTransition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EscrowKey) > 0 {
+		i -= len(m.EscrowKey)
+		copy(dAtA[i:], m.EscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKey)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Link != nil {
 		if vtmsg, ok := interface{}(m.Link).(interface {
@@ -3171,6 +3488,16 @@ func (m *RequestLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsEscrowKey {
+		i--
+		if m.AcceptsEscrowKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.KeyPackage) > 0 {
 		i -= len(m.KeyPackage)
 		copy(dAtA[i:], m.KeyPackage)
@@ -3237,6 +3564,51 @@ func (m *Revoke) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.DeviceKey)
 		copy(dAtA[i:], m.DeviceKey)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeviceKey)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.SignInRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignInRevocationCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ApproveRecovery) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ApproveRecovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ApproveRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeyFingerprint) > 0 {
+		i -= len(m.KeyFingerprint)
+		copy(dAtA[i:], m.KeyFingerprint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyFingerprint)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -3360,6 +3732,28 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replacement != nil {
+		if vtmsg, ok := interface{}(m.Replacement).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Replacement)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -3617,6 +4011,24 @@ func (m *RecordUndo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReinstatedUsers) > 0 {
+		for iNdEx := len(m.ReinstatedUsers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReinstatedUsers[iNdEx])
+			copy(dAtA[i:], m.ReinstatedUsers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReinstatedUsers[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.RemovedUsers) > 0 {
+		for iNdEx := len(m.RemovedUsers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedUsers[iNdEx])
+			copy(dAtA[i:], m.RemovedUsers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedUsers[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.RemovedUserCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedUserCount))
 		i--
@@ -3776,6 +4188,11 @@ func (m *ExpireRows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionClockMs))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3842,6 +4259,30 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditEntry != nil {
+		if vtmsg, ok := interface{}(m.AuditEntry).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.AuditEntry)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Outcome != nil {
 		size, err := m.Outcome.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3902,6 +4343,9 @@ func (m *ShardState) SizeVT() (n int) {
 	l = len(m.IndexCursor)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetentionClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4043,6 +4487,45 @@ func (m *Account) SizeVT() (n int) {
 	if m.SkippedSequenceCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedSequenceCount))
 	}
+	if m.RecoveryHoldEndClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryHoldEndClockMs))
+	}
+	if len(m.RecoveryApprovals) > 0 {
+		for _, e := range m.RecoveryApprovals {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LinksFullUnixNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinksFullUnixNs))
+	}
+	if m.ReplacementCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacementCount))
+	}
+	if m.VoidingCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoidingCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RecoveryApproval) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.KeyFingerprint)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ApproverKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiryUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4123,6 +4606,13 @@ func (m *DeviceRow) SizeVT() (n int) {
 			l = proto.Size(m.FinalStatus)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsEscrowKey {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4257,6 +4747,9 @@ func (m *QuotaRow) SizeVT() (n int) {
 	if m.RefilledUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefilledUnixMs))
 	}
+	if m.ReplacementsFullUnixNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacementsFullUnixNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4327,6 +4820,9 @@ func (m *Expiry) SizeVT() (n int) {
 	if m.Tombstone != nil {
 		l = m.Tombstone.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeyPackageUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyPackageUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4715,6 +5211,36 @@ func (m *Command_RecordAuthentications) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_ApproveRecovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ApproveRecovery != nil {
+		l = m.ApproveRecovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_SaveProviderKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SaveProviderKeys != nil {
+		if size, ok := interface{}(m.SaveProviderKeys).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SaveProviderKeys)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *InnerTransition) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4761,6 +5287,10 @@ func (m *InnerTransition) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.Link)
 		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.EscrowKey)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4812,6 +5342,9 @@ func (m *RequestLink) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsEscrowKey {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4831,6 +5364,23 @@ func (m *Revoke) SizeVT() (n int) {
 	}
 	if m.InnerCommit != nil {
 		l = m.InnerCommit.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ApproveRecovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SignInRevocationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignInRevocationCount))
+	}
+	l = len(m.KeyFingerprint)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4883,6 +5433,16 @@ func (m *Upload) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Replacement != nil {
+		if size, ok := interface{}(m.Replacement).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Replacement)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4975,6 +5535,18 @@ func (m *RecordUndo) SizeVT() (n int) {
 	if m.RemovedUserCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedUserCount))
 	}
+	if len(m.RemovedUsers) > 0 {
+		for _, s := range m.RemovedUsers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReinstatedUsers) > 0 {
+		for _, s := range m.ReinstatedUsers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5025,6 +5597,9 @@ func (m *ExpireRows) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.RetentionClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionClockMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5056,6 +5631,16 @@ func (m *Replay) SizeVT() (n int) {
 	if m.Outcome != nil {
 		l = m.Outcome.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AuditEntry != nil {
+		if size, ok := interface{}(m.AuditEntry).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.AuditEntry)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5204,7 +5789,7 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 40:
+		case 42:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsIndexed", wireType)
 			}
@@ -5224,7 +5809,7 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIndexed = bool(v != 0)
-		case 41:
+		case 43:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexCursor", wireType)
 			}
@@ -5258,6 +5843,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				m.IndexCursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionClockMs", wireType)
+			}
+			m.RetentionClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6081,6 +6685,254 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryHoldEndClockMs", wireType)
+			}
+			m.RecoveryHoldEndClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryHoldEndClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryApprovals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecoveryApprovals = append(m.RecoveryApprovals, &RecoveryApproval{})
+			if err := m.RecoveryApprovals[len(m.RecoveryApprovals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinksFullUnixNs", wireType)
+			}
+			m.LinksFullUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinksFullUnixNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementCount", wireType)
+			}
+			m.ReplacementCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacementCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidingCount", wireType)
+			}
+			m.VoidingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoidingCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RecoveryApproval) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RecoveryApproval: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RecoveryApproval: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyFingerprint", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyFingerprint = append(m.KeyFingerprint[:0], dAtA[iNdEx:postIndex]...)
+			if m.KeyFingerprint == nil {
+				m.KeyFingerprint = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApproverKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApproverKey = append(m.ApproverKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.ApproverKey == nil {
+				m.ApproverKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUnixMs", wireType)
+			}
+			m.ExpiryUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6502,6 +7354,60 @@ func (m *DeviceRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKey == nil {
+				m.EscrowKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsEscrowKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsEscrowKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7288,6 +8194,25 @@ func (m *QuotaRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementsFullUnixNs", wireType)
+			}
+			m.ReplacementsFullUnixNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacementsFullUnixNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7726,6 +8651,25 @@ func (m *Expiry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPackageUnixMs", wireType)
+			}
+			m.KeyPackageUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyPackageUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9050,6 +9994,104 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_RecordAuthentications{RecordAuthentications: v}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApproveRecovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_ApproveRecovery); ok {
+				if err := oneof.ApproveRecovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ApproveRecovery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_ApproveRecovery{ApproveRecovery: v}
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveProviderKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_SaveProviderKeys); ok {
+				if unmarshal, ok := interface{}(oneof.SaveProviderKeys).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SaveProviderKeys); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &servicepb.ProviderKeys{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Command_SaveProviderKeys{SaveProviderKeys: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9387,6 +10429,40 @@ func (m *InnerTransition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKey == nil {
+				m.EscrowKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9713,6 +10789,26 @@ func (m *RequestLink) UnmarshalVT(dAtA []byte) error {
 				m.KeyPackage = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsEscrowKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsEscrowKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9851,6 +10947,110 @@ func (m *Revoke) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.InnerCommit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ApproveRecovery) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ApproveRecovery: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ApproveRecovery: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignInRevocationCount", wireType)
+			}
+			m.SignInRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignInRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyFingerprint", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyFingerprint = append(m.KeyFingerprint[:0], dAtA[iNdEx:postIndex]...)
+			if m.KeyFingerprint == nil {
+				m.KeyFingerprint = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -10161,6 +11361,50 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 			m.Entries = append(m.Entries, &Upload_Entry{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replacement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replacement == nil {
+				m.Replacement = &v1.Replacement{}
+			}
+			if unmarshal, ok := interface{}(m.Replacement).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Replacement); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -10745,6 +11989,70 @@ func (m *RecordUndo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedUsers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedUsers = append(m.RemovedUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstatedUsers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReinstatedUsers = append(m.ReinstatedUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11037,6 +12345,25 @@ func (m *ExpireRows) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ExpireRows: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionClockMs", wireType)
+			}
+			m.RetentionClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11241,6 +12568,50 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Outcome.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditEntry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AuditEntry == nil {
+				m.AuditEntry = &v1.AuditEntry{}
+			}
+			if unmarshal, ok := interface{}(m.AuditEntry).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.AuditEntry); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

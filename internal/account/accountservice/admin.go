@@ -2,6 +2,7 @@ package accountservice
 
 import (
 	"context"
+	"time"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -25,12 +26,15 @@ func (s *service) findUsers(ctx context.Context, query *servicepb.UserQuery) (*k
 		return nil, err
 	}
 	return newSnapshotHandler(s, func(reader shard.Reader, query *servicepb.UserQuery) (*korvelv1.FindUsersResponse, error) {
-		return &korvelv1.FindUsersResponse{Users: account.FindUsers(reader, query)}, nil
+		return &korvelv1.FindUsersResponse{Matches: account.FindUsers(reader, query)}, nil
 	})(ctx, query)
 }
 
 func (s *service) getAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
 	summary, err := newSnapshotHandler(s, readAccount)(ctx, request)
+	if summary.GetDeactivated() {
+		summary.RecoveryHoldEndUnixMs = 0
+	}
 	if len(summary.GetDevices()) > 0 {
 		s.addPresence(ctx, summary)
 	}
@@ -38,7 +42,7 @@ func (s *service) getAccount(ctx context.Context, request *korvelv1.GetAccountRe
 }
 
 func readAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
-	summary, err := account.SummarizeAccount(reader, request.User)
+	summary, err := account.SummarizeAccount(reader, request.User, time.Now().UnixMilli())
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND {
 		return &korvelv1.AccountSummary{}, nil
 	}
@@ -50,7 +54,9 @@ func readAuditLog(reader shard.Reader, query *servicepb.AuditQuery) (*korvelv1.R
 }
 
 func (s *service) deactivateAccount(ctx context.Context, caller *servicepb.Caller) (*korvelv1.Response, error) {
-	result, err := s.proposeCommand(ctx, &accountpb.Command{Caller: caller, Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}}})
+	result, err := s.proposeCommand(ctx, &accountpb.Command{
+		Caller: caller, Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}},
+	})
 	if result != nil && err != nil {
 		return servicepb.NewErrorResponse(err), nil
 	}

@@ -11,12 +11,13 @@ import (
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/username"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 var (
 	lookUp = servicepb.NewStub[servicepb.LookupRequest, servicepb.LookupResponse](servicepb.FirstServiceMethod + 18)
-	// reassignName records that another user has enrolled with name, which user held.
+	// reassignName records that another user has signed in with name, which user held.
 	reassignName = servicepb.NewStub[servicepb.LookupRequest, servicepb.Empty](servicepb.FirstServiceMethod + 19)
 )
 
@@ -47,15 +48,22 @@ func lookUpInAllShards(
 }
 
 // ResolveUser returns the user of organization whose ID is name, or else the one whom name means. It returns
-// name if there is none. An exact ID needs only the shard of its account.
-func ResolveUser(ctx context.Context, router shard.Router, organization, name string) (string, error) {
+// name if there is none. Unless prefersID is set, it refuses an ID that has become the name of another user.
+// With prefersID, or while its user signs in under it, an ID needs only the shard of its account.
+func ResolveUser(ctx context.Context, router shard.Router, organization, name string, prefersID bool) (string, error) {
 	exact, err := lookUp.Call(ctx, router, servicepb.LocateAccount(router.Layout(), name), &servicepb.LookupRequest{User: name})
-	if err != nil || len(exact.Entries) > 0 && exact.Entries[0].Organization == organization {
-		return name, err
+	if err != nil {
+		return "", err
+	}
+	isID := len(exact.Entries) > 0 && exact.Entries[0].Organization == organization
+	if isID && (prefersID || account.HoldsName(exact.Entries[0], name) || username.TrimNumber(name) != name) {
+		return name, nil
 	}
 	entries, err := lookUpInAllShards(ctx, router, &servicepb.LookupRequest{Name: name})
 	if err != nil {
 		return "", err
+	} else if isID {
+		return name, account.CheckNoOtherHolder(entries, exact.Entries[0])
 	}
 	user, err := account.SelectNamedUser(entries, name, []string{organization})
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND {
@@ -64,7 +72,7 @@ func ResolveUser(ctx context.Context, router shard.Router, organization, name st
 	return user, err
 }
 
-// completeIndex returns once the index covers the accounts of format version 1.
+// completeIndex returns once the index covers the accounts of earlier releases.
 func (s *service) completeIndex(ctx context.Context) error {
 	for {
 		isIndexed, err := readThrough(s.replica.View, func(reader shard.Reader) (bool, error) {

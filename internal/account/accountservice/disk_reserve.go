@@ -33,7 +33,9 @@ func (c deviceCall) chargeDiskReserve(command *accountpb.Command) error {
 		return nil
 	}
 	commit := command.GetInnerCommit()
-	key := reserveBudgetKey{string(c.caller.DeviceKey), commit != nil && commit.Link == nil || command.GetReserveGenerations() != nil}
+	key := reserveBudgetKey{
+		string(c.caller.DeviceKey), commit != nil && commit.Link == nil || command.GetReserveGenerations() != nil,
+	}
 	if c.reserveBudgets.takeTokens(key, command.SizeVT()+commandOverheadBytes, time.Now()) {
 		return nil
 	}

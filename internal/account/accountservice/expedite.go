@@ -50,7 +50,7 @@ func (s *service) expediteRefreshes(ctx context.Context, request *servicepb.Expe
 		if err != nil {
 			return nil, err
 		}
-		leader.publisher.enqueueUrgentGroup(user, state, request.GroupId)
+		leader.publisher.enqueueGroups(user, state, [][]byte{request.GroupId}, nil)
 		decisions = append(decisions, func() {
 			verdict := leader.reconciler.decideVerdict(ctx, user, state, request)
 			if isUpgradePending && verdict != servicepb.ExpediteResponse_REFRESHING {

@@ -188,7 +188,9 @@ func (f *fixture) enrolDevice(action korvelv1.SignIn_Action) *testDevice {
 func (f *fixture) linkDevice(sibling *testDevice) *testDevice {
 	device := newTestDevice()
 	join := mustSucceed(virtualclient.CreateJoinRequest(device.privateKey))
-	link := &korvelv1.RequestLinkRequest{SignIn: buildSignIn(testUser, korvelv1.SignIn_LINK, device), KeyPackage: join.KeyPackage.Marshal()}
+	link := &korvelv1.RequestLinkRequest{
+		SignIn: buildSignIn(testUser, korvelv1.SignIn_LINK, device), KeyPackage: join.KeyPackage.Marshal(),
+	}
 	f.callService(device, &korvelv1.Request{Body: &korvelv1.Request_RequestLink{RequestLink: link}}, 0)
 	getLink := &korvelv1.Request{Body: &korvelv1.Request_GetLink{GetLink: &korvelv1.GetLinkRequest{}}}
 	f.callService(device, getLink, korvelv1.Error_NOT_FOUND)
@@ -207,7 +209,9 @@ func (d *testDevice) buildRemoval(target *testDevice) *virtualclient.Transition 
 }
 
 func buildCommitRequest(transition *virtualclient.Transition) *korvelv1.InnerCommitRequest {
-	request := &korvelv1.InnerCommitRequest{Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(), Credential: buildCredentialRequest(transition)}
+	request := &korvelv1.InnerCommitRequest{
+		Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(), Credential: buildCredentialRequest(transition),
+	}
 	if transition.Welcome != nil {
 		request.Welcome = (&mls.Message{Welcome: transition.Welcome}).Marshal()
 	}
@@ -216,7 +220,8 @@ func buildCommitRequest(transition *virtualclient.Transition) *korvelv1.InnerCom
 
 func (f *fixture) commitInner(device *testDevice, transition *virtualclient.Transition, expected korvelv1.Error_Code) {
 	f.Helper()
-	response := f.callService(device, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: buildCommitRequest(transition)}}, expected)
+	response := f.callService(device,
+		&korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: buildCommitRequest(transition)}}, expected)
 	if expected == 0 {
 		device.transition, device.credential = transition, response.GetAccount().Records[0].Credential
 	}
@@ -238,13 +243,22 @@ func (f *fixture) getStatus() *korvelv1.RevocationStatus {
 }
 
 func (f *fixture) prepareJoin(groupID string, epoch uint64, ref []byte) (*servicepb.JoinAttempt, korvelv1.Error_Code) {
-	join := &servicepb.PrepareJoin{Attempt: &servicepb.JoinAttempt{User: testUser, GroupId: []byte(groupID), Epoch: epoch}, KeyPackageRef: ref}
-	response := mustSucceed(servicepb.PrepareJoins.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.PrepareJoinRequest{Joins: []*servicepb.PrepareJoin{join}}))
+	join := &servicepb.PrepareJoin{
+		Attempt: &servicepb.JoinAttempt{User: testUser, GroupId: []byte(groupID), Epoch: epoch}, KeyPackageRef: ref,
+	}
+	response := mustSucceed(servicepb.PrepareJoins.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.PrepareJoinRequest{
+		Joins: []*servicepb.PrepareJoin{join},
+	}))
 	return join.Attempt, response.Error.GetCode()
 }
 
 func (f *fixture) joinGroup(groupID string) {
 	attempt, _ := f.prepareJoin(groupID, 0, nil)
-	report := &servicepb.MembershipReport{User: testUser, ClosedAttempt: attempt, Membership: &korvelv1.Membership{GroupId: attempt.GroupId, State: korvelv1.Membership_MEMBER, Sequence: 1}}
-	mustSucceed(servicepb.ReportMemberships.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.MembershipReports{Reports: []*servicepb.MembershipReport{report}}))
+	report := &servicepb.MembershipReport{
+		User: testUser, ClosedAttempt: attempt,
+		Membership: &korvelv1.Membership{GroupId: attempt.GroupId, State: korvelv1.Membership_MEMBER, Sequence: 1},
+	}
+	mustSucceed(servicepb.ReportMemberships.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.MembershipReports{
+		Reports: []*servicepb.MembershipReport{report},
+	}))
 }

@@ -37,7 +37,8 @@ func (l claimLimiter) takeToken(pair claimPair, now time.Time) error {
 	if l.takeTokens(pair, 1, now) {
 		return nil
 	}
-	err := korvelv1.Errorf(korvelv1.Error_OVERLOADED, "claims of user %q exceed %d per second after a burst of %d", pair.target, claimsPerSecond, claimBurst)
+	err := korvelv1.Errorf(korvelv1.Error_OVERLOADED, "claims of user %q exceed %d per second after a burst of %d",
+		pair.target, claimsPerSecond, claimBurst)
 	err.RetryAfterMs = 1000
 	return err
 }

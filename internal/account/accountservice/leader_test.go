@@ -12,7 +12,9 @@ import (
 
 func (f *fixture) renewLease(cursor uint64) *servicepb.LeaseGrant {
 	defer advanceClock(0)
-	return mustSucceed(servicepb.RenewLease.Call(f.Context(), f.cluster.Router(2), accountShard, &servicepb.LeaseRequest{GatewayId: 2, Cursor: cursor}))
+	return mustSucceed(servicepb.RenewLease.Call(f.Context(), f.cluster.Router(2), accountShard, &servicepb.LeaseRequest{
+		GatewayId: 2, Cursor: cursor,
+	}))
 }
 
 func TestAcknowledgementFollowsGatewayConfirmation(t *testing.T) {
@@ -123,7 +125,9 @@ func TestEvictionDelaySurvivesLeaderChange(t *testing.T) {
 		requireEqual(f, "may_rejoin", f.evictions.takeValues()[0].MayRejoin, true)
 		requireEqual(f, "reason", f.getStatus().Pending[0].Reason, korvelv1.PendingGroup_EVICTION_PROPOSED)
 
-		mustSucceed(DeactivateAccount.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.Caller{User: testUser, Administrator: "admin"}))
+		mustSucceed(DeactivateAccount.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.Caller{
+			User: testUser, Administrator: "admin",
+		}))
 		advanceClock(0)
 		requireEqual(f, "may_rejoin after deactivation", f.evictions.takeValues()[0].MayRejoin, false)
 	})

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -35,8 +38,9 @@ type leaseTable struct {
 	inheritedExpiry time.Time
 	changed         notifier
 
-	// removalMutex orders the removal of a holder's row before the proposal that adds it again.
-	removalMutex sync.RWMutex
+	// removalLock orders the removal of a holder's row before the proposal that adds it again. An addition
+	// takes a weight of one, and a removal all of it.
+	removalLock *semaphore.Weighted
 
 	mutex sync.Mutex
 	// holders is indexed by gateway ID. Each entry has a stored row.
@@ -60,7 +64,7 @@ func newLeaseTable(ctx context.Context, s *service) *leaseTable {
 	lifetime := s.config.LeaseTerm + s.config.LeaseTerm/20
 	return &leaseTable{
 		service: s, lifetime: lifetime, inheritedExpiry: shard.GetPredecessorEnd(ctx).Add(lifetime),
-		changed: newNotifier(), holders: map[uint64]*leaseHolder{},
+		changed: newNotifier(), holders: map[uint64]*leaseHolder{}, removalLock: semaphore.NewWeighted(math.MaxInt64),
 	}
 }
 
@@ -79,7 +83,9 @@ func (s *service) serveLease(request shard.Request) {
 }
 
 // serveRequest answers a request that a quorum has confirmed. It does not block.
-func (l *leaseTable) serveRequest(ctx context.Context, node shard.NodeID, request *servicepb.LeaseRequest, reply func(*servicepb.LeaseGrant, error)) {
+func (l *leaseTable) serveRequest(
+	ctx context.Context, node shard.NodeID, request *servicepb.LeaseRequest, reply func(*servicepb.LeaseGrant, error),
+) {
 	if grant, err := l.grantLease(request); !errors.Is(err, errUnknownHolder) {
 		reply(grant, err)
 		return
@@ -87,9 +93,13 @@ func (l *leaseTable) serveRequest(ctx context.Context, node shard.NodeID, reques
 	go func() { reply(l.grantFirstLease(ctx, node, request)) }()
 }
 
-func (l *leaseTable) grantFirstLease(ctx context.Context, node shard.NodeID, request *servicepb.LeaseRequest) (*servicepb.LeaseGrant, error) {
-	l.removalMutex.RLock()
-	defer l.removalMutex.RUnlock()
+func (l *leaseTable) grantFirstLease(
+	ctx context.Context, node shard.NodeID, request *servicepb.LeaseRequest,
+) (*servicepb.LeaseGrant, error) {
+	if err := l.removalLock.Acquire(ctx, 1); err != nil {
+		return nil, shard.ErrNotLeader
+	}
+	defer l.removalLock.Release(1)
 	row := &accountpb.LeaseHolder{GatewayId: request.GatewayId, NodeId: uint64(node)}
 	if err := l.proposeChange(ctx, &accountpb.ChangeLeaseHolders{Added: row}); err != nil {
 		return nil, err
@@ -122,10 +132,10 @@ func (l *leaseTable) loadHolders(reader shard.Reader) error {
 // removeIdleHolders forgets the gateways that have no grant. A row that a failure leaves behind only
 // makes the next leader wait.
 func (l *leaseTable) removeIdleHolders(ctx context.Context) error {
-	if !l.removalMutex.TryLock() {
+	if !l.removalLock.TryAcquire(math.MaxInt64) {
 		return nil
 	}
-	defer l.removalMutex.Unlock()
+	defer l.removalLock.Release(math.MaxInt64)
 	change := &accountpb.ChangeLeaseHolders{}
 	l.mutex.Lock()
 	for id, holder := range l.holders {
@@ -208,7 +218,9 @@ func (l *leaseTable) confirmRevocations(ctx context.Context) {
 }
 
 func (l *leaseTable) advanceConfirmedCursor(ctx context.Context) (isCurrent bool, err error) {
-	state, err := readThrough(l.replica.View, func(reader shard.Reader) (*accountpb.ShardState, error) { return account.GetShardState(reader), nil })
+	state, err := readThrough(l.replica.View, func(reader shard.Reader) (*accountpb.ShardState, error) {
+		return account.GetShardState(reader), nil
+	})
 	if err != nil {
 		return false, err
 	}
@@ -221,7 +233,9 @@ func (l *leaseTable) advanceConfirmedCursor(ctx context.Context) (isCurrent bool
 		if err := ledger.WaitForReplication(ctx, l.replica); err != nil {
 			return false, err
 		}
-		_, err = l.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: &accountpb.ConfirmLeases{Cursor: enforced}}})
+		_, err = l.proposeCommand(ctx, &accountpb.Command{
+			Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: &accountpb.ConfirmLeases{Cursor: enforced}},
+		})
 	}
 	return err == nil && max(enforced, state.ConfirmedCursor) == state.LeaseCursor, err
 }

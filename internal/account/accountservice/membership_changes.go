@@ -109,31 +109,35 @@ func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) 
 		return nil, err
 	}
 	var calls errgroup.Group
-	var removedUserCount atomic.Uint32
+	var removedUserCount, reinstatedUserCount atomic.Uint32
 	for _, id := range request.GroupIds {
 		query := query.CloneVT()
 		query.Undo = &korvelv1.UndoMembershipChangesRequest{GroupIds: [][]byte{id}, ChangeIds: request.ChangeIds, All: request.All}
 		calls.Go(func() error {
-			count, err := c.undoInGroup(id, query)
-			removedUserCount.Add(count)
+			reply, err := c.undoInGroup(id, query)
+			removedUserCount.Add(uint32(len(reply.GetRemovedUsers())))
+			reinstatedUserCount.Add(uint32(len(reply.GetReinstatedUsers())))
 			return err
 		})
 	}
 	err = calls.Wait()
-	reply := &korvelv1.UndoMembershipChangesResponse{RemovedUserCount: removedUserCount.Load()}
+	reply := &korvelv1.UndoMembershipChangesResponse{
+		RemovedUserCount: removedUserCount.Load(), ReinstatedUserCount: reinstatedUserCount.Load(),
+	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Undo{Undo: reply}}, err
 }
 
-func (c deviceCall) undoInGroup(groupID []byte, query *servicepb.ChangeQuery) (removedUserCount uint32, _ error) {
+func (c deviceCall) undoInGroup(groupID []byte, query *servicepb.ChangeQuery) (*servicepb.UndoResult, error) {
 	destination := servicepb.LocateGroup(c.router.Layout(), groupID)
 	reply, err := servicepb.UndoChanges.Call(c.ctx, c.router, destination, query)
 	if err != nil {
-		return 0, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "shard %s has not confirmed the undo: %v", destination, err)
+		return nil, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "shard %s has not confirmed the undo: %v", destination, err)
 	}
-	if reply.RemovedUserCount > 0 {
+	if len(reply.RemovedUsers)+len(reply.ReinstatedUsers) > 0 {
 		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_RecordUndo{RecordUndo: &accountpb.RecordUndo{
-			DeviceKey: query.DeviceKey, GroupId: groupID, RemovedUserCount: reply.RemovedUserCount,
+			DeviceKey: query.DeviceKey, GroupId: groupID,
+			RemovedUsers: reply.RemovedUsers, ReinstatedUsers: reply.ReinstatedUsers,
 		}}})
 	}
-	return reply.RemovedUserCount, err
+	return reply, err
 }

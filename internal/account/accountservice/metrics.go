@@ -10,12 +10,17 @@ import (
 )
 
 var (
-	pendingRevocationsMetric   = prometheus.NewDesc("korvel_revocations_pending", "Revocations that are not done.", nil, nil)
-	pendingGroupsMetric        = prometheus.NewDesc("korvel_revocation_pending_groups", "Pending groups, summed over revocations.", nil, nil)
-	unsealedGroupsMetric       = prometheus.NewDesc("korvel_revocation_unsealed_groups", "Pending groups that are not sealed, summed over revocations.", nil, nil)
-	oldestUnsealedMetric       = prometheus.NewDesc("korvel_revocation_oldest_unsealed_seconds", "Age of the oldest revocation that is not sealed.", nil, nil)
-	oldestPendingMetric        = prometheus.NewDesc("korvel_revocation_oldest_pending_seconds", "Age of the oldest revocation that is not done.", nil, nil)
-	oldestUnacknowledgedMetric = prometheus.NewDesc("korvel_revocation_oldest_unacknowledged_seconds", "Age of the oldest revocation that is not acknowledged.", nil, nil)
+	pendingRevocationsMetric = prometheus.NewDesc("korvel_revocations_pending", "Revocations that are not done.", nil, nil)
+	pendingGroupsMetric      = prometheus.NewDesc("korvel_revocation_pending_groups",
+		"Pending groups, summed over revocations.", nil, nil)
+	unsealedGroupsMetric = prometheus.NewDesc("korvel_revocation_unsealed_groups",
+		"Pending groups that are not sealed, summed over revocations.", nil, nil)
+	oldestUnsealedMetric = prometheus.NewDesc("korvel_revocation_oldest_unsealed_seconds",
+		"Age of the oldest revocation that is not sealed.", nil, nil)
+	oldestPendingMetric = prometheus.NewDesc("korvel_revocation_oldest_pending_seconds",
+		"Age of the oldest revocation that is not done.", nil, nil)
+	oldestUnacknowledgedMetric = prometheus.NewDesc("korvel_revocation_oldest_unacknowledged_seconds",
+		"Age of the oldest revocation that is not acknowledged.", nil, nil)
 )
 
 // Metrics is a prometheus.Collector for the revocations of the account shards that a node leads.

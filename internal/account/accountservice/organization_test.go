@@ -13,7 +13,9 @@ func (f *fixture) getDeviceState(user string, device *testDevice) *servicepb.Dev
 }
 
 func (f *fixture) callAsUser(user string, device *testDevice, request *korvelv1.Request) *korvelv1.Response {
-	input := &servicepb.DeviceRequest{Caller: &servicepb.Caller{User: user, DeviceKey: device.key, Organization: testOrganization}, Request: request}
+	input := &servicepb.DeviceRequest{
+		Caller: &servicepb.Caller{User: user, DeviceKey: device.key, Organization: testOrganization}, Request: request,
+	}
 	return mustSucceed(servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(1), accountShard, input))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -32,7 +33,7 @@ type publisher struct {
 // mergedChange is the content of an account's next push.
 type mergedChange struct {
 	account.Change
-	urgentGroupIDs [][]byte
+	urgentGroupIDs, unattendedGroupIDs [][]byte
 }
 
 func newPublisher(s *service) *publisher {
@@ -53,8 +54,8 @@ func (p *publisher) enqueueChange(change *account.Change) {
 	p.changed.notify()
 }
 
-// enqueueUrgentGroup adds groupID to the next push for user, whose account is state.
-func (p *publisher) enqueueUrgentGroup(user string, state *accountpb.Account, groupID []byte) {
+// enqueueGroups adds the groups to the next push for user, whose account is state.
+func (p *publisher) enqueueGroups(user string, state *accountpb.Account, urgentIDs, unattendedIDs [][]byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	merged, found := p.changes[user]
@@ -63,7 +64,8 @@ func (p *publisher) enqueueUrgentGroup(user string, state *accountpb.Account, gr
 			User: user, Account: state, PreviousSequence: state.GetHeadSequence(), PreviousMembershipVersion: state.GetMembershipVersion(),
 		}
 	}
-	merged.urgentGroupIDs = append(merged.urgentGroupIDs, groupID)
+	merged.urgentGroupIDs = append(merged.urgentGroupIDs, urgentIDs...)
+	merged.unattendedGroupIDs = append(merged.unattendedGroupIDs, unattendedIDs...)
 	p.changes[user] = merged
 	p.changed.notify()
 }
@@ -92,8 +94,8 @@ func (p *publisher) publishChange(change mergedChange) error {
 	if err != nil {
 		return err
 	}
-	update.UrgentGroupIds = change.urgentGroupIDs
-	update.ContendedMemberCount = p.estimateContendedSize(change.Account)
+	update.UrgentGroupIds, update.HistoryReceipt = change.urgentGroupIDs, ledger.GetReceipt(p.replica)
+	update.UnattendedGroupIds = change.unattendedGroupIDs
 	p.config.PublishUpdate(p.replica.ShardID(), change.User, update)
 	return nil
 }
@@ -102,7 +104,9 @@ func (p *publisher) buildUpdate(change account.Change) (*korvelv1.AccountUpdate,
 	if update := change.BuildUpdate(time.Now().UnixMilli()); update != nil && len(update.Memberships) <= maxMergedMemberships {
 		return update, nil
 	}
-	cursors := &korvelv1.SyncAccountRequest{AfterSequence: change.PreviousSequence, AfterMembershipVersion: change.PreviousMembershipVersion}
+	cursors := &korvelv1.SyncAccountRequest{
+		AfterSequence: change.PreviousSequence, AfterMembershipVersion: change.PreviousMembershipVersion,
+	}
 	update, err := readThrough(p.replica.View, func(reader shard.Reader) (*korvelv1.AccountUpdate, error) {
 		return account.BuildUpdate(reader, change.User, cursors, maxPushBytes, time.Now().UnixMilli()), nil
 	})

@@ -35,8 +35,10 @@ func (r *reconciler) runWorkers(ctx context.Context) {
 	r.retryUntilSuccess(ctx, "list pending revocations", func() error {
 		return r.replica.ViewSnapshot(func(reader shard.Reader) error {
 			for _, user := range account.ListPendingUsers(reader) {
-				r.observeAccount(ctx, user, account.GetAccount(reader, user))
+				state := account.GetAccount(reader, user)
+				r.observeAccount(ctx, user, state)
 				r.startSealer(ctx, user, false)
+				r.startOffers(ctx, user, state)
 			}
 			return nil
 		})
@@ -88,6 +90,7 @@ func (r *reconciler) removeIdleWorker(worker *revocationWorker) bool {
 		return false
 	}
 	delete(r.workers, worker.user)
+	worker.offers.stop()
 	return true
 }
 
@@ -99,13 +102,16 @@ type revocationWorker struct {
 	changed notifier
 	// evictionTimes is indexed by revocation count. It uses the monotonic clock.
 	evictionTimes map[uint64]time.Time
-	// activity is guarded by the reconciler's mutex.
+	// The remaining fields are guarded by the reconciler's mutex.
 	activity siblingActivity
+	offers   *offerRun
 }
 
 // reconcileAccount does the work that is due and returns the time until more can be due.
 func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool, timeout time.Duration, err error) {
-	state, err := readThrough(w.replica.View, func(reader shard.Reader) (*accountpb.Account, error) { return account.GetAccount(reader, w.user), nil })
+	state, err := readThrough(w.replica.View, func(reader shard.Reader) (*accountpb.Account, error) {
+		return account.GetAccount(reader, w.user), nil
+	})
 	if err != nil || !account.IsPending(state) {
 		return false, 0, err
 	}
@@ -117,7 +123,28 @@ func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool
 	if dueCount > state.EvictionCount {
 		err = errors.Join(err, w.evictStaleLeaves(ctx, state, dueCount))
 	}
+	if account.HasRejoinsToCancel(state) {
+		err = errors.Join(err, w.cancelRejoins(ctx, state.RevocationCount))
+	}
 	return true, timeout, err
+}
+
+// cancelRejoins removes a deactivated user from the groups that had evicted the user.
+func (w *revocationWorker) cancelRejoins(ctx context.Context, revocationCount uint64) error {
+	evictions, err := readThrough(w.replica.ViewSnapshot, func(reader shard.Reader) ([]*korvelv1.Membership, error) {
+		return account.ListEvictions(reader, w.user), nil
+	})
+	if err != nil {
+		return err
+	}
+	return callGroupShards(w.router.Layout(), evictions, func(id shard.ID, batch []*korvelv1.Membership) error {
+		request := &servicepb.EvictRequest{User: w.user, RevocationCount: revocationCount}
+		for _, membership := range batch {
+			request.GroupIds = append(request.GroupIds, membership.GroupId)
+		}
+		_, err := servicepb.Evict.Call(ctx, w.router, id, request)
+		return err
+	})
 }
 
 func (w *revocationWorker) resolveStaleIntents(ctx context.Context, revocationCount uint64) error {
@@ -137,7 +164,8 @@ func (w *revocationWorker) findDueEviction(state *accountpb.Account) (dueCount u
 	for _, status := range state.Revocations {
 		evictionTime, found := w.evictionTimes[status.RevocationCount]
 		if !found {
-			evictionTime = now.Add(w.config.EvictionDelay - max(0, now.Sub(time.UnixMilli(max(status.ReportedUnixMs, state.ReopenedUnixMs)))))
+			startTime := time.UnixMilli(max(status.ReportedUnixMs, state.ReopenedUnixMs))
+			evictionTime = now.Add(w.config.EvictionDelay - max(0, now.Sub(startTime)))
 			w.evictionTimes[status.RevocationCount] = evictionTime
 		}
 		if status.PendingCount == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
@@ -34,6 +35,9 @@ func (s *service) serveDevice(request shard.Request) {
 		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
 			return servicepb.NewErrorResponse(refusal), nil
 		}
+		if response.GetAccount() != nil || response.GetRevocation() != nil {
+			response.HistoryReceipt = ledger.GetReceipt(s.replica)
+		}
 		return response, err
 	})
 }
@@ -59,10 +63,14 @@ func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Respon
 		return c.syncAccount(body.SyncAccount)
 	case *korvelv1.Request_Revoke:
 		return c.revokeDevice(body.Revoke)
+	case *korvelv1.Request_ApproveRecovery:
+		return c.approveRecovery(body.ApproveRecovery)
 	case *korvelv1.Request_GetRevocation:
 		return c.getRevocation(body.GetRevocation)
 	case *korvelv1.Request_ListDevices:
 		return c.listDevices()
+	case *korvelv1.Request_ListSentMessages:
+		return c.listSentMessages(body.ListSentMessages)
 	case *korvelv1.Request_ListMembershipChanges:
 		return c.listChanges(body.ListMembershipChanges)
 	case *korvelv1.Request_UndoMembershipChanges:
@@ -102,6 +110,21 @@ func (c deviceCall) syncAccount(cursors *korvelv1.SyncAccountRequest) (*korvelv1
 	if err := c.replica.ReadBarrier(c.ctx); err != nil {
 		return nil, err
 	}
+	// After a restart every device syncs, nearly all with nothing to read. They must not queue ahead of a theft's reporter.
+	response, err := readThrough(c.replica.View, func(reader shard.Reader) (*korvelv1.Response, error) {
+		state, err := account.AuthorizeCaller(reader, c.caller)
+		if err != nil {
+			return nil, err
+		}
+		head := account.BuildHead(state, time.Now().UnixMilli())
+		if cursors.GetAfterSequence() < head.HeadSequence || cursors.GetAfterMembershipVersion() < head.MembershipVersion {
+			return nil, nil
+		}
+		return c.buildUpdateResponse(head, state), nil
+	})
+	if response != nil || err != nil {
+		return response, err
+	}
 	return c.readUpdate(cursors)
 }
 
@@ -131,12 +154,18 @@ func (c deviceCall) readUpdate(cursors *korvelv1.SyncAccountRequest) (*korvelv1.
 }
 
 func (s *service) buildUpdateResponse(update *korvelv1.AccountUpdate, state *accountpb.Account) *korvelv1.Response {
-	update.ContendedMemberCount = s.estimateContendedSize(state)
 	return &korvelv1.Response{Body: &korvelv1.Response_Account{Account: update}}
 }
 
 func (c deviceCall) getLink() (*korvelv1.Response, error) {
-	read := func(reader shard.Reader) (*korvelv1.GetLinkResponse, error) { return account.GetLink(reader, c.caller) }
+	read := func(reader shard.Reader) (*korvelv1.GetLinkResponse, error) {
+		link, err := account.GetLink(reader, c.caller)
+		isUnknown := korvelv1.GetErrorCode(err) == korvelv1.Error_EXPIRED
+		if isUnknown && account.IsRecoveryApproved(reader, c.caller, time.Now().UnixMilli()) {
+			return &korvelv1.GetLinkResponse{IsRecoveryApproved: true}, nil
+		}
+		return link, err
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, linkWaitTimeout)
 	defer cancel()
 	if err := c.replica.ReadBarrier(c.ctx); err != nil {
@@ -173,7 +202,10 @@ func (c deviceCall) getRevocation(request *korvelv1.GetRevocationRequest) (*korv
 
 func (c deviceCall) listDevices() (*korvelv1.Response, error) {
 	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*korvelv1.Response, error) {
-		list := &korvelv1.ListDevicesResponse{Devices: account.ListDevices(reader, c.caller.User), RevocationCount: state.RevocationCount, Deactivated: state.Deactivated}
+		list := &korvelv1.ListDevicesResponse{
+			Devices:         account.ListDevices(reader, c.caller.User),
+			RevocationCount: state.RevocationCount, Deactivated: state.Deactivated,
+		}
 		return &korvelv1.Response{Body: &korvelv1.Response_Devices{Devices: list}}, nil
 	})
 }

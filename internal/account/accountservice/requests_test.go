@@ -20,7 +20,8 @@ func TestUnknownDeviceIsRefusedEveryRequest(t *testing.T) {
 			request.ProtoReflect().Mutable(request.ProtoReflect().Descriptor().Fields().ByNumber(number))
 			expected := korvelv1.Error_PERMISSION_DENIED
 			switch request.Body.(type) {
-			case *korvelv1.Request_Revoke, *korvelv1.Request_ReserveGenerations, *korvelv1.Request_UploadKeyPackages, *korvelv1.Request_ClaimKeyPackage:
+			case *korvelv1.Request_Revoke, *korvelv1.Request_ReserveGenerations, *korvelv1.Request_UploadKeyPackages,
+				*korvelv1.Request_ClaimKeyPackage:
 				expected = korvelv1.Error_INVALID_ARGUMENT
 			case *korvelv1.Request_GetLink:
 				expected = korvelv1.Error_EXPIRED
@@ -38,7 +39,9 @@ func TestRevocationNeedsBoundToken(t *testing.T) {
 		} {
 			f.revokeLaptop(&korvelv1.RevokeRequest{SignIn: signIn}, korvelv1.Error_PERMISSION_DENIED)
 		}
-		request := &korvelv1.RevokeRequest{InnerCommit: buildCommitRequest(f.phone.buildRemoval(f.laptop)), Sync: &korvelv1.SyncAccountRequest{AfterSequence: 2}}
+		request := &korvelv1.RevokeRequest{
+			InnerCommit: buildCommitRequest(f.phone.buildRemoval(f.laptop)), Sync: &korvelv1.SyncAccountRequest{AfterSequence: 2},
+		}
 		for _, expectedRangeCount := range []int{2, 0} {
 			response := f.revokeLaptop(request, 0)
 			records := response.GetAccount().Records
@@ -64,7 +67,8 @@ func TestInnerCommitAdmission(t *testing.T) {
 		} {
 			request := buildCommitRequest(update)
 			corrupt(request)
-			f.callService(f.laptop, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}}, korvelv1.Error_INVALID_ARGUMENT)
+			f.callService(f.laptop, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}},
+				korvelv1.Error_INVALID_ARGUMENT)
 		}
 		oversized := &korvelv1.InnerCommitRequest{Commit: make([]byte, 1<<20)}
 		f.callService(f.laptop, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: oversized}}, korvelv1.Error_TOO_LARGE)
@@ -80,7 +84,8 @@ func TestResyncBeforeInnerRemoveGetsNoCredential(t *testing.T) {
 		f.revokeLaptop(&korvelv1.RevokeRequest{InnerCommit: buildCommitRequest(f.phone.buildRemoval(f.laptop))}, 0)
 		inner := f.callService(f.phone, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}}, 0).GetGroupInfo()
 		info := mustSucceed(mls.ParseGroupInfo(inner.GroupInfo))
-		f.commitInner(f.laptop, mustSucceed(f.laptop.transition.Inner.Resync(info, nil, f.laptop.privateKey)), korvelv1.Error_DEVICE_REVOKED)
+		f.commitInner(f.laptop, mustSucceed(f.laptop.transition.Inner.Resync(info, nil, f.laptop.privateKey)),
+			korvelv1.Error_DEVICE_REVOKED)
 		f.commitInner(f.phone, mustSucceed(f.phone.transition.Inner.Resync(info, nil, f.phone.privateKey)), 0)
 		requireEqual(f, "credential bytes", len(f.phone.credential), 0)
 		f.commitInner(f.phone, f.phone.buildCommit(virtualclient.InnerChange{}), korvelv1.Error_STALE_CREDENTIAL)
@@ -107,7 +112,8 @@ func TestKeyPackageSurvivesLostEpoch(t *testing.T) {
 			f.callService(f.laptop, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: &korvelv1.UploadKeyPackagesRequest{KeyPackages: packages}}}, expected)
 		}
 		uploadPackages(korvelv1.Error_INVALID_ARGUMENT, keyPackage.Marshal(), keyPackage.Marshal())
-		uploadPackages(korvelv1.Error_INVALID_ARGUMENT, mustSucceed(virtualclient.CreateJoinRequest(f.laptop.privateKey)).KeyPackage.Marshal())
+		uploadPackages(korvelv1.Error_INVALID_ARGUMENT,
+			mustSucceed(virtualclient.CreateJoinRequest(f.laptop.privateKey)).KeyPackage.Marshal())
 		uploadPackages(korvelv1.Error_TOO_LARGE, make([][]byte, korvelv1.MaxKeyPackagesPerUpload+1)...)
 		uploadPackages(0, keyPackage.Marshal())
 

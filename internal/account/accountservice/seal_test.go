@@ -21,7 +21,9 @@ func (f *fixture) getPresence(context.Context, shard.ID, string) (deviceKeys [][
 
 func (f *fixture) requireVerdict(groupAvailableFor time.Duration, expected servicepb.ExpediteResponse_Verdict) {
 	f.Helper()
-	request := &servicepb.ExpediteRequest{GroupId: []byte("first"), Users: []string{testUser}, AvailableMs: groupAvailableFor.Milliseconds()}
+	request := &servicepb.ExpediteRequest{
+		GroupId: []byte("first"), Users: []string{testUser}, AvailableMs: groupAvailableFor.Milliseconds(),
+	}
 	response := mustSucceed(servicepb.Expedite.Call(f.Context(), f.cluster.Router(1), accountShard, request))
 	requireEqual(f, "the verdict", response.Verdicts[0], expected)
 }

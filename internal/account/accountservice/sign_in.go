@@ -36,12 +36,28 @@ func (c deviceCall) verifySignIn(
 		Organization: identity.Organization, IsFromFirstProvider: identity.IsFromFirstProvider,
 		IsNamePermanent: identity.User == identity.Subject,
 	}
-	if action == korvelv1.SignIn_REVOKE { // It never waits for another shard, and Apply checks the binding.
-		return verified, nil
+	if identity.SubjectClaim != "" {
+		binding, scope := verified.Binding, identity.IssuerURL+" "+identity.SubjectClaim
+		verified.StandardSubjectDigest = binding.SubjectDigest
+		verified.IsNamePermanent = verified.IsNamePermanent || identity.User == identity.ClaimedSubject
+		binding.SubjectDigest = account.ComputeSubjectDigest(scope, identity.ClaimedSubject)
+		binding.ScopeDigest = account.ComputeSubjectDigest(scope, "")
 	}
 	entry, err := c.readDirectoryEntry(c.caller.User)
-	if err != nil || account.IsOwner(entry, verified, false) {
-		return verified, err
+	if err != nil {
+		return nil, err
+	}
+	isOwner := account.IsOwner(entry, verified, false)
+	isRenamed := isOwner && !username.AreEqual(entry.Binding.Name, verified.Binding.Name)
+	if action == korvelv1.SignIn_REVOKE || action == korvelv1.SignIn_APPROVE_RECOVERY {
+		if isRenamed {
+			go c.claimNameInBackground(verified)
+		}
+		return verified, nil // They never wait for another shard, and Apply checks the binding.
+	} else if isRenamed {
+		return verified, c.claimName(c.ctx, verified)
+	} else if isOwner {
+		return verified, nil
 	}
 	return verified, c.checkOwnAccount(verified, action != korvelv1.SignIn_LINK)
 }
@@ -49,7 +65,7 @@ func (c deviceCall) verifySignIn(
 // checkOwnAccount returns nil if the caller names the account that belongs to signIn or will be created for it.
 func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, isEnrolment bool) error {
 	name := signIn.Binding.Name
-	request := &servicepb.LookupRequest{Name: name, SubjectDigest: signIn.Binding.SubjectDigest}
+	request := &servicepb.LookupRequest{Name: name, SubjectDigests: account.ListSubjectDigests(signIn)}
 	entries, err := lookUpInAllShards(c.ctx, c.router, request)
 	if err != nil {
 		return err
@@ -64,13 +80,8 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, isEnrolmen
 		}
 		return refusal
 	}
-	for _, entry := range entries {
-		if isEnrolment && entry.User != user && entry.Organization == signIn.Organization && account.HoldsName(entry, name) {
-			id := servicepb.LocateAccount(c.router.Layout(), entry.User)
-			if _, err := reassignName.Call(c.ctx, c.router, id, &servicepb.LookupRequest{User: entry.User, Name: name}); err != nil {
-				return newShardError(id, err)
-			}
-		}
+	if isEnrolment {
+		return c.markFormerHolders(c.ctx, entries, signIn)
 	}
 	return nil
 }

@@ -39,9 +39,13 @@ async function runAction(action) {
 
 export function confirmAction(action) {
   currentAction = action;
-  // Polling may replace the button that has opened the dialog.
+  // The browser cannot restore the focus if polling has replaced the button that opened the dialog.
+  // The close event is asynchronous, so the user may already have focused another element.
   const openerId = document.activeElement.id;
-  dialog.onclose = () => currentAction === action && getElement(openerId)?.focus();
+  dialog.onclose = () => {
+    const isFocusLost = document.activeElement === document.body || dialog.contains(document.activeElement);
+    if (currentAction === action && isFocusLost) getElement(openerId)?.focus();
+  };
   getElement("confirmation-title").textContent = `${action.title}?`;
   getElement("confirmation-text").textContent = action.text;
   getElement("confirmation-warning").textContent = action.warning;

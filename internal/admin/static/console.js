@@ -1,9 +1,10 @@
 // Routes between the views and keeps the visible one current by polling.
 
 import { closeConfirmation, confirmAction } from "./confirmation.js";
-import { formatDeviceId, formatTime, getElement, showError, updateElement } from "./elements.js";
+import { formatDeviceId, formatTime, getElement, showError, updateElement, waitUntilReleased } from "./elements.js";
 import {
-  listActiveDevices, recoveryAdvice, renderAuditLog, renderCluster, renderDevices, renderRevocation, renderUsers,
+  describeHolder, listActiveDevices, recoveryAdvice, renderAuditLog, renderCluster, renderDevices, renderRevocation,
+  renderUsers,
 } from "./render.js";
 import { loadReview } from "./review.js";
 import { beginSignIn, callApi, endSession, finishSignIn, getSession } from "./session.js";
@@ -17,23 +18,56 @@ const views = ["users", "audit", "cluster"];
 const changeCounts = new Map();
 let refreshNumber = 0;
 let pollTimer;
+// A panel that loads late does not take the focus from a user who has typed or clicked in the meantime.
+let hasInputSinceNavigation = false;
+let searchCursor = "";
 
 function revokeDevice(account, device) {
   const isLastDevice = listActiveDevices(account).every((active) => active.key === device.key);
-  confirmAction({
+  const run = () => callApi("RevokeDevice", { user: account.user, deviceKey: device.key });
+  confirmAction(device.isSelfRevoked ? {
+    title: `Report device ${formatDeviceId(device.key)} as stolen`, buttonText: "Report", nextFocusId: "user",
+    text: `The device has revoked itself. For a week, recovering the account of ${account.user} will need approval.`, run,
+  } : {
     title: `Revoke device ${formatDeviceId(device.key)}`, buttonText: "Revoke", nextFocusId: "user",
-    text: `This cannot be undone. User ${account.user} loses the device "${device.name}".`,
+    text: `This cannot be undone. User ${account.user} loses the device "${device.name}". ${describeHolder(account)}`,
     warning: isLastDevice ? `This is the user's only device. ${recoveryAdvice}` : "",
-    run: () => callApi("RevokeDevice", { user: account.user, deviceKey: device.key }),
+    run,
   });
 }
 
-function deactivateAccount(user) {
+function deactivateAccount(account) {
+  const { user } = account;
   confirmAction({
     title: `Deactivate ${user}`, buttonText: "Deactivate", nextFocusId: "user",
     text: "This cannot be undone. Every device is revoked, the user is removed from every group, and the name cannot enrol again.",
+    warning: describeHolder(account),
     run: () => callApi("DeactivateAccount", { user }),
   });
+}
+
+function approveRecovery(account) {
+  const recoveryCode = getElement("recovery-code").value.trim();
+  confirmAction({
+    title: `Approve recovery ${recoveryCode}`, buttonText: "Approve", nextFocusId: "recovery-result",
+    text: `The device that shows this code gets all groups of ${account.user}. Every other device is revoked.`,
+    warning: "Verify who is asking first. A thief may know the user's password.",
+    run: async () => {
+      await callApi("ApproveRecovery", { user: account.user, recoveryCode });
+      getElement("recovery").reset();
+      getElement("recovery-result").textContent = `Approved for ${account.user}, who must sign in again within an hour.`;
+    },
+  });
+}
+
+function showRecoveryHold(account) {
+  const onsubmit = (event) => {
+    event.preventDefault();
+    approveRecovery(account);
+  };
+  Object.assign(getElement("recovery"), { hidden: !Number(account.recoveryHoldEndUnixMs), onsubmit });
+  updateElement("recovery-hold", account.recoveryHoldEndUnixMs, (end) =>
+    [`A device was reported as lost. Until ${formatTime(end)}, signing in is not enough to recover this account.`]);
 }
 
 async function fetchRevocation(user, summary) {
@@ -55,10 +89,17 @@ async function fetchAuditPage(user, beforeCursor) {
 // Each load function resolves to a function that updates the page and may return a poll interval.
 
 async function loadUsers(selectedUser) {
-  const { users } = await callApi("FindUsers", {
+  const { matches } = await callApi("FindUsers", {
     prefix: getElement("prefix").value.trim(), pendingOnly: getElement("pending-only").checked, limit: pageSize + 1,
+    afterCursor: searchCursor,
   });
-  return () => updateElement("users", { users, selectedUser, limit: pageSize }, renderUsers);
+  const page = { matches, selectedUser, limit: pageSize, afterCursor: searchCursor };
+  return () => updateElement("users", page, () => renderUsers(page, showSearchPage));
+}
+
+function showSearchPage(afterCursor) {
+  searchCursor = afterCursor;
+  refreshView();
 }
 
 async function loadAccount(user, beforeCursor) {
@@ -68,17 +109,18 @@ async function loadAccount(user, beforeCursor) {
   const page = await fetchAuditPage(user, beforeCursor);
   return () => {
     updateElement("user", account.user, () => [account.user]);
-    Object.assign(getElement("deactivate"), { hidden: account.deactivated, onclick: () => deactivateAccount(account.user) });
+    Object.assign(getElement("deactivate"), { hidden: account.deactivated, onclick: () => deactivateAccount(account) });
     updateElement("devices", account, () => renderDevices(account, revokeDevice));
+    showRecoveryHold(account);
     updateElement("revocations", { account, statuses }, () => statuses.map((status) => renderRevocation(account, status)));
-    updateElement("audit", { page, route: { user }, devices: account.devices }, renderAuditLog);
+    updateElement("audit", { page, route: { user } }, renderAuditLog);
     return statuses.every((status) => status.done) ? idlePollMs : pendingPollMs;
   };
 }
 
 async function loadAuditLog(beforeCursor) {
   const page = await fetchAuditPage("", beforeCursor);
-  return () => updateElement("organization-audit", { page, route: { view: "audit" }, devices: [] }, renderAuditLog);
+  return () => updateElement("organization-audit", { page, route: { view: "audit" } }, renderAuditLog);
 }
 
 async function loadCluster() {
@@ -125,6 +167,7 @@ function showPanel({ id, subject, headingId }, update) {
   if (update) Object.assign(panel.dataset, { subject, updateTime: formatTime(Date.now()) });
   if (update && headingId && panel.hidden) {
     panel.hidden = false;
+    if (hasInputSinceNavigation) return pollMs;
     getElement(headingId).focus();
     getElement(headingId).closest(".card").scrollIntoView({ block: "nearest" });
   }
@@ -136,6 +179,7 @@ async function refreshView() {
   clearTimeout(pollTimer);
   const panels = showRoute();
   const results = await Promise.allSettled(panels.map((panel) => panel.load()));
+  await waitUntilReleased();
   if (number !== refreshNumber || results.length === 0) return;
   const errors = results.map((result) => result.reason).filter(Boolean);
   showError("error", errors.find((error) => error.needsSignIn) ?? errors[0]);
@@ -150,12 +194,16 @@ getElement("sign-out").onclick = () => {
   endSession();
   location.reload();
 };
-for (const id of ["prefix", "pending-only", "since"]) getElement(id).oninput = refreshView;
+for (const id of ["prefix", "pending-only"]) getElement(id).oninput = () => showSearchPage("");
+for (const id of ["since-date", "since-time"]) getElement(id).oninput = refreshView;
 addEventListener("actionend", refreshView);
 addEventListener("pagehide", closeConfirmation);
+for (const type of ["input", "pointerdown"]) addEventListener(type, () => { hasInputSinceNavigation = true; });
 addEventListener("hashchange", () => {
+  hasInputSinceNavigation = false;
   closeConfirmation();
-  getElement("since").value = "";
+  getElement("recovery").reset();
+  getElement("recovery-result").textContent = "";
   refreshView();
 });
 await finishSignIn().catch(showSignInError);

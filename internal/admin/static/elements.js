@@ -33,6 +33,11 @@ export const formatDeviceId = (key) => formatHex(key).slice(0, 12);
 export const formatTime = (unixMs) => new Date(Number(unixMs)).toLocaleString();
 export const formatEnum = (name) => name.toLowerCase().replaceAll("_", " ");
 
+// waitUntilReleased resolves once no element is pressed. Replacing or moving a pressed element would cancel its click.
+export async function waitUntilReleased() {
+  while (document.querySelector(":active")) await new Promise(requestAnimationFrame);
+}
+
 const renderedData = new Map();
 
 // updateElement skips unchanged data, so that polling keeps the text selection. The focus moves to the

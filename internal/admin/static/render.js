@@ -15,41 +15,52 @@ const reasonDescriptions = {
   AWAITING_SEAL: "Waiting for the group's shard to learn of the revocation",
 };
 
-export const recoveryAdvice =
-  "The user must recover the account by signing in on a new device. That restores the groups, but not the earlier messages.";
+export const recoveryAdvice = "The user must recover the account by signing in on a new device. " +
+  "For a week after a theft, you must also approve its code. That restores the groups, but not the earlier messages.";
 
 export const listActiveDevices = (account) => account.devices.filter((device) => device.state === "ACTIVE");
 const needsRecovery = (account) => !account.deactivated && listActiveDevices(account).length === 0;
 
 // createDeviceName includes the ID, because names need not be unique.
-function createDeviceName(devices, key) {
-  const name = devices.find((device) => device.key === key)?.name ?? "";
-  return createElement("span", {}, createName(name), " ", createCode(formatDeviceId(key)));
+const createDeviceName = (name, key) => createElement("span", {}, createName(name), " ", createCode(formatDeviceId(key)));
+
+// describeHolder returns "" if the user ID is the account's current name.
+export function describeHolder({ user, name, isNameReassigned }) {
+  if (isNameReassigned) return `Former holder: ${name} now belongs to another person.`;
+  return name === user ? "" : `Signs in as ${name}`;
 }
 
-export function renderUsers({ users, selectedUser, limit }) {
-  const items = users.slice(0, limit).map((user) =>
-    Object.assign(createLink(`user-${user}`, { user }, user), { ariaCurrent: user === selectedUser ? "page" : null }));
-  if (users.length === 0) items.push(createNote("No user matches."));
-  if (users.length > limit) items.push(createNote(`Showing the first ${limit}.`));
+const createHolderNote = (account) => describeHolder(account) &&
+  createElement("p", { className: account.isNameReassigned ? "warning" : "muted" }, describeHolder(account));
+
+export function renderUsers({ matches, selectedUser, limit, afterCursor }, showPage) {
+  const items = matches.slice(0, limit).map((match) => createElement("div", {},
+    Object.assign(createLink(`user-${match.user}`, { user: match.user }, match.user),
+      { ariaCurrent: match.user === selectedUser ? "page" : null }),
+    createHolderNote(match)));
+  const createPageButton = (id, text, cursor) => createElement("button", { id, onclick: () => showPage(cursor) }, text);
+  if (matches.length === 0) items.push(createNote("No user matches."));
+  if (matches.length > limit) items.push(createPageButton("next-users", "Next page", matches[limit - 1].cursor));
+  if (afterCursor) items.push(createPageButton("first-users", "First page", ""));
   return items.map((item) => createElement("li", {}, item));
 }
 
 export function renderDevices(account, revokeDevice) {
   const stateClasses = { ACTIVE: "good", LINKING: "warning", REVOKED: "bad" };
+  const describeAction = (device) => device.isSelfRevoked ? "Report as stolen" : "Revoke";
   const rows = account.devices.map((device) => [
     createName(device.name),
     createElement("code", { title: formatHex(device.key) }, formatDeviceId(device.key)),
     createLabel(stateClasses[device.state], formatEnum(device.state)),
     formatTime(device.createdUnixMs),
     device.connected ? "Connected now" : formatTime(device.lastSeenUnixMs),
-    device.state === "REVOKED" ? "" : createElement("button", {
+    device.state === "REVOKED" && !device.isSelfRevoked ? "" : createElement("button", {
       id: `revoke-${formatHex(device.key)}`, className: "danger", onclick: () => revokeDevice(account, device),
-      ariaLabel: `Revoke ${device.name} ${formatDeviceId(device.key)}`,
-    }, "Revoke"),
+      ariaLabel: `${describeAction(device)} ${device.name} ${formatDeviceId(device.key)}`,
+    }, describeAction(device)),
   ]);
   return [
-    account.name === account.user ? "" : createNote("Signs in as ", createName(account.name)),
+    createHolderNote(account),
     createNote(`${account.deactivated ? "Deactivated. " : ""}Groups: ${account.groupCount}`),
     needsRecovery(account) ? createElement("p", { className: "warning" }, `No device is active. ${recoveryAdvice}`) : "",
     createTable(["Device", "ID", "State", "Added", "Last seen", ""], rows),
@@ -63,18 +74,22 @@ function describeRevocation(status) {
 }
 
 function describeChanges(account, { deviceKey, membershipChangeCount }) {
-  if (membershipChangeCount === 0) return createNote("The device made no recent membership change.");
+  const createReviewLink = (text) => createLink(`review-${deviceKey}`, { user: account.user, review: deviceKey }, text);
+  if (membershipChangeCount === 0) {
+    return createNote("The device made no recent membership change. ", createReviewLink("Review its messages"));
+  }
   return createElement("p", {},
     createLabel("warning", `Recent membership changes by the device: ${membershipChangeCount ?? "unknown"}.`),
     " A revocation does not remove the users whom it added. ",
-    createLink(`review-${deviceKey}`, { user: account.user, review: deviceKey }, "Review and undo"));
+    createReviewLink("Review and undo"));
 }
 
 export function renderRevocation(account, status) {
   const finishedCount = status.refreshedCount + status.evictedCount;
+  const device = account.devices.find(({ key }) => key === status.deviceKey);
   const card = createCard(
     createElement("div", { className: "heading" },
-      createElement("h3", {}, "Revocation of ", createDeviceName(account.devices, status.deviceKey)), describeRevocation(status)),
+      createElement("h3", {}, "Revocation of ", createDeviceName(device?.name ?? "", status.deviceKey)), describeRevocation(status)),
     createElement("progress", { value: status.pendingCount ? finishedCount / (finishedCount + status.pendingCount) : Number(status.done) }),
     createNote(`${status.refreshedCount} refreshed, ${status.evictedCount} evicted, ${status.pendingCount} pending, `,
       `${status.unsealedCount} unsealed. Reported ${formatTime(status.reportedUnixMs)}.`),
@@ -92,20 +107,30 @@ export function renderRevocation(account, status) {
   return card;
 }
 
-function describeActor(devices, entry) {
+function describeActor(entry) {
   if (entry.administrator) return createName(`administrator ${entry.administrator}`);
-  return entry.actorDeviceKey ? createDeviceName(devices, entry.actorDeviceKey) : "service";
+  return entry.actorDeviceKey ? createDeviceName(entry.actorDeviceName, entry.actorDeviceKey) : "service";
 }
 
-// renderAuditLog takes the route of the log's first page, and the known devices.
-export function renderAuditLog({ page, route, devices }) {
+function describeAuditAction({ action, groupId, affectedUsers, removedUserCount, reinstatedUserCount }) {
+  if (!groupId) return formatEnum(action);
+  const users = affectedUsers.flatMap((user) => [", ", createName(user)]).slice(1);
+  return createElement("span", {}, `${formatEnum(action)}: ${removedUserCount || reinstatedUserCount}`,
+    ...(users.length > 0 ? [" (", ...users, ")"] : []), createNote("Group ", createCode(formatHex(groupId))));
+}
+
+const describeAuditUser = ({ cursor, user, userName, isNameReassigned }) => createElement("div", {},
+  createLink(`entry-${cursor}`, { user }, user), createHolderNote({ user, name: userName, isNameReassigned }));
+
+// renderAuditLog takes the route of the log's first page.
+export function renderAuditLog({ page, route }) {
   const scope = route.user ? "user" : "organization";
   const rows = page.entries.map((entry) => [
     formatTime(entry.unixMs),
-    ...(route.user ? [] : [createLink(`entry-${entry.cursor}`, { user: entry.user }, entry.user)]),
-    formatEnum(entry.action) + (entry.groupId && `: ${entry.removedUserCount} in group ${formatHex(entry.groupId)}`),
-    entry.deviceKey && createDeviceName(devices, entry.deviceKey),
-    describeActor(devices, entry),
+    ...(route.user ? [] : [describeAuditUser(entry)]),
+    describeAuditAction(entry),
+    entry.deviceKey && createDeviceName(entry.deviceName, entry.deviceKey),
+    describeActor(entry),
   ]);
   return [
     createTable(["Time", ...(route.user ? [] : ["User"]), "Action", "Device", "By"], rows),
@@ -120,6 +145,7 @@ export function renderCluster(health) {
   const nodeRows = health.nodes.map((node) => [
     node.id, node.address, node.zone, node.gatewayOnly ? "gateway" : node.draining ? "draining" : "data",
     createLabel(node.liveness === "live" ? "good" : "bad", formatEnum(node.liveness)), node.replicaCount, node.leaderCount,
+    node.version,
   ]);
   const shardRows = health.shards.map((shard) => [
     shard.id, shard.leader || "none", shard.replicas.join(", "),
@@ -130,7 +156,7 @@ export function renderCluster(health) {
       createElement("div", { className: "heading" }, createElement("h2", {}, "Nodes"),
         health.healthy ? createLabel("good if-current", "Cluster healthy") : createLabel("bad if-current", "Cluster degraded"),
         createLabel("bad if-stale", "Cluster unreachable")),
-      createTable(["Node", "Address", "Zone", "Role", "Liveness", "Replicas", "Leaders"], nodeRows)),
+      createTable(["Node", "Address", "Zone", "Role", "Liveness", "Replicas", "Leaders", "Version"], nodeRows)),
     createCard(createElement("h2", {}, "Shards"), createTable(["Shard", "Leader", "Replicas", "State"], shardRows)),
   ];
 }

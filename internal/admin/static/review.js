@@ -5,6 +5,7 @@ import {
   createCode, createElement, createLabel, createName, createNote, createTable, formatDeviceId, formatEnum, formatHex,
   formatTime, getElement, updateElement,
 } from "./elements.js";
+import { showSentMessages } from "./messages.js";
 import { callApi } from "./session.js";
 
 const maxListedChanges = 200;
@@ -17,10 +18,13 @@ const listLifetimeMs = 10000;
 const stateLabels = {
   UNDOABLE: ["bad", "Can still read"],
   NEEDS_ADD: ["warning", "A member of the group must add this user again"],
-  GROUP_EMPTY: ["warning", "The group has no member left. Create a new one"],
+  GROUP_EMPTY: ["warning", "The group has no member left. Enter the time of the theft"],
   UNDONE: ["good", "Undone"],
   SUPERSEDED: ["muted", "Changed since. Nothing to undo"],
 };
+
+const undoableRemovalLabel = ["bad", "The group was emptied. An undo lets this user rejoin"];
+const isAddition = (change) => change.kind === "ADDED";
 
 let cachedList;
 const selectedIds = new Set();
@@ -54,11 +58,16 @@ async function undoChanges(query, changes, all) {
 }
 
 function confirmUndo(query, changes, all) {
-  const users = [...new Set(changes.map((change) => change.user))];
+  const additions = changes.filter(isAddition);
+  const removals = changes.filter((change) => !isAddition(change));
+  const describeUsers = (text, part) => (part.length > 0 ? [`${text}: ${[...new Set(part.map((change) => change.user))].join(", ")}`] : []);
   confirmAction({
-    title: `Undo ${changes.length} of the additions`, buttonText: "Undo", nextFocusId: "review-title",
-    text: `These users are removed from those groups at once, and only a member can add them again: ${users.join(", ")}`,
-    run: () => undoChanges(query, changes, all),
+    title: `Undo ${changes.length} of the ${removals.length > 0 ? "changes" : "additions"}`, buttonText: "Undo", nextFocusId: "review-title",
+    text: [
+      ...describeUsers("These users are removed from those groups at once, and only a member can add them again", additions),
+      ...describeUsers("These users may rejoin, once every addition in their group is undone", removals),
+    ].join(". "),
+    run: () => undoChanges(query, additions, all).finally(() => undoChanges(query, removals, all)),
   });
 }
 
@@ -71,7 +80,7 @@ function renderChanges({ query, changes }) {
     () => confirmUndo(query, listSelected(), false));
   const undoAll = createButton("undo-all", "Undo all since the theft", !query.sinceUnixMs, () => confirmUndo(query, undoable, true));
   const createCheckbox = (change) => createElement("input", {
-    type: "checkbox", id: `change-${change.id}`, ariaLabel: `Undo the addition of ${change.user}`,
+    type: "checkbox", id: `change-${change.id}`, ariaLabel: `Undo the ${isAddition(change) ? "addition" : "removal"} of ${change.user}`,
     checked: selectedIds.has(change.id),
     onchange: () => {
       if (!selectedIds.delete(change.id)) selectedIds.add(change.id);
@@ -84,7 +93,7 @@ function renderChanges({ query, changes }) {
     createName(change.actor ? `user ${change.actor}` : "the device"),
     createElement("span", {}, `${formatEnum(change.kind)}: `, createName(change.user)),
     createCode(formatHex(change.groupId)),
-    createLabel(...stateLabels[change.state]),
+    createLabel(...(change.state === "UNDOABLE" && !isAddition(change) ? undoableRemovalLabel : stateLabels[change.state])),
   ]);
   return [
     createTable(["Undo", "Time", "By", "Change", "Group", "State"], rows),
@@ -93,8 +102,25 @@ function renderChanges({ query, changes }) {
   ];
 }
 
+// syncTheftTime saves the inputs for the tab's lifetime, or restores them if they show another device. It returns
+// Unix milliseconds, or 0 without a date.
+function syncTheftTime(deviceKey) {
+  const [date, time, storageKey] = [getElement("since-date"), getElement("since-time"), `theft-time-${deviceKey}`];
+  if (date.dataset.deviceKey !== deviceKey) {
+    date.dataset.deviceKey = deviceKey;
+    [date.value, time.value] = JSON.parse(sessionStorage.getItem(storageKey)) ?? ["", ""];
+  }
+  sessionStorage.setItem(storageKey, JSON.stringify([date.value, time.value]));
+  return date.value ? Math.max(Date.parse(`${date.value}T${time.value || "00:00"}`) || 0, 0) : 0;
+}
+
+function describeTheftTime(unixMs) {
+  if (!unixMs) return `Enter the date of the theft to enable "Undo all". Until then, the owner's changes are listed too.`;
+  return unixMs > Date.now() ? `${formatTime(unixMs)} is in the future.` : `Showing the period since ${formatTime(unixMs)}.`;
+}
+
 export async function loadReview(user, deviceKey) {
-  const query = { user, deviceKey, sinceUnixMs: Date.parse(getElement("since").value) || 0 };
+  const query = { user, deviceKey, sinceUnixMs: syncTheftTime(deviceKey) };
   const key = JSON.stringify(query);
   if (cachedList?.key !== key) selectedIds.clear();
   if (cachedList?.key !== key || Date.now() > cachedList.expiryUnixMs) {
@@ -102,7 +128,9 @@ export async function loadReview(user, deviceKey) {
   }
   const changes = await cachedList.changes;
   return () => {
-    getElement("review-title").textContent = `Membership changes of device ${formatDeviceId(deviceKey)}`;
+    getElement("review-title").textContent = `What device ${formatDeviceId(deviceKey)} did`;
+    showSentMessages(query);
+    updateElement("since-note", describeTheftTime(query.sinceUnixMs), (text) => [text]);
     updateElement("changes", { query, changes }, renderChanges);
   };
 }

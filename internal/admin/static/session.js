@@ -11,12 +11,14 @@ export function endSession() {
 }
 
 // explainFailure says what happened and what to do. status is that of HTTP, or undefined without a reply.
-function explainFailure(status, hadSession) {
+function explainFailure(method, status, hadSession) {
   switch (status) {
     case undefined:
       return "This node is unreachable. Check your network connection, or open the console on another node.";
     case 400:
-      return "The request is not valid. Check the name or the link.";
+      return method === "ApproveRecovery"
+        ? "This is not a recovery code of this user. Compare its five blocks with those on the new device."
+        : "The request is not valid. Check the name or the link.";
     case 401:
       return hadSession ? "Your session has expired. Sign in again to continue." : "The sign-in failed. Try again.";
     case 403:
@@ -38,7 +40,7 @@ export async function callApi(method, request = {}) {
   if (status === 200) return JSON.parse(text);
   const needsSignIn = status === 401 || status === 403;
   if (needsSignIn) endSession();
-  const error = new Error(explainFailure(status, Boolean(session)), { cause: text });
+  const error = new Error(explainFailure(method, status, Boolean(session)), { cause: text });
   throw Object.assign(error, { needsSignIn, isOutcomeUnknown: status === undefined || status >= 500 });
 }
 

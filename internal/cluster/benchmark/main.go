@@ -112,10 +112,12 @@ func startWorkers(directory string) (workers []worker, err error) {
 		if err = errors.Join(err, listener.Close()); err != nil {
 			return nil, err
 		}
-		config.Members = append(config.Members, cluster.Member{ID: shard.NodeID(index + 1), Address: listener.Addr().String(), Zone: fmt.Sprint(index % 3)})
+		config.Members = append(config.Members,
+			cluster.Member{ID: shard.NodeID(index + 1), Address: listener.Addr().String(), Zone: fmt.Sprint(index % 3)})
 	}
 	for index, socket := range sockets {
-		command := exec.CommandContext(context.Background(), os.Args[0], append([]string{fmt.Sprint("-worker=", index+1)}, os.Args[1:]...)...)
+		command := exec.CommandContext(context.Background(), os.Args[0],
+			append([]string{fmt.Sprint("-worker=", index+1)}, os.Args[1:]...)...)
 		command.Env, command.Stderr, command.ExtraFiles = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *coreCount)), os.Stderr, []*os.File{socket}
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
@@ -149,8 +151,10 @@ func collectResults(workers []worker) (total result, err error) {
 			return total, fmt.Errorf("read the result of worker %d: %w", index, err)
 		}
 		total = result{
-			append(total.Latencies, r.Latencies...), total.FailureCount + r.FailureCount, total.CPUTime + r.CPUTime, max(total.PeakRSSBytes, r.PeakRSSBytes),
-			total.ElectionCount + r.ElectionCount, total.ConnectionCount + r.ConnectionCount, total.PeerWriteCount + r.PeerWriteCount, total.SyncCount + r.SyncCount,
+			append(total.Latencies, r.Latencies...), total.FailureCount + r.FailureCount, total.CPUTime + r.CPUTime,
+			max(total.PeakRSSBytes, r.PeakRSSBytes),
+			total.ElectionCount + r.ElectionCount, total.ConnectionCount + r.ConnectionCount,
+			total.PeerWriteCount + r.PeerWriteCount, total.SyncCount + r.SyncCount,
 		}
 	}
 	return total, nil
@@ -164,5 +168,6 @@ func (r result) print() {
 			r.Latencies[count/2], r.Latencies[count*99/100], r.Latencies[count-1], r.CPUTime/time.Duration(count))
 	}
 	fmt.Printf("elections=%.0f; per node: cores=%.3f peak_rss=%dMiB connections=%.0f peer_writes/s=%.0f syncs/s=%.0f\n", r.ElectionCount,
-		r.CPUTime.Seconds()/seconds/nodes, r.PeakRSSBytes>>20, r.ConnectionCount/nodes, r.PeerWriteCount/seconds/nodes, r.SyncCount/seconds/nodes)
+		r.CPUTime.Seconds()/seconds/nodes, r.PeakRSSBytes>>20,
+		r.ConnectionCount/nodes, r.PeerWriteCount/seconds/nodes, r.SyncCount/seconds/nodes)
 }

@@ -58,6 +58,8 @@ type resourceState struct {
 // Verdict is the result of a check.
 type Verdict struct {
 	IsSlow [ResourceCount]bool
+	// IsOverloaded marks the slow resources that were still busy in this check.
+	IsOverloaded [ResourceCount]bool
 	// Speeds are for the peers. They are zero on a slow node, so that fewer than half of the nodes that
 	// compare themselves with each other become slow in succession.
 	Speeds Speeds
@@ -78,6 +80,7 @@ func (d *Detector) CheckUsage(usage Usage, peers []Speeds) (verdict Verdict) {
 		state.recordCheck(own.isBusy() && fasterCount >= minPeerCount && 2*fasterCount > len(peers))
 		state.smoothedSpeed += (own.Speed - state.smoothedSpeed) * smoothingFactor
 		verdict.IsSlow[resource], verdict.Speeds[resource] = state.remainingCount > 0, state.smoothedSpeed
+		verdict.IsOverloaded[resource] = verdict.IsSlow[resource] && own.isBusy()
 	}
 	if verdict.HasSlowResource() {
 		verdict.Speeds = Speeds{}

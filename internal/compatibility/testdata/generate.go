@@ -1,6 +1,8 @@
-// Command generate wrote version1.zip. It builds at commit 169307f:
+// Command generate wrote version2.zip. It builds in the source of release 0.2.0:
 //
 //	go run ./internal/compatibility/testdata/generate.go OUTPUT_FILE
+//
+// That release's own copy of this file wrote version1.zip with release 0.1.0.
 package main
 
 import (
@@ -17,13 +19,14 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 
-	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 func checkError(err error) {
@@ -47,6 +50,8 @@ func main() {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
 		config.Storage.LogRetentionBytes = 4096 // flushes Pebble and truncates the Raft log continually
 		config.Service.EvictionDelay.Duration = 200 * 365 * 24 * time.Hour
+		config.Service.SiblingTimeout.Duration = 500 * time.Millisecond
+		config.Storage.SegmentAge.Duration = time.Second
 	}}))
 	defer f.Close()
 	dataNode := f.Cluster.Nodes()[0]
@@ -61,10 +66,10 @@ func main() {
 		deviceIDs[storeName] = started.ID().String()
 		return started
 	}
-	yaw := startDevice(device.Enrol, "yaw-desktop")
-	kofiLaptop, amaLaptop := startDevice(device.Enrol, "kofi-laptop"), startDevice(device.Enrol, "ama-laptop")
+	yaw := startDevice(deviceengine.Enrol, "yaw-desktop")
+	kofiLaptop, amaLaptop := startDevice(deviceengine.Enrol, "kofi-laptop"), startDevice(deviceengine.Enrol, "ama-laptop")
 	kofiPhone := startDevice(kofiLaptop.LinkSibling, "kofi-phone")
-	var groups []device.GroupID
+	var groups []deviceengine.GroupID
 	createGroup := func() { groups = append(groups, requireValue(yaw.CreateGroupWith(ctx, "kofi", "ama"))) }
 	sendToGroups := func(text string, receivers ...*fixture.Device) {
 		for _, group := range groups {
@@ -89,31 +94,52 @@ func main() {
 	for _, closed := range []*fixture.Device{kofiPhone, amaLaptop, amaPhone} {
 		checkError(closed.Close())
 	}
-	sendToGroups("not fetched, in Pebble")
-	time.Sleep(time.Second) // the node flushes
+	sendToGroups("not fetched, in a segment")
+
+	// Abena is evicted from a fourth group, whose next two epochs have deposits.
+	abenaLaptop := startDevice(deviceengine.Enrol, "abena-laptop")
+	abenaPhone := startDevice(abenaLaptop.LinkSibling, "abena-phone")
+	evictingGroup := requireValue(yaw.CreateGroupWith(ctx, "abena"))
+	for _, closed := range []*fixture.Device{abenaLaptop, abenaPhone} {
+		checkError(closed.Sync(ctx))
+		checkError(closed.Close())
+	}
+	revokeAndSeal(ctx, f.Cluster, abenaLaptop)
+	escrowedMessages := map[string][]string{}
+	sendToEvictedUser := func(text string) {
+		requireValue(yaw.Send(ctx, evictingGroup, []byte(text)))
+		escrowedMessages[evictingGroup.String()] = append(escrowedMessages[evictingGroup.String()], text)
+	}
+	sendToEvictedUser("escrowed, in a segment")
+	time.Sleep(15 * time.Second) // the node writes segments and flushes
 
 	// With the default retention, later commands stay only in the Raft log.
 	checkError(dataNode.Stop())
 	config := requireValue(node.LoadConfig(dataNode.ConfigPath))
-	config.Storage.LogRetentionBytes = 0
+	config.Storage.LogRetentionBytes, config.Storage.SegmentAge.Duration = 0, 0
 	checkError(config.Save(dataNode.ConfigPath))
 	checkError(dataNode.Restart())
 	checkError(f.Cluster.WaitHealthy(ctx))
 	createGroup()
 	requireValue(yaw.UpdateLeaf(ctx, groups[0]))
 	sendToGroups("not fetched, in the Raft log")
-	checkError(revokeAsAdministrator(ctx, f.Cluster, amaLaptop))
-	sendToGroups("not fetched, during the pending revocation")
+	requireValue(yaw.UpdateLeaf(ctx, evictingGroup))
+	sendToEvictedUser("escrowed, in the Raft log")
+	checkError(f.Cluster.CreateBackup(ctx, filepath.Join(directory, "backup")))
+	revokeAndSeal(ctx, f.Cluster, amaLaptop)
 	f.CloseClients()
-	for _, closed := range []*fixture.Device{yaw, kofiLaptop, kofiPhone, amaLaptop, amaPhone} {
+	for _, closed := range []*fixture.Device{yaw, kofiLaptop, kofiPhone, amaLaptop, amaPhone, abenaLaptop, abenaPhone} {
 		checkError(closed.Config.Store.(*store.SQLite).Close())
 	}
 	checkError(dataNode.Kill())
 
 	checkError(os.CopyFS(filepath.Join(directory, "node-1", "data"), os.DirFS(dataNode.DataDirectory)))
+	checkError(os.CopyFS(filepath.Join(directory, "node-1", "data-ledger"), os.DirFS(dataNode.DataDirectory+"-ledger")))
 	keys := requireValue(os.ReadFile(filepath.Join(dataNode.Directory, "service-keys.pem")))
 	checkError(os.WriteFile(filepath.Join(directory, "service-keys.pem"), keys, 0o600))
-	manifest := requireValue(json.Marshal(map[string]any{"DeviceIDs": deviceIDs, "Messages": messages}))
+	manifest := requireValue(json.Marshal(map[string]any{
+		"DeviceIDs": deviceIDs, "Messages": messages, "EscrowedMessages": escrowedMessages,
+	}))
 	checkError(os.WriteFile(filepath.Join(directory, "manifest.json"), manifest, 0o600))
 	outputFile := requireValue(os.Create(os.Args[1]))
 	archive := zip.NewWriter(outputFile)
@@ -122,7 +148,7 @@ func main() {
 	checkError(outputFile.Close())
 }
 
-func revokeAsAdministrator(ctx context.Context, cluster *localcluster.Cluster, target *fixture.Device) error {
+func revokeAndSeal(ctx context.Context, cluster *localcluster.Cluster, target *fixture.Device) {
 	token := requireValue(cluster.SignIn(signin.DevelopmentAdministrator)(ctx, "unused"))
 	channel := requireValue(grpc.NewClient(cluster.ClientAddresses()[0],
 		grpc.WithTransportCredentials(credentials.NewTLS(cluster.ClientTLSConfig()))))
@@ -130,6 +156,7 @@ func revokeAsAdministrator(ctx context.Context, cluster *localcluster.Cluster, t
 	key := target.ID()
 	ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
 	request := &korvelv1.RevokeDeviceRequest{User: target.User(), DeviceKey: key[:]}
-	_, err := korvelv1.NewAdminClient(channel).RevokeDevice(ctx, request)
-	return err
+	for !requireValue(korvelgrpc.NewAdminClient(channel).RevokeDevice(ctx, request)).Sealed {
+		time.Sleep(10 * time.Millisecond)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +23,6 @@ var (
 )
 
 const (
-	// maxQueuedBytes is the size at which a batch is written at once and background downloads pause.
-	maxQueuedBytes = 4 << 20
 	// A batch that nobody waits for collects changes for writeDelayFactor times the duration of the
 	// previous write, which bounds the device's share of the disk's time.
 	writeDelayFactor = 10
@@ -35,6 +34,9 @@ const (
 // store transaction, so the store always holds a consistent earlier state, from which the logs can
 // be replayed. A nil Writer, that of a device without a store, has nothing to wait for.
 type Writer struct {
+	// maxQueuedBytes is the size at which a batch is written at once and background downloads pause.
+	maxQueuedBytes int
+
 	store store.Store
 	// fail receives the first write error. Nothing is written afterwards.
 	fail func(error)
@@ -51,7 +53,10 @@ type Writer struct {
 
 // NewWriter returns a Writer for destination that passes its first write error to fail.
 func NewWriter(destination store.Store, fail func(error)) *Writer {
-	return &Writer{store: destination, fail: fail}
+	return &Writer{
+		store: destination, fail: fail,
+		maxQueuedBytes: computeMaxQueuedBytes(),
+	}
 }
 
 // Batch is the changes of one store transaction.
@@ -99,7 +104,7 @@ func (w *Writer) Enqueue(changes []store.Change) *Batch {
 		w.open.byteCount += len(change.Value) - len(w.open.values[change.Key])
 		w.open.values[change.Key] = change.Value
 	}
-	if w.open.byteCount > maxQueuedBytes {
+	if w.open.byteCount > w.maxQueuedBytes {
 		w.open.markUrgent()
 	}
 	return w.open
@@ -189,7 +194,7 @@ func (w *Writer) HasCapacity() bool {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.open == nil || w.open.byteCount <= maxQueuedBytes
+	return w.open == nil || w.open.byteCount <= w.maxQueuedBytes
 }
 
 // WaitForCapacity flushes unless HasCapacity is true.
@@ -247,4 +252,10 @@ func (w *Writer) getQueued(key string) (value []byte, isQueued bool, err error) 
 		}
 	}
 	return value, isQueued, w.err
+}
+
+// computeMaxQueuedBytes returns 4 MiB, or less under a low runtime memory limit: the open batch, the batch being
+// written and its ciphertext may then use a quarter of that limit. See journal/mobile-binding.md.
+func computeMaxQueuedBytes() int {
+	return int(min(4<<20, debug.SetMemoryLimit(-1)/4/3))
 }

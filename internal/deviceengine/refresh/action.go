@@ -16,8 +16,6 @@ type Method uint8
 const (
 	// MethodCommit applies the log up to StartAttempt.TargetSequence and commits.
 	MethodCommit Method = iota
-	// MethodDelegate submits an Update proposal for another member to commit. It needs no record.
-	MethodDelegate
 	// MethodResync replaces the leaf by an external commit.
 	MethodResync
 	// MethodJoin reads the Welcome.
@@ -31,8 +29,6 @@ type FetchLimit uint8
 const (
 	// FetchLimitResync is the download of a resync.
 	FetchLimitResync FetchLimit = iota
-	// FetchLimitReplay is the service's limit for the records in a conflict.
-	FetchLimitReplay
 	// FetchLimitResponse is the service's limit for one response.
 	FetchLimitResponse
 )
@@ -45,27 +41,29 @@ type StartAttempt struct {
 	RevocationCount uint64
 	// IsUrgent means that other members wait, so the attempt precedes others for the CPU and the link.
 	IsUrgent bool
-	// IsContended means that other users probably refresh the group too, and a proposal should wait for theirs.
-	IsContended bool
-	// HasCPUPriority marks those of the first attempts that may delegate. They take longest to complete.
-	HasCPUPriority bool
+	// IsHedge means that the commit races an invited member's. It is not repeated, and so needs no turn.
+	IsHedge bool
 	// FailureCount is the number of consecutive errors, for which the attempt first backs off.
 	FailureCount int
 	// Conflict is that of the previous attempt.
 	Conflict *korvelv1.Conflict
+	// Replacements are those that a commit should carry.
+	Replacements []*korvelv1.Replacement
 
 	TargetSequence uint64
 	FetchLimit     FetchLimit
-	// MaxCiphertexts, if not zero, makes MethodCommit delegate if its update path would have more.
-	MaxCiphertexts int
 }
 
 // SetTimer asks for a TimerFired at Time. It replaces the previous one.
 type SetTimer struct{ Time time.Time }
 
+// UploadReplacement asks for the upload of a Replacement, once the device has a current credential.
+type UploadReplacement struct{}
+
 // ReplaceKeyPackages reports that this device has become responsible for the latest revocation.
 type ReplaceKeyPackages struct{}
 
 func (StartAttempt) isAction()       {}
+func (UploadReplacement) isAction()  {}
 func (SetTimer) isAction()           {}
 func (ReplaceKeyPackages) isAction() {}

@@ -10,25 +10,29 @@ import (
 type leaf struct {
 	Group
 	hasWaitingSender bool
+	// isAssigned means that the siblings do not wait for another member to commit the Replacement.
+	isAssigned bool
+	// replacements are those of other users, for the next attempt.
+	replacements []*korvelv1.Replacement
+	// hedgedCount is the revocation count of the latest hedged commit.
+	hedgedCount uint64
 	refresh
 }
 
 // refresh is the state of a sequence of attempts, which ends when the leaf has targetCount.
 type refresh struct {
 	targetCount uint64
-	holdsSlot   [windowCount]bool
+	heldSlots   windows
+	isHedge     bool
 	// hadConflict means that the user may hold a reservation, for which other members wait.
-	hadConflict bool
-	// needsOwnCommit rules out a further delegation.
-	needsOwnCommit bool
-	failureCount   int
+	hadConflict  bool
+	failureCount int
 	// outcome and conflict are those of the previous attempt.
 	outcome  Outcome
 	conflict *korvelv1.Conflict
-	// method, startTime and isDelegated describe the running attempt.
-	method      Method
-	startTime   time.Time
-	isDelegated bool
+	// method and startTime describe the running attempt.
+	method    Method
+	startTime time.Time
 }
 
 func (l *leaf) getTransferEndTime() time.Time {
@@ -39,21 +43,14 @@ func (l *leaf) getTransferEndTime() time.Time {
 func (s *Scheduler) startAttempt(l *leaf) {
 	attempt := s.planAttempt(l)
 	s.actions = append(s.actions, attempt)
-	s.running[l.ID], l.method, l.startTime, l.isDelegated = l, attempt.Method, s.now, false
+	s.running[l.ID], l.method, l.startTime, l.replacements = l, attempt.Method, s.now, nil
 	s.transferEndTime = getLater(s.transferEndTime, l.getTransferEndTime())
 	s.requestTimer(s.now.Add(slotTimeout))
 }
 
-func (e RequestPrepared) applyTo(s *Scheduler) {
-	if l := s.running[e.ID]; l != nil {
-		l.isDelegated, s.pace.isMeasuring = e.IsDelegated, true
-	}
-}
-
 func (e RequestSent) applyTo(s *Scheduler) {
-	if l := s.running[e.ID]; l != nil && l.holdsSlot[windowUnsent] {
+	if l := s.running[e.ID]; l != nil && l.heldSlots[windowUnsent] > 0 {
 		s.releaseSlots(l, windowUnsent)
-		s.pace.recordProgress()
 	}
 }
 
@@ -64,19 +61,20 @@ func (e AttemptEnded) applyTo(s *Scheduler) {
 		return
 	}
 	if l.method == MethodCommit && e.State == StateLost {
-		s.pace.lockoutCount++
+		s.desynchronizationCount++
 	}
-	isRefreshed := !l.isStale(l.targetCount)
-	if l.isDelegated && (isRefreshed || e.Outcome == OutcomeNoCommitter) {
-		s.pace.recordDelegation(&l.Group, isRefreshed)
+	if l.isHedge {
+		s.endHedge(l, e.Outcome)
+		return
 	}
 	if l.targetCount = max(l.targetCount, s.ownCount); !l.isStale(l.targetCount) {
 		s.finishRefresh(l)
 		return
 	}
 	l.outcome, l.conflict = e.Outcome, e.Conflict
-	continuesDelegation := e.Outcome == OutcomeConflict && l.isDelegated
-	l.needsOwnCommit = l.needsOwnCommit || e.Outcome != OutcomeChanged && !continuesDelegation
+	if offered := e.Conflict.GetReplacements(); len(offered) > 0 {
+		l.replacements = offered
+	}
 	l.hadConflict = l.hadConflict || e.Conflict != nil
 	if e.Outcome == OutcomeError {
 		l.failureCount++
@@ -93,8 +91,6 @@ func (s *Scheduler) finishRefresh(l *leaf) {
 	if len(s.running) == 0 {
 		s.transferEndTime = time.Time{}
 	}
-	// A sibling may have shared a later revocation meanwhile.
-	s.isQueueOutdated = s.isQueueOutdated || l.isStale(s.share.RevocationCount)
 	l.conflict, l.hasWaitingSender = nil, false
 }
 

@@ -1,8 +1,8 @@
-// Package refresh decides how one device replaces its user's stale leaves after a revocation: in which
-// order, which part it leaves to its siblings, and by which method. It does no I/O and reads no clock.
+// Package refresh decides what one device does about its user's stale leaves after a revocation: when it uploads the
+// Replacement, which groups it refreshes itself, in which order, and by which method. It does no I/O and reads no clock.
 //
-// No device owns a revocation. The sibling that made the inner Remove works from the start of the order,
-// the others work from its end, and any of them takes over when progress stops.
+// No device owns a revocation. The sibling that made the inner Remove uploads the Replacement, and commits in the groups
+// where no other member does. After its own report it also races the members. Any sibling takes over when progress stops.
 //
 // The caller must:
 //

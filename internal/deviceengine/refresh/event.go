@@ -1,8 +1,6 @@
 package refresh
 
 import (
-	"time"
-
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -32,20 +30,12 @@ type Group struct {
 	MemberCount uint32
 	// CreatorTag identifies the user's device that created the group, if one did.
 	CreatorTag uint32
-	Epoch      uint64
 	// The device holds every record up to ReceivedSequence, and knows that HeadSequence exists.
 	ReceivedSequence, HeadSequence uint64
 }
 
 func (g *Group) isStale(revocationCount uint64) bool {
 	return g.HasLeaf && g.LeafCount < revocationCount
-}
-
-// Share is a device's part in a refresh that a sibling has started.
-type Share struct {
-	RevocationCount uint64
-	// Index is the device's among the HelperCount siblings that did not make the inner Remove.
-	Index, HelperCount int
 }
 
 // Event is an input of a Scheduler.
@@ -58,8 +48,6 @@ type AccountChanged struct {
 	RevocationCount uint64
 	// OwnCount is a revocation count up to which this device refreshes every group, or zero.
 	OwnCount uint64
-	// Share is ignored if it has no helpers.
-	Share Share
 	// AwaitsCredential means that no attempt can succeed until an inner commit has.
 	AwaitsCredential bool
 	// RevokedTags identifies the devices whose revocation is not done.
@@ -67,8 +55,8 @@ type AccountChanged struct {
 	Groups      []Group
 	// UrgentGroups are those in which another member waits.
 	UrgentGroups []GroupID
-	// ContendedMemberCount, unless it is zero, is the size from which groups probably have other stale leaves.
-	ContendedMemberCount uint32
+	// UnattendedGroups are those in which no other member commits the Replacement.
+	UnattendedGroups []GroupID
 }
 
 // GroupChanged reports the present state of a group.
@@ -81,15 +69,18 @@ type ReportStarted struct{}
 type ReportEnded struct{}
 
 // Resumed reports that a connection has read the account and the groups' heads. It may repeat.
-type Resumed struct{ RoundTrip time.Duration }
+type Resumed struct{}
 
 // Disconnected ends all attempts.
 type Disconnected struct{}
 
-// RequestPrepared reports that an attempt has computed its commit or proposal, and queues it for the link.
-type RequestPrepared struct {
-	ID          GroupID
-	IsDelegated bool
+// ReplacementUploaded reports that the account has a Replacement for RevocationCount.
+type ReplacementUploaded struct{ RevocationCount uint64 }
+
+// InvitationReceived reports that the service has selected this user's refresh to carry the others' Replacements.
+type InvitationReceived struct {
+	ID           GroupID
+	Replacements []*korvelv1.Replacement
 }
 
 // RequestSent reports that a request of an attempt has left the send queue.
@@ -104,10 +95,6 @@ const (
 	OutcomeChanged Outcome = iota
 	// OutcomeConflict means that the service has answered with AttemptEnded.Conflict.
 	OutcomeConflict
-	// OutcomeNoCommitter means that no member has committed a delegated proposal.
-	OutcomeNoCommitter
-	// OutcomeLeafReplaced means that the backlog changes the own leaf, which rules out a delegation.
-	OutcomeLeafReplaced
 	// OutcomeLargeBacklog means that the backlog exceeds the attempt's FetchLimit.
 	OutcomeLargeBacklog
 	OutcomeError

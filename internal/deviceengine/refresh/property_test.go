@@ -20,11 +20,13 @@ func (d *fakeDevice) runRandomStep(random *rand.Rand) {
 		d.reportAccount(AccountChanged{OwnCount: d.revocationCount})
 	case choice == 1:
 		d.revocationCount++
-		d.reportAccount(AccountChanged{Share: Share{d.revocationCount, random.IntN(2), 2}})
+		d.reportAccount(AccountChanged{})
 	case choice == 2:
 		d.closeConnection()
+	case choice == 3:
+		d.reportTheft()
 	case choice < 10:
-		d.handleEvent(Resumed{time.Duration(random.IntN(200)) * time.Millisecond})
+		d.handleEvent(Resumed{})
 	case choice < 15:
 		d.advanceTime(time.Duration(random.IntN(1000)) * time.Millisecond)
 	case choice < 20:
@@ -35,9 +37,11 @@ func (d *fakeDevice) runRandomStep(random *rand.Rand) {
 	case choice < 40: // A restore can lower the count.
 		group.LeafCount = random.Uint64N(d.revocationCount + 1)
 		d.handleEvent(GroupChanged{*group})
-	case !isRunning:
+	case choice < 42:
+		d.handleEvent(ReplacementUploaded{d.revocationCount})
 	case choice < 90:
-		d.handleEvent(RequestPrepared{group.ID, random.IntN(2) == 0})
+		d.reportAccount(AccountChanged{UnattendedGroups: []GroupID{group.ID}})
+	case !isRunning:
 	case choice < 140:
 		d.handleEvent(RequestSent{group.ID})
 	case choice < 160:
@@ -59,8 +63,8 @@ func TestEveryLeafIsRefreshedAfterAnyInterleaving(t *testing.T) {
 		for range random.IntN(2000) {
 			d.runRandomStep(random)
 		}
-		d.handleEvent(Resumed{time.Millisecond})
-		d.advanceTime(d.scheduler.Config.TakeoverTimeout + minTimerInterval)
+		d.handleEvent(Resumed{})
+		d.advanceTime((1 + memberTakeoverFactor) * (d.scheduler.Config.TakeoverTimeout + minTimerInterval))
 		for len(d.attempts) > 0 {
 			for _, index := range slices.Sorted(maps.Keys(d.attempts)) {
 				d.groups[index].LeafCount = d.attempts[index].RevocationCount

@@ -17,9 +17,9 @@ import (
 const revokedTag = 7
 
 var (
-	methodNames  = []string{"commit", "delegate", "resync", "join"}
+	methodNames  = []string{"commit", "resync", "join"}
 	stateNames   = []string{"active", "invited", "lost"}
-	outcomeNames = []string{"changed", "conflict", "no-committer", "leaf-replaced", "large-backlog", "error"}
+	outcomeNames = []string{"changed", "conflict", "large-backlog", "error"}
 )
 
 // fakeDevice is the caller of a Scheduler. It fails the test if an action breaks the package's contract.
@@ -59,6 +59,13 @@ func (d *fakeDevice) reportAccount(event AccountChanged) {
 	d.handleEvent(event)
 }
 
+func (d *fakeDevice) reportTheft() {
+	d.handleEvent(ReportStarted{})
+	d.revocationCount++
+	d.reportAccount(AccountChanged{OwnCount: d.revocationCount})
+	d.handleEvent(ReportEnded{})
+}
+
 func (d *fakeDevice) endAttempt(index int, outcome Outcome, conflict *korvelv1.Conflict) {
 	delete(d.attempts, index)
 	d.handleEvent(AttemptEnded{d.groups[index], outcome, conflict})
@@ -90,6 +97,8 @@ func (d *fakeDevice) handleEvent(event Event) {
 			d.addOutput(formatAttempt(action, d.groups[index]), index)
 		case SetTimer:
 			d.timerTime = action.Time
+		case UploadReplacement:
+			d.output = append(d.output, outputLine{text: "upload Replacement"})
 		case ReplaceKeyPackages:
 			d.output = append(d.output, outputLine{text: "replace KeyPackages"})
 		}
@@ -99,13 +108,16 @@ func (d *fakeDevice) handleEvent(event Event) {
 func formatAttempt(attempt StartAttempt, group Group) string {
 	text := methodNames[attempt.Method]
 	if attempt.Method == MethodCommit && attempt.TargetSequence > group.ReceivedSequence {
-		text += " fetch-limit=" + []string{"resync", "replay", "response"}[attempt.FetchLimit]
-	}
-	if attempt.MaxCiphertexts > 0 && attempt.MaxCiphertexts < int(group.MemberCount) {
-		text += fmt.Sprintf(" max-ciphertexts=%d", attempt.MaxCiphertexts)
+		text += " fetch-limit=" + []string{"resync", "response"}[attempt.FetchLimit]
 	}
 	if attempt.FailureCount > 0 {
 		text += fmt.Sprintf(" failures=%d", attempt.FailureCount)
+	}
+	if len(attempt.Replacements) > 0 {
+		text += " with-replacements"
+	}
+	if attempt.IsHedge {
+		text += " hedge"
 	}
 	if attempt.IsUrgent {
 		text += " urgent"
@@ -164,10 +176,10 @@ func (d *fakeDevice) runCommand(c command) {
 	switch c.Cmd {
 	case "reset":
 		*d = *newFakeDevice(c.t)
-		d.scheduler.Config.DisableSharing = c.HasArg("disable-sharing")
+		d.scheduler.Config.DisableReplacement = c.HasArg("disable-replacement")
 		fallthrough
 	case "resume":
-		d.handleEvent(Resumed{getArgument(c, "round-trip", 50*time.Millisecond)})
+		d.handleEvent(Resumed{})
 	case "disconnect":
 		d.closeConnection()
 	case "add-groups":
@@ -175,17 +187,20 @@ func (d *fakeDevice) runCommand(c command) {
 			d.addGroup(Group{
 				State:       State(slices.Index(stateNames, getArgument(c, "state", "active"))),
 				MemberCount: uint32(getArgument(c, "members", 2)), CreatorTag: uint32(getArgument(c, "creator", 0)),
-				Epoch: getArgument(c, "epoch", uint64(0)), HeadSequence: getArgument(c, "behind", uint64(0)),
+				HeadSequence: getArgument(c, "behind", uint64(0)),
 			})
 		}
 	case "revoke":
 		d.revocationCount++
-		event := AccountChanged{Share: Share{d.revocationCount, getArgument(c, "index", 0), getArgument(c, "helpers", 0)}}
-		event.ContendedMemberCount = uint32(getArgument(c, "contended-members", 0))
-		if !c.HasArg("helpers") {
+		var event AccountChanged
+		if !c.HasArg("by-sibling") {
 			event.OwnCount = d.revocationCount
 		}
 		d.reportAccount(event)
+	case "report-theft":
+		d.reportTheft()
+	case "upload":
+		d.handleEvent(ReplacementUploaded{d.revocationCount})
 	case "advance":
 		d.advanceTime(getArgument(c, "by", time.Second))
 	case "get-yield-time":
@@ -202,11 +217,13 @@ func (d *fakeDevice) runGroupCommand(c command, index int) {
 	switch group := &d.groups[index]; c.Cmd {
 	case "report-sender":
 		d.reportAccount(AccountChanged{UrgentGroups: []GroupID{group.ID}})
+	case "report-unattended":
+		d.reportAccount(AccountChanged{UnattendedGroups: []GroupID{group.ID}})
+	case "invite":
+		d.handleEvent(InvitationReceived{group.ID, []*korvelv1.Replacement{{}}})
 	case "send":
-		d.handleEvent(RequestPrepared{group.ID, c.HasArg("delegated")})
-		d.advanceTime(getArgument(c, "queue-time", timePerGroup))
 		d.handleEvent(RequestSent{group.ID})
-	case "refresh-by-sibling":
+	case "refresh-by-other":
 		group.LeafCount = d.revocationCount
 		d.handleEvent(GroupChanged{*group})
 	case "accept":
@@ -218,11 +235,11 @@ func (d *fakeDevice) runGroupCommand(c command, index int) {
 			group.HeadSequence = group.ReceivedSequence + getArgument(c, "behind", uint64(0))
 			conflict = &korvelv1.Conflict{
 				Epoch: getArgument(c, "epoch", uint64(0)), HeadSequence: group.HeadSequence,
-				ReservedMs: uint32(getArgument(c, "reserved-ms", 0)), SubmitProposal: c.HasArg("submit-proposal"),
+				ReservedMs: uint32(getArgument(c, "reserved-ms", 0)),
 			}
 		}
-		if c.HasArg("group-context") {
-			conflict.GroupContext = []byte{1}
+		if c.HasArg("replacements") {
+			conflict.Replacements = []*korvelv1.Replacement{{}}
 		}
 		group.State = State(slices.Index(stateNames, getArgument(c, "state", "active")))
 		d.endAttempt(index, Outcome(slices.Index(outcomeNames, getArgument(c, "outcome", "conflict"))), conflict)

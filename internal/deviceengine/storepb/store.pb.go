@@ -62,8 +62,10 @@ type Account struct {
 	LostPublicKey  []byte `protobuf:"bytes,73,opt,name=lost_public_key,json=lostPublicKey,proto3" json:"lost_public_key,omitempty"`
 	// The latest KeyPackage uploads of those epochs.
 	SkippedUploads [][]byte `protobuf:"bytes,72,rep,name=skipped_uploads,json=skippedUploads,proto3" json:"skipped_uploads,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The Ed25519 seeds of the escrow keys of deleted derivation epochs, oldest first.
+	RetiredSigningSeeds []byte `protobuf:"bytes,74,opt,name=retired_signing_seeds,json=retiredSigningSeeds,proto3" json:"retired_signing_seeds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -264,6 +266,13 @@ func (x *Account) GetSkippedUploads() [][]byte {
 	return nil
 }
 
+func (x *Account) GetRetiredSigningSeeds() []byte {
+	if x != nil {
+		return x.RetiredSigningSeeds
+	}
+	return nil
+}
+
 // ReplacedLeaf is an inner leaf that only an earlier copy of a sibling's store still holds.
 type ReplacedLeaf struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -330,8 +339,10 @@ func (x *ReplacedLeaf) GetSealedEpochs() [][]byte {
 type EpochTransfer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedLeaves []*ReplacedLeaf        `protobuf:"bytes,1,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Account.
+	RetiredSigningSeeds []byte `protobuf:"bytes,2,opt,name=retired_signing_seeds,json=retiredSigningSeeds,proto3" json:"retired_signing_seeds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *EpochTransfer) Reset() {
@@ -371,93 +382,41 @@ func (x *EpochTransfer) GetReplacedLeaves() []*ReplacedLeaf {
 	return nil
 }
 
-// FormerMembers is what the device knows of the users who have lost their leaf in one group.
-type FormerMembers struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Oldest first: 62 bits of the user's SHA-256 digest, and the user's state in the low two bits.
-	Entries     []uint64 `protobuf:"fixed64,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
-	IsTruncated bool     `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	// The Progress.join_sequence for which the entries are valid.
-	JoinSequence  uint64 `protobuf:"varint,3,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FormerMembers) Reset() {
-	*x = FormerMembers{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FormerMembers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FormerMembers) ProtoMessage() {}
-
-func (x *FormerMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+func (x *EpochTransfer) GetRetiredSigningSeeds() []byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FormerMembers.ProtoReflect.Descriptor instead.
-func (*FormerMembers) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *FormerMembers) GetEntries() []uint64 {
-	if x != nil {
-		return x.Entries
+		return x.RetiredSigningSeeds
 	}
 	return nil
 }
 
-func (x *FormerMembers) GetIsTruncated() bool {
-	if x != nil {
-		return x.IsTruncated
-	}
-	return false
-}
-
-func (x *FormerMembers) GetJoinSequence() uint64 {
-	if x != nil {
-		return x.JoinSequence
-	}
-	return 0
-}
-
 // Progress is the part of a group's state that is read at start.
 type Progress struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Status          uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
-	Sequence        uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch           uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RevocationCount uint64                 `protobuf:"varint,4,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
-	CredentialEpoch uint64                 `protobuf:"varint,5,opt,name=credential_epoch,json=credentialEpoch,proto3" json:"credential_epoch,omitempty"`
-	RepairUnixMs    int64                  `protobuf:"varint,6,opt,name=repair_unix_ms,json=repairUnixMs,proto3" json:"repair_unix_ms,omitempty"`
-	UpdateUnixMs    int64                  `protobuf:"varint,7,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
-	MemberCount     uint32                 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	LockoutEpoch    *uint64                `protobuf:"varint,9,opt,name=lockout_epoch,json=lockoutEpoch,proto3,oneof" json:"lockout_epoch,omitempty"`
-	UnrepairedEpoch *uint64                `protobuf:"varint,21,opt,name=unrepaired_epoch,json=unrepairedEpoch,proto3,oneof" json:"unrepaired_epoch,omitempty"`
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Status              uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
+	Sequence            uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Epoch               uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RevocationCount     uint64                 `protobuf:"varint,4,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	CredentialEpoch     uint64                 `protobuf:"varint,5,opt,name=credential_epoch,json=credentialEpoch,proto3" json:"credential_epoch,omitempty"`
+	RepairUnixMs        int64                  `protobuf:"varint,6,opt,name=repair_unix_ms,json=repairUnixMs,proto3" json:"repair_unix_ms,omitempty"`
+	UpdateUnixMs        int64                  `protobuf:"varint,7,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
+	MemberCount         uint32                 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	DesynchronizedEpoch *uint64                `protobuf:"varint,9,opt,name=desynchronized_epoch,json=desynchronizedEpoch,proto3,oneof" json:"desynchronized_epoch,omitempty"`
+	UnrepairedEpoch     *uint64                `protobuf:"varint,21,opt,name=unrepaired_epoch,json=unrepairedEpoch,proto3,oneof" json:"unrepaired_epoch,omitempty"`
+	UnconfirmedEpoch    uint64                 `protobuf:"varint,30,opt,name=unconfirmed_epoch,json=unconfirmedEpoch,proto3" json:"unconfirmed_epoch,omitempty"`
 	// Absent in format version 1.
 	JoinSequence *uint64 `protobuf:"varint,15,opt,name=join_sequence,json=joinSequence,proto3,oneof" json:"join_sequence,omitempty"`
 	// An encoded LastEpochs.
-	LastEpochs    []byte `protobuf:"bytes,20,opt,name=last_epochs,json=lastEpochs,proto3" json:"last_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastEpochs         []byte `protobuf:"bytes,20,opt,name=last_epochs,json=lastEpochs,proto3" json:"last_epochs,omitempty"`
+	FirstVerifiedEpoch uint64 `protobuf:"varint,31,opt,name=first_verified_epoch,json=firstVerifiedEpoch,proto3" json:"first_verified_epoch,omitempty"`
+	LastVerifiedEpoch  uint64 `protobuf:"varint,32,opt,name=last_verified_epoch,json=lastVerifiedEpoch,proto3" json:"last_verified_epoch,omitempty"`
+	UnreportedEpoch    uint64 `protobuf:"varint,33,opt,name=unreported_epoch,json=unreportedEpoch,proto3" json:"unreported_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +428,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +441,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetStatus() uint32 {
@@ -541,9 +500,9 @@ func (x *Progress) GetMemberCount() uint32 {
 	return 0
 }
 
-func (x *Progress) GetLockoutEpoch() uint64 {
-	if x != nil && x.LockoutEpoch != nil {
-		return *x.LockoutEpoch
+func (x *Progress) GetDesynchronizedEpoch() uint64 {
+	if x != nil && x.DesynchronizedEpoch != nil {
+		return *x.DesynchronizedEpoch
 	}
 	return 0
 }
@@ -551,6 +510,13 @@ func (x *Progress) GetLockoutEpoch() uint64 {
 func (x *Progress) GetUnrepairedEpoch() uint64 {
 	if x != nil && x.UnrepairedEpoch != nil {
 		return *x.UnrepairedEpoch
+	}
+	return 0
+}
+
+func (x *Progress) GetUnconfirmedEpoch() uint64 {
+	if x != nil {
+		return x.UnconfirmedEpoch
 	}
 	return 0
 }
@@ -569,19 +535,42 @@ func (x *Progress) GetLastEpochs() []byte {
 	return nil
 }
 
+func (x *Progress) GetFirstVerifiedEpoch() uint64 {
+	if x != nil {
+		return x.FirstVerifiedEpoch
+	}
+	return 0
+}
+
+func (x *Progress) GetLastVerifiedEpoch() uint64 {
+	if x != nil {
+		return x.LastVerifiedEpoch
+	}
+	return 0
+}
+
+func (x *Progress) GetUnreportedEpoch() uint64 {
+	if x != nil {
+		return x.UnreportedEpoch
+	}
+	return 0
+}
+
 // LastEpochs is what a device keeps after a commit that it cannot follow, to read late messages.
 type LastEpochs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By epoch: the result of mls.Group.ExportMessageKeys.
-	MessageKeys   map[uint64][]byte `protobuf:"bytes,1,rep,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	SentMessages  []*SentMessage    `protobuf:"bytes,2,rep,name=sent_messages,json=sentMessages,proto3" json:"sent_messages,omitempty"`
+	MessageKeys  map[uint64][]byte `protobuf:"bytes,1,rep,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SentMessages []*SentMessage    `protobuf:"bytes,2,rep,name=sent_messages,json=sentMessages,proto3" json:"sent_messages,omitempty"`
+	// By epoch: the encoded GroupContext, which authenticates a downloaded tree.
+	GroupContexts map[uint64][]byte `protobuf:"bytes,3,rep,name=group_contexts,json=groupContexts,proto3" json:"group_contexts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LastEpochs) Reset() {
 	*x = LastEpochs{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +582,7 @@ func (x *LastEpochs) String() string {
 func (*LastEpochs) ProtoMessage() {}
 
 func (x *LastEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +595,7 @@ func (x *LastEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastEpochs.ProtoReflect.Descriptor instead.
 func (*LastEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LastEpochs) GetMessageKeys() map[uint64][]byte {
@@ -619,6 +608,13 @@ func (x *LastEpochs) GetMessageKeys() map[uint64][]byte {
 func (x *LastEpochs) GetSentMessages() []*SentMessage {
 	if x != nil {
 		return x.SentMessages
+	}
+	return nil
+}
+
+func (x *LastEpochs) GetGroupContexts() map[uint64][]byte {
+	if x != nil {
+		return x.GroupContexts
 	}
 	return nil
 }
@@ -640,7 +636,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +648,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +661,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupState) GetMlsState() []byte {
@@ -722,7 +718,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +730,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +743,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -788,7 +784,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +796,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +809,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -889,7 +885,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +897,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +910,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -940,14 +936,17 @@ type TransferredGroup struct {
 	// The result of mls.Group.MarshalPastEpochs.
 	PastEpochs []byte `protobuf:"bytes,8,opt,name=past_epochs,json=pastEpochs,proto3" json:"past_epochs,omitempty"`
 	// The sequence of each user's latest removal that the sender has seen.
-	SeenRemovals  map[string]uint64 `protobuf:"bytes,15,rep,name=seen_removals,json=seenRemovals,proto3" json:"seen_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeenRemovals map[string]uint64 `protobuf:"bytes,15,rep,name=seen_removals,json=seenRemovals,proto3" json:"seen_removals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in Progress.
+	UnrepairedEpoch  uint64 `protobuf:"varint,30,opt,name=unrepaired_epoch,json=unrepairedEpoch,proto3" json:"unrepaired_epoch,omitempty"`
+	UnconfirmedEpoch uint64 `protobuf:"varint,31,opt,name=unconfirmed_epoch,json=unconfirmedEpoch,proto3" json:"unconfirmed_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +958,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +971,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -1010,6 +1009,20 @@ func (x *TransferredGroup) GetSeenRemovals() map[string]uint64 {
 	return nil
 }
 
+func (x *TransferredGroup) GetUnrepairedEpoch() uint64 {
+	if x != nil {
+		return x.UnrepairedEpoch
+	}
+	return 0
+}
+
+func (x *TransferredGroup) GetUnconfirmedEpoch() uint64 {
+	if x != nil {
+		return x.UnconfirmedEpoch
+	}
+	return 0
+}
+
 // IdempotentSend is what the device knows about the message with one idempotency key.
 type IdempotentSend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1027,7 +1040,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1052,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1065,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -1103,7 +1116,7 @@ type LostTree struct {
 
 func (x *LostTree) Reset() {
 	*x = LostTree{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1128,7 @@ func (x *LostTree) String() string {
 func (*LostTree) ProtoMessage() {}
 
 func (x *LostTree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1141,7 @@ func (x *LostTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTree.ProtoReflect.Descriptor instead.
 func (*LostTree) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostTree) GetEpoch() uint64 {
@@ -1156,7 +1169,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xb8\b\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xec\b\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1188,7 +1201,8 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0freplaced_leaves\x18F \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x12(\n" +
 	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
 	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x12'\n" +
-	"\x0fskipped_uploads\x18H \x03(\fR\x0eskippedUploads\x1aC\n" +
+	"\x0fskipped_uploads\x18H \x03(\fR\x0eskippedUploads\x122\n" +
+	"\x15retired_signing_seeds\x18J \x01(\fR\x13retiredSigningSeeds\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"y\n" +
@@ -1196,13 +1210,10 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12%\n" +
 	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\x12#\n" +
-	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"[\n" +
+	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"\x8f\x01\n" +
 	"\rEpochTransfer\x12J\n" +
-	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"q\n" +
-	"\rFormerMembers\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x06R\aentries\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12#\n" +
-	"\rjoin_sequence\x18\x03 \x01(\x04R\fjoinSequence\"\xf7\x03\n" +
+	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x122\n" +
+	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\"\xc6\x05\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1211,20 +1222,28 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x10credential_epoch\x18\x05 \x01(\x04R\x0fcredentialEpoch\x12$\n" +
 	"\x0erepair_unix_ms\x18\x06 \x01(\x03R\frepairUnixMs\x12$\n" +
 	"\x0eupdate_unix_ms\x18\a \x01(\x03R\fupdateUnixMs\x12!\n" +
-	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12(\n" +
-	"\rlockout_epoch\x18\t \x01(\x04H\x00R\flockoutEpoch\x88\x01\x01\x12.\n" +
-	"\x10unrepaired_epoch\x18\x15 \x01(\x04H\x01R\x0funrepairedEpoch\x88\x01\x01\x12(\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\x126\n" +
+	"\x14desynchronized_epoch\x18\t \x01(\x04H\x00R\x13desynchronizedEpoch\x88\x01\x01\x12.\n" +
+	"\x10unrepaired_epoch\x18\x15 \x01(\x04H\x01R\x0funrepairedEpoch\x88\x01\x01\x12+\n" +
+	"\x11unconfirmed_epoch\x18\x1e \x01(\x04R\x10unconfirmedEpoch\x12(\n" +
 	"\rjoin_sequence\x18\x0f \x01(\x04H\x02R\fjoinSequence\x88\x01\x01\x12\x1f\n" +
 	"\vlast_epochs\x18\x14 \x01(\fR\n" +
-	"lastEpochsB\x10\n" +
-	"\x0e_lockout_epochB\x13\n" +
+	"lastEpochs\x120\n" +
+	"\x14first_verified_epoch\x18\x1f \x01(\x04R\x12firstVerifiedEpoch\x12.\n" +
+	"\x13last_verified_epoch\x18  \x01(\x04R\x11lastVerifiedEpoch\x12)\n" +
+	"\x10unreported_epoch\x18! \x01(\x04R\x0funreportedEpochB\x17\n" +
+	"\x15_desynchronized_epochB\x13\n" +
 	"\x11_unrepaired_epochB\x10\n" +
-	"\x0e_join_sequence\"\xe8\x01\n" +
+	"\x0e_join_sequence\"\x85\x03\n" +
 	"\n" +
 	"LastEpochs\x12S\n" +
 	"\fmessage_keys\x18\x01 \x03(\v20.korvel.device.store.LastEpochs.MessageKeysEntryR\vmessageKeys\x12E\n" +
-	"\rsent_messages\x18\x02 \x03(\v2 .korvel.device.store.SentMessageR\fsentMessages\x1a>\n" +
+	"\rsent_messages\x18\x02 \x03(\v2 .korvel.device.store.SentMessageR\fsentMessages\x12Y\n" +
+	"\x0egroup_contexts\x18\x03 \x03(\v22.korvel.device.store.LastEpochs.GroupContextsEntryR\rgroupContexts\x1a>\n" +
 	"\x10MessageKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a@\n" +
+	"\x12GroupContextsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfb\x01\n" +
 	"\n" +
@@ -1254,7 +1273,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\achanges\x18\x0f \x03(\v2!.korvel.device.store.MemberChangeR\achanges\"6\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\rR\x04kind\"\xab\x02\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\"\x83\x03\n" +
 	"\x10TransferredGroup\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tproposals\x18\x02 \x03(\fR\tproposals\x12\x1d\n" +
@@ -1262,7 +1281,9 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1f\n" +
 	"\vpast_epochs\x18\b \x01(\fR\n" +
 	"pastEpochs\x12\\\n" +
-	"\rseen_removals\x18\x0f \x03(\v27.korvel.device.store.TransferredGroup.SeenRemovalsEntryR\fseenRemovals\x1a?\n" +
+	"\rseen_removals\x18\x0f \x03(\v27.korvel.device.store.TransferredGroup.SeenRemovalsEntryR\fseenRemovals\x12)\n" +
+	"\x10unrepaired_epoch\x18\x1e \x01(\x04R\x0funrepairedEpoch\x12+\n" +
+	"\x11unconfirmed_epoch\x18\x1f \x01(\x04R\x10unconfirmedEpoch\x1a?\n" +
 	"\x11SeenRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
@@ -1296,34 +1317,35 @@ var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*ReplacedLeaf)(nil),     // 1: korvel.device.store.ReplacedLeaf
 	(*EpochTransfer)(nil),    // 2: korvel.device.store.EpochTransfer
-	(*FormerMembers)(nil),    // 3: korvel.device.store.FormerMembers
-	(*Progress)(nil),         // 4: korvel.device.store.Progress
-	(*LastEpochs)(nil),       // 5: korvel.device.store.LastEpochs
-	(*GroupState)(nil),       // 6: korvel.device.store.GroupState
-	(*SentMessage)(nil),      // 7: korvel.device.store.SentMessage
-	(*Event)(nil),            // 8: korvel.device.store.Event
-	(*MemberChange)(nil),     // 9: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 10: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 11: korvel.device.store.IdempotentSend
-	(*LostTree)(nil),         // 12: korvel.device.store.LostTree
-	nil,                      // 13: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 14: korvel.device.store.LastEpochs.MessageKeysEntry
+	(*Progress)(nil),         // 3: korvel.device.store.Progress
+	(*LastEpochs)(nil),       // 4: korvel.device.store.LastEpochs
+	(*GroupState)(nil),       // 5: korvel.device.store.GroupState
+	(*SentMessage)(nil),      // 6: korvel.device.store.SentMessage
+	(*Event)(nil),            // 7: korvel.device.store.Event
+	(*MemberChange)(nil),     // 8: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 9: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 10: korvel.device.store.IdempotentSend
+	(*LostTree)(nil),         // 11: korvel.device.store.LostTree
+	nil,                      // 12: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 13: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 14: korvel.device.store.LastEpochs.GroupContextsEntry
 	nil,                      // 15: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	13, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	12, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	1,  // 2: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	14, // 3: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
-	7,  // 4: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
-	7,  // 5: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	9,  // 6: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	15, // 7: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 3: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	6,  // 4: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	14, // 5: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
+	6,  // 6: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	8,  // 7: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	15, // 8: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -1331,7 +1353,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 	if File_internal_deviceengine_storepb_store_proto != nil {
 		return
 	}
-	file_internal_deviceengine_storepb_store_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_deviceengine_storepb_store_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

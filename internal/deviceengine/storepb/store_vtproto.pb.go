@@ -5,7 +5,6 @@
 package storepb
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -117,6 +116,11 @@ func (m *Account) CloneVT() *Account {
 		}
 		r.SkippedUploads = tmpContainer
 	}
+	if rhs := m.RetiredSigningSeeds; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RetiredSigningSeeds = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -175,6 +179,11 @@ func (m *EpochTransfer) CloneVT() *EpochTransfer {
 		}
 		r.ReplacedLeaves = tmpContainer
 	}
+	if rhs := m.RetiredSigningSeeds; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RetiredSigningSeeds = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -183,29 +192,6 @@ func (m *EpochTransfer) CloneVT() *EpochTransfer {
 }
 
 func (m *EpochTransfer) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *FormerMembers) CloneVT() *FormerMembers {
-	if m == nil {
-		return (*FormerMembers)(nil)
-	}
-	r := new(FormerMembers)
-	r.IsTruncated = m.IsTruncated
-	r.JoinSequence = m.JoinSequence
-	if rhs := m.Entries; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Entries = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *FormerMembers) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -222,9 +208,13 @@ func (m *Progress) CloneVT() *Progress {
 	r.RepairUnixMs = m.RepairUnixMs
 	r.UpdateUnixMs = m.UpdateUnixMs
 	r.MemberCount = m.MemberCount
-	if rhs := m.LockoutEpoch; rhs != nil {
+	r.UnconfirmedEpoch = m.UnconfirmedEpoch
+	r.FirstVerifiedEpoch = m.FirstVerifiedEpoch
+	r.LastVerifiedEpoch = m.LastVerifiedEpoch
+	r.UnreportedEpoch = m.UnreportedEpoch
+	if rhs := m.DesynchronizedEpoch; rhs != nil {
 		tmpVal := *rhs
-		r.LockoutEpoch = &tmpVal
+		r.DesynchronizedEpoch = &tmpVal
 	}
 	if rhs := m.UnrepairedEpoch; rhs != nil {
 		tmpVal := *rhs
@@ -270,6 +260,15 @@ func (m *LastEpochs) CloneVT() *LastEpochs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SentMessages = tmpContainer
+	}
+	if rhs := m.GroupContexts; rhs != nil {
+		tmpContainer := make(map[uint64][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.GroupContexts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -413,6 +412,8 @@ func (m *TransferredGroup) CloneVT() *TransferredGroup {
 	r := new(TransferredGroup)
 	r.Sequence = m.Sequence
 	r.IsRemoved = m.IsRemoved
+	r.UnrepairedEpoch = m.UnrepairedEpoch
+	r.UnconfirmedEpoch = m.UnconfirmedEpoch
 	if rhs := m.Proposals; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -530,6 +531,15 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetiredSigningSeeds) > 0 {
+		i -= len(m.RetiredSigningSeeds)
+		copy(dAtA[i:], m.RetiredSigningSeeds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredSigningSeeds)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.LostPublicKey) > 0 {
 		i -= len(m.LostPublicKey)
@@ -826,6 +836,13 @@ func (m *EpochTransfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RetiredSigningSeeds) > 0 {
+		i -= len(m.RetiredSigningSeeds)
+		copy(dAtA[i:], m.RetiredSigningSeeds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredSigningSeeds)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if len(m.ReplacedLeaves) > 0 {
 		for iNdEx := len(m.ReplacedLeaves) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ReplacedLeaves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -837,63 +854,6 @@ func (m *EpochTransfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *FormerMembers) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *FormerMembers) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *FormerMembers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.JoinSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinSequence))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.IsTruncated {
-		i--
-		if m.IsTruncated {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.Entries) > 0 {
-		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Entries[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Entries)*8))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -928,6 +888,34 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreportedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreportedEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LastVerifiedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVerifiedEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.FirstVerifiedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstVerifiedEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.UnconfirmedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.UnrepairedEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnrepairedEpoch))
 		i--
@@ -949,8 +937,8 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.LockoutEpoch != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LockoutEpoch))
+	if m.DesynchronizedEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DesynchronizedEpoch))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1026,6 +1014,23 @@ func (m *LastEpochs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GroupContexts) > 0 {
+		for k := range m.GroupContexts {
+			v := m.GroupContexts[k]
+			baseI := i
+			i -= len(v)
+			copy(dAtA[i:], v)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(v)))
+			i--
+			dAtA[i] = 0x12
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.SentMessages) > 0 {
 		for iNdEx := len(m.SentMessages) - 1; iNdEx >= 0; iNdEx-- {
@@ -1353,6 +1358,20 @@ func (m *TransferredGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.UnrepairedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrepairedEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.SeenRemovals) > 0 {
 		for k := range m.SeenRemovals {
 			v := m.SeenRemovals[k]
@@ -1624,6 +1643,10 @@ func (m *Account) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.RetiredSigningSeeds)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1664,24 +1687,9 @@ func (m *EpochTransfer) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *FormerMembers) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if len(m.Entries) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Entries)*8)) + len(m.Entries)*8
-	}
-	if m.IsTruncated {
-		n += 2
-	}
-	if m.JoinSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.JoinSequence))
+	l = len(m.RetiredSigningSeeds)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1717,8 +1725,8 @@ func (m *Progress) SizeVT() (n int) {
 	if m.MemberCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
 	}
-	if m.LockoutEpoch != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LockoutEpoch))
+	if m.DesynchronizedEpoch != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DesynchronizedEpoch))
 	}
 	if m.JoinSequence != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.JoinSequence))
@@ -1729,6 +1737,18 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.UnrepairedEpoch != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnrepairedEpoch))
+	}
+	if m.UnconfirmedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedEpoch))
+	}
+	if m.FirstVerifiedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstVerifiedEpoch))
+	}
+	if m.LastVerifiedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVerifiedEpoch))
+	}
+	if m.UnreportedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreportedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1753,6 +1773,15 @@ func (m *LastEpochs) SizeVT() (n int) {
 		for _, e := range m.SentMessages {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.GroupContexts) > 0 {
+		for k, v := range m.GroupContexts {
+			_ = k
+			_ = v
+			l = 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
+			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
 	n += len(m.unknownFields)
@@ -1904,6 +1933,12 @@ func (m *TransferredGroup) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.UnrepairedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnrepairedEpoch))
+	}
+	if m.UnconfirmedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2752,6 +2787,40 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				m.LostPublicKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 74:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredSigningSeeds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiredSigningSeeds = append(m.RetiredSigningSeeds[:0], dAtA[iNdEx:postIndex]...)
+			if m.RetiredSigningSeeds == nil {
+				m.RetiredSigningSeeds = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2988,148 +3057,40 @@ func (m *EpochTransfer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredSigningSeeds", wireType)
 			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			if (iNdEx + skippy) > l {
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *FormerMembers) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
+			m.RetiredSigningSeeds = append(m.RetiredSigningSeeds[:0], dAtA[iNdEx:postIndex]...)
+			if m.RetiredSigningSeeds == nil {
+				m.RetiredSigningSeeds = []byte{}
 			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FormerMembers: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FormerMembers: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Entries = append(m.Entries, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Entries) == 0 {
-					m.Entries = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Entries = append(m.Entries, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Entries", wireType)
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTruncated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTruncated = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field JoinSequence", wireType)
-			}
-			m.JoinSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.JoinSequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3335,7 +3296,7 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LockoutEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DesynchronizedEpoch", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3352,7 +3313,7 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.LockoutEpoch = &v
+			m.DesynchronizedEpoch = &v
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JoinSequence", wireType)
@@ -3427,6 +3388,82 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnrepairedEpoch = &v
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedEpoch", wireType)
+			}
+			m.UnconfirmedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVerifiedEpoch", wireType)
+			}
+			m.FirstVerifiedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstVerifiedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVerifiedEpoch", wireType)
+			}
+			m.LastVerifiedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVerifiedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedEpoch", wireType)
+			}
+			m.UnreportedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreportedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3625,6 +3662,120 @@ func (m *LastEpochs) UnmarshalVT(dAtA []byte) error {
 			if err := m.SentMessages[len(m.SentMessages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupContexts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GroupContexts == nil {
+				m.GroupContexts = make(map[uint64][]byte)
+			}
+			var mapkey uint64
+			var mapvalue []byte
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					var mapbyteLen uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapbyteLen |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					intMapbyteLen := int(mapbyteLen)
+					if intMapbyteLen < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					postbytesIndex := iNdEx + intMapbyteLen
+					if postbytesIndex < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if postbytesIndex > l {
+						return io.ErrUnexpectedEOF
+					}
+					mapvalue = make([]byte, mapbyteLen)
+					copy(mapvalue, dAtA[iNdEx:postbytesIndex])
+					iNdEx = postbytesIndex
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.GroupContexts[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4623,6 +4774,44 @@ func (m *TransferredGroup) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeenRemovals[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrepairedEpoch", wireType)
+			}
+			m.UnrepairedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrepairedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedEpoch", wireType)
+			}
+			m.UnconfirmedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

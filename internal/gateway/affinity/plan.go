@@ -13,11 +13,15 @@ package affinity
 import (
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
 	"korvel.example/korvel/internal/servicepb"
 )
+
+// HomeCount is the number of a user's home gateways. In a cluster with no more gateways, all are homes.
+const HomeCount = tierCount
 
 const (
 	tierCount = 3
@@ -28,6 +32,14 @@ const (
 
 // interval is a part of the line [0, 1).
 type interval struct{ start, length float64 }
+
+// locateUser returns the point of user in a tier, in [0, 1). Each tier has its own hash, and rotates each section by
+// its own angle. So the users of one gateway have their other homes on many, even if organizations are small.
+func (i interval) locateUser(user string, tierIndex int) float64 {
+	hash := xxhash.Sum64String(strconv.Itoa(tierIndex) + user)
+	section, point := math.Modf(sectionCount * (i.start + i.length*float64(hash>>32)/(1<<32)))
+	return math.Mod(point+section*float64(tierIndex)*math.Phi, 1)
+}
 
 // plan is an AffinityPlan with its intervals. It is immutable.
 type plan struct {
@@ -82,13 +94,13 @@ func (p *plan) listHomes(organization, user string, nodeID uint64) (homes []*ser
 	if !found && len(p.Gateways) > tierCount {
 		return nil
 	}
-	hash, firstTier := xxhash.Sum64String(user), 0
+	firstTier := 0
 	if !hasNode(p.candidates, nodeID) {
-		firstTier = int(hash >> 16 % tierCount)
+		firstTier = int(xxhash.Sum64String(user) >> 16 % tierCount)
 	}
-	_, point := math.Modf(sectionCount * (own.start + own.length*float64(hash>>32)/(1<<32)))
 	for index := range tierCount {
-		tier := p.getTier((firstTier + index) % tierCount)
+		tierIndex := (firstTier + index) % tierCount
+		tier, point := p.getTier(tierIndex), own.locateUser(user, tierIndex)
 		if len(tier) == 0 {
 			continue
 		}

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/wirefield"
 	"korvel.example/korvel/mls"
@@ -12,6 +15,8 @@ import (
 
 var (
 	fieldAbridgement     = wirefield.FindNumber(&korvelv1.Record{}, "abridgement")
+	fieldBody            = wirefield.FindNumber(&korvelv1.Record{}, "body")
+	fieldWelcome         = wirefield.FindNumber(&korvelv1.Record{}, "welcome")
 	fieldLeafCiphertexts = wirefield.FindNumber(&korvelv1.Abridgement{}, "leaf_ciphertexts")
 )
 
@@ -26,6 +31,9 @@ type abridgedCommit struct {
 	// The author recognizes its commit by the bytes, and a removed user cannot verify the confirmation tag.
 	author       string
 	removedUsers []string
+	// welcome is Record.welcome, which only addedUsers need.
+	welcome    []byte
+	addedUsers []string
 }
 
 // abridgeCommit returns nil unless encodedPlan is a servicepb.AbridgementPlan of encodedRecord.
@@ -35,7 +43,8 @@ func abridgeCommit(encodedRecord, encodedPlan []byte, removedUsers []string) *ab
 	}
 	var plan servicepb.AbridgementPlan
 	var record korvelv1.Record
-	if plan.UnmarshalVT(encodedPlan) != nil || record.UnmarshalVT(encodedRecord) != nil {
+	setBody := func(_ protowire.Number, body []byte) error { record.Body = body; return nil }
+	if plan.UnmarshalVT(encodedPlan) != nil || wirefield.DecodeExcept(&record, encodedRecord, setBody, fieldBody) != nil {
 		return nil
 	}
 	commit, err := mls.ParseMessage(record.Body)
@@ -50,12 +59,25 @@ func abridgeCommit(encodedRecord, encodedPlan []byte, removedUsers []string) *ab
 	if err != nil || len(leafCiphertexts) != len(plan.LeafUsers) {
 		return nil
 	}
-	record.Body = commit.Marshal()
+	welcome := record.Welcome
+	record.Body, record.Welcome = commit.Marshal(), nil
 	return &abridgedCommit{
 		record:      wirefield.EncodeMessage(&record),
 		abridgement: wirefield.EncodeMessage(&korvelv1.Abridgement{ConfirmedTranscriptHash: plan.ConfirmedTranscriptHash}),
 		leafUsers:   plan.LeafUsers, leafCiphertexts: leafCiphertexts, author: record.User, removedUsers: removedUsers,
+		welcome: welcome, addedUsers: listWelcomedUsers(commit.Public.Commit, welcome),
 	}
+}
+
+func listWelcomedUsers(commit *mls.Commit, welcome []byte) (users []string) {
+	for _, entry := range commit.Proposals {
+		if p := entry.Proposal; len(welcome) > 0 && p != nil && p.Type == mls.ProposalAdd {
+			if added, err := credential.Parse(p.KeyPackage.Leaf.Credential.Identity); err == nil {
+				users = append(users, added.User)
+			}
+		}
+	}
+	return users
 }
 
 // isUsableBy is false for a nil c.
@@ -85,20 +107,22 @@ func (c *abridgedCommit) estimateMemoryBytes() (byteCount int) {
 	for _, ciphertext := range c.leafCiphertexts {
 		byteCount += len(ciphertext) + ciphertextOverheadBytes
 	}
-	return byteCount + len(c.record) + updateOverheadBytes
+	return byteCount + len(c.record) + len(c.welcome) + updateOverheadBytes
 }
 
 // abridgedPush collects the recipients of an abridged commit on one connection.
 type abridgedPush struct {
 	sessionIDs, leafCiphertexts []byte
+	needsWelcome                bool
 	// These buffers are reused by encodeUpdate.
-	abridgement, encoded []byte
+	ownFields, encoded []byte
 }
 
 var abridgedPushPool = sync.Pool{New: func() any { return &abridgedPush{} }}
 
 func (p *abridgedPush) addRecipient(s *Subscriber, commit *abridgedCommit) {
 	p.sessionIDs = appendSessionID(p.sessionIDs, s)
+	p.needsWelcome = p.needsWelcome || slices.Contains(commit.addedUsers, s.User)
 	for index, leafUser := range commit.leafUsers {
 		if leafUser == s.userHash {
 			p.leafCiphertexts = wirefield.AppendMessage(p.leafCiphertexts, fieldLeafCiphertexts, commit.leafCiphertexts[index], nil)
@@ -108,14 +132,17 @@ func (p *abridgedPush) addRecipient(s *Subscriber, commit *abridgedCommit) {
 
 // encodeUpdate returns the GroupUpdate without session IDs. It is valid until releaseBuffers.
 func (p *abridgedPush) encodeUpdate(pushed *update) []byte {
-	p.abridgement = wirefield.AppendMessage(p.abridgement[:0], fieldAbridgement, pushed.abridged.abridgement, p.leafCiphertexts)
+	p.ownFields = wirefield.AppendMessage(p.ownFields[:0], fieldAbridgement, pushed.abridged.abridgement, p.leafCiphertexts)
+	if p.needsWelcome {
+		p.ownFields = wirefield.AppendMessage(p.ownFields, fieldWelcome, pushed.abridged.welcome, nil)
+	}
 	p.encoded = appendNotification(p.encoded[:0], pushed.id, pushed.head)
-	p.encoded = wirefield.AppendMessage(p.encoded, fieldRecords, pushed.abridged.record, p.abridgement)
+	p.encoded = wirefield.AppendMessage(p.encoded, fieldRecords, pushed.abridged.record, p.ownFields)
 	return p.encoded
 }
 
 func (p *abridgedPush) releaseBuffers() {
-	p.sessionIDs, p.leafCiphertexts = p.sessionIDs[:0], p.leafCiphertexts[:0]
+	p.sessionIDs, p.leafCiphertexts, p.needsWelcome = p.sessionIDs[:0], p.leafCiphertexts[:0], false
 	abridgedPushPool.Put(p)
 }
 

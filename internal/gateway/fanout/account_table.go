@@ -35,7 +35,7 @@ type accountTable struct {
 }
 
 func startAccountTable(h *Hub, id shard.ID) *accountTable {
-	t := &accountTable{subscribers: map[string][]*Subscriber{}, loader: userLoader{hub: h, id: id}}
+	t := &accountTable{subscribers: map[string][]*Subscriber{}, loader: newUserLoader(h, id)}
 	t.start(h, id, traffic.Revocation, &t.tableMutex, t)
 	return t
 }

@@ -13,6 +13,14 @@ import (
 // minSharingDelay, and up to maxSharingDelay while those are subscribing.
 const minSharingDelay, maxSharingDelay = 100 * time.Millisecond, time.Second
 
+const (
+	// A connection has up to maxPendingReads for each session, and one while the node's link is full. What it read
+	// beyond its next writes would displace other records from the cache, and be displaced before it is written.
+	maxPendingReads = 64
+	// A read that takes slowReadDuration, as on an unavailable shard, delays no other.
+	slowReadDuration = 500 * time.Millisecond
+)
+
 // missedRange says that a session may read, and was not pushed, the records in (after, last]. An empty
 // range is a notification of last.
 type missedRange struct {
@@ -79,6 +87,9 @@ type backlog struct {
 	groups map[GroupID]*groupBacklog
 	// ready holds the groups that do not wait for the record cache, in the order of service.
 	ready []*groupBacklog
+	// readCount is the number of reads that were started since readTime and have not finished.
+	readCount int
+	readTime  time.Duration
 }
 
 // pushRange queues missed, a range of the group id.
@@ -149,6 +160,8 @@ const (
 	groupNeedsRecords
 	groupNeedsRetry
 	groupNeedsCredit
+	// groupNeedsTurn means that the connection has its maximum of reads.
+	groupNeedsTurn
 )
 
 // drainBacklog serves the ready groups in turn.
@@ -163,8 +176,8 @@ func (q *Queue) drainBacklog(now time.Duration) (needsRetry bool) {
 		if result == groupNeedsCredit && q.drainedBytes < maxDrainBytes {
 			break
 		}
-		if result == groupNeedsRetry && q.subscriberCount.Load() == 1 {
-			return true // All groups wait for the same lease.
+		if result == groupNeedsTurn || result == groupNeedsRetry && q.subscriberCount.Load() == 1 {
+			return true // All groups wait for the same reads or lease.
 		}
 		backlog.ready = backlog.ready[1:]
 		switch result {
@@ -190,8 +203,7 @@ func (q *Queue) drainGroup(b *groupBacklog, now time.Duration) drainResult {
 		}
 		next := q.hub.cache.findUpdate(b.id, after+1)
 		if next == nil {
-			q.hub.cache.readRecords(b.id, after, func(result readResult) { q.finishRead(b, after, result) })
-			return groupNeedsRecords
+			return q.startRead(b, after, now)
 		}
 		estimatedBytes := max(next.estimatePushBytes(), min(next.estimatePushBytes()*len(q.backlog.ready), maxDrainBytes))
 		if !q.requestCredit(traffic.QueueCatchUp, estimatedBytes) {
@@ -199,6 +211,32 @@ func (q *Queue) drainGroup(b *groupBacklog, now time.Duration) drainResult {
 		}
 		q.appendMissedUpdate(b, next, now)
 	}
+}
+
+// startRead reads the records of b that follow after, if the connection could write them now.
+func (q *Queue) startRead(b *groupBacklog, after uint64, now time.Duration) drainResult {
+	backlog, limit := q.backlog, int(q.subscriberCount.Load())
+	if !q.hub.isLinkFull(now) {
+		limit *= maxPendingReads
+	}
+	if backlog.readCount == 0 || now-backlog.readTime >= slowReadDuration {
+		backlog.readCount, backlog.readTime = 0, now
+	}
+	if backlog.readCount >= limit {
+		return groupNeedsTurn
+	} else if !q.requestCredit(traffic.QueueCatchUp, maxDrainBytes) {
+		return groupNeedsCredit
+	}
+	backlog.readCount++
+	q.hub.cache.readRecords(b.id, after, func(result readResult) { q.finishRead(b, after, result, now) })
+	return groupNeedsRecords
+}
+
+// IsReading reports whether records are being read for q, which then needs its credit for traffic.QueueCatchUp.
+func (q *Queue) IsReading() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.backlog != nil && len(q.backlog.groups) > len(q.backlog.ready)
 }
 
 // appendNotifications ends the ranges of b that get no records. It returns the lowest cursor of the other
@@ -247,7 +285,7 @@ func (q *Queue) appendMissedUpdate(b *groupBacklog, next *update, now time.Durat
 }
 
 // finishRead makes b ready again after the record cache has read the records that follow after.
-func (q *Queue) finishRead(b *groupBacklog, after uint64, result readResult) {
+func (q *Queue) finishRead(b *groupBacklog, after uint64, result readResult, startTime time.Duration) {
 	q.mutex.Lock()
 	if q.isClosed {
 		q.mutex.Unlock()
@@ -258,10 +296,15 @@ func (q *Queue) finishRead(b *groupBacklog, after uint64, result readResult) {
 			r.after = r.last
 		}
 	}
+	if startTime >= q.backlog.readTime {
+		q.backlog.readCount--
+	}
+	index := 0
 	if result == readFailed {
 		b.releaseCalls()
+		index = len(q.backlog.ready)
 	}
-	q.backlog.ready = append(q.backlog.ready, b)
+	q.backlog.ready = slices.Insert(q.backlog.ready, index, b)
 	q.mutex.Unlock()
 	q.connection.ScheduleWrite(q.hub.config.ReadClock(), FlushInterval)
 }

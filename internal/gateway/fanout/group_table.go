@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"cmp"
+	"runtime"
 	"time"
 
 	"korvel.example/korvel/internal/servicepb"
@@ -125,8 +126,8 @@ func (t *groupTable) failQueries(err error) {
 }
 
 func (t *groupTable) takeBatch() (*servicepb.HeadsRequest, func(*servicepb.HeadsResponse, error)) {
-	queries, barriers := takeElements(&t.queries, maxBatchSize), t.barriers
-	queries, t.barriers = append(queries, takeElements(&t.backgroundQueries, maxBatchSize-len(queries))...), nil
+	queries, barriers := takeElements(&t.queries, maxAwaitedBatchSize), t.barriers
+	queries, t.barriers = append(queries, takeElements(&t.backgroundQueries, max(0, maxBatchSize-len(queries)))...), nil
 	topics := make([]servicepb.GroupTopic, len(queries))
 	for index, q := range queries {
 		topics[index] = servicepb.GroupTopic{ID: q.group.id, User: q.user.name, KnownSequence: q.cursor}
@@ -136,19 +137,34 @@ func (t *groupTable) takeBatch() (*servicepb.HeadsRequest, func(*servicepb.Heads
 		if err == nil {
 			heads, err = response.ListGroupHeads(len(queries))
 		}
+		if err == nil {
+			queries, err = t.applyHeads(queries, heads)
+		}
 		if err != nil {
 			t.queries, t.barriers = append(queries, t.queries...), append(t.barriers, barriers...)
 			return
-		}
-		t.hub.metrics.membershipQueries.Add(float64(len(queries)))
-		now := t.hub.config.ReadClock()
-		for index := range queries {
-			t.applyHead(&queries[index], heads[index], now)
 		}
 		for _, barrier := range barriers {
 			barrier.finishStep()
 		}
 	}
+}
+
+// applyHeads returns the remaining queries if the stream closes meanwhile, because its successor may skip events.
+func (t *groupTable) applyHeads(queries []query, heads []servicepb.GroupHead) (remaining []query, _ error) {
+	streamID, now := t.streamID, t.hub.config.ReadClock()
+	for index := range queries {
+		if index > 0 && index%maxBatchSize == 0 {
+			t.runUnlocked(runtime.Gosched)
+			now = t.hub.config.ReadClock()
+		}
+		if t.streamID != streamID {
+			return queries[index:], errStreamClosed
+		}
+		t.hub.metrics.membershipQueries.Inc()
+		t.applyHead(&queries[index], heads[index], now)
+	}
+	return nil, nil
 }
 
 func (t *groupTable) applyHead(q *query, head servicepb.GroupHead, now time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
@@ -45,6 +46,9 @@ type Hub struct {
 	cache        *recordCache
 	batching     batchPolicy
 	serialNumber atomic.Uint64
+	isLagging    atomic.Bool
+	// fullLinkEndTime is activeDuration after a write last waited for the node's link.
+	fullLinkEndTime atomic.Int64
 	// Indexed by shard index.
 	accountTables []*accountTable
 	groupTables   []*groupTable
@@ -53,9 +57,12 @@ type Hub struct {
 	mutex sync.Mutex
 	index membershipIndex
 	lazy  lazyCommits
+	// awaitedUsers includes those with loadWaiters.
+	awaitedUsers []*user
 	// stagedQueues are the queues with staged recipients.
 	stagedQueues []*Queue
 	headBuffer   []Cursor
+	prefetcher   routePrefetcher
 }
 
 // StartHub returns a Hub that runs until ctx ends.
@@ -90,10 +97,33 @@ func (h *Hub) runMaintenance() {
 		h.batching.adjustDelay()
 		h.cache.expireUpdates(now)
 		h.releaseDueCommits(now)
+		h.isLagging.Store(h.hasSlowLoad(now) || h.hasLaggingStreams(now))
 		if tickCount%int(evictionInterval/maintenanceInterval) == 0 {
 			h.evictUsers(now)
 		}
 	}
+}
+
+func (h *Hub) isLinkFull(now time.Duration) bool { return int64(now) < h.fullLinkEndTime.Load() }
+
+// IsLagging reports whether a device would get its records late, as it would just after a start or a partition of the node.
+func (h *Hub) IsLagging() bool { return h.isLagging.Load() }
+
+// hasLaggingStreams ignores a minority of closed streams, whose shards are probably unavailable to all gateways.
+func (h *Hub) hasLaggingStreams(now time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	closedCount := 0
+	for _, t := range h.groupTables {
+		switch {
+		case !t.needsEvents() || now-t.currentTime <= 2*push.ReadTimeout:
+		case t.streamID != 0:
+			return true
+		default:
+			closedCount++
+		}
+	}
+	return 2*closedCount > len(h.groupTables)
 }
 
 func (h *Hub) getAccountTable(user string) *accountTable {

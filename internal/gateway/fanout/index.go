@@ -2,10 +2,12 @@ package fanout
 
 import (
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/prefetch"
 	"korvel.example/korvel/internal/servicepb"
 )
 
@@ -66,8 +68,9 @@ type user struct {
 	expiry    time.Duration
 	isEvicted bool
 	loadState loadState
-	// loadWaiters wait for loadState to leave loadRunning.
-	loadWaiters []*call
+	// loadWaiters wait for loadState to leave loadRunning, the first of them since loadWaitTime.
+	loadWaiters  []*call
+	loadWaitTime time.Duration
 }
 
 func (x *membershipIndex) findGroup(id GroupID) *group {
@@ -106,6 +109,21 @@ func (x *membershipIndex) deleteUser(u *user) {
 }
 
 func (x *membershipIndex) getUser(m *member) *user { return *x.users.getElement(m.userSlot) }
+
+// scanGroups yields the groups of u, which must not change meanwhile. Their cache misses overlap.
+func (x *membershipIndex) scanGroups(u *user) iter.Seq[*group] {
+	const prefetchDistance = 16
+	return func(yield func(*group) bool) {
+		for index := -prefetchDistance; index < len(u.groupSlots); index++ {
+			if ahead := index + prefetchDistance; ahead < len(u.groupSlots) {
+				prefetch.LoadObject(x.groups.getElement(u.groupSlots[ahead]))
+			}
+			if index >= 0 && !yield(x.groups.getElement(u.groupSlots[index])) {
+				return
+			}
+		}
+	}
+}
 
 // listMembers returns a slice, sorted by userSlot, that is valid until any membership changes.
 func (x *membershipIndex) listMembers(g *group) []member { return x.members.getMembers(g.members) }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxCacheAge exceeds the time in which the backlog of a lost zone is served.
-	maxCacheAge = 2 * time.Minute
+	maxCacheAge = time.Minute
 	// updateOverheadBytes is charged for each update in addition to its encoding.
 	updateOverheadBytes = 160
 	maxCursorsPerRead   = 256
@@ -115,6 +115,13 @@ func (c *recordCache) countBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.byteCount
+}
+
+// isReading reports whether a connection waits for records from a shard.
+func (c *recordCache) isReading() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.reads) > 0
 }
 
 // readRecords caches the records of the group id that follow after, and calls finish in another goroutine.

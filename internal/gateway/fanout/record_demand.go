@@ -18,8 +18,10 @@ func (h *Hub) setOnline(u *user, isOnline bool) {
 		return
 	}
 	u.isOnline = isOnline
-	for _, slot := range u.groupSlots {
-		if g := h.index.groups.getElement(slot); g.isHeaderOnly == isOnline {
+	for g := range h.index.scanGroups(u) {
+		if isOnline {
+			h.setHeaderOnly(g, false)
+		} else if !g.isHeaderOnly {
 			h.updateRecordDemand(g)
 		}
 	}
@@ -27,7 +29,10 @@ func (h *Hub) setOnline(u *user, isOnline bool) {
 
 func (h *Hub) updateRecordDemand(g *group) {
 	members := h.index.listMembers(g)
-	isHeaderOnly := len(members) > 0 && !slices.ContainsFunc(members, func(m member) bool { return h.index.getUser(&m).isOnline })
+	h.setHeaderOnly(g, len(members) > 0 && !slices.ContainsFunc(members, func(m member) bool { return h.index.getUser(&m).isOnline }))
+}
+
+func (h *Hub) setHeaderOnly(g *group, isHeaderOnly bool) {
 	switch t := h.groupTables[g.tableIndex]; {
 	case g.isHeaderOnly == isHeaderOnly:
 	case isHeaderOnly:

@@ -7,13 +7,16 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
 )
 
 const (
-	// A user is followed for at least visitorRetention after the last session.
-	visitorRetention = time.Minute
+	// A user is followed for at least nonHomeUserTTL after the last session.
+	nonHomeUserTTL   = time.Minute
 	evictionInterval = 5 * time.Second
-	maxLoadedUsers   = 64
+	slowLoadDuration = 200 * time.Millisecond
+	// These bound the users of one request to an account shard.
+	maxForegroundUsers, maxBackgroundUsers = 256, 64
 )
 
 // loadState says whether the groups that a user's account lists are in the index. From then on the
@@ -37,7 +40,12 @@ type userLoader struct {
 
 type loadQueue struct {
 	users     []*user
+	batchSize int
 	isRunning bool
+}
+
+func newUserLoader(h *Hub, id shard.ID) userLoader {
+	return userLoader{h, id, loadQueue{batchSize: maxForegroundUsers}, loadQueue{batchSize: maxBackgroundUsers}}
 }
 
 // RetainUser makes h follow the groups of the user name for at least duration, because its devices may connect later.
@@ -68,10 +76,21 @@ func (h *Hub) loadUser(u *user, c *call) {
 	if u.loadState == loadFinished {
 		return
 	}
+	if len(u.loadWaiters) == 0 {
+		u.loadWaitTime, h.awaitedUsers = h.config.ReadClock(), append(h.awaitedUsers, u)
+	}
 	u.loadWaiters = append(u.loadWaiters, c.addStep())
 	if loader := &h.getAccountTable(u.name).loader; u.loadState != loadRunning {
 		loader.enqueueUser(&loader.foreground, u)
 	}
+}
+
+// hasSlowLoad reports whether a session has been waiting for the groups of its user for slowLoadDuration.
+func (h *Hub) hasSlowLoad(now time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.awaitedUsers = slices.DeleteFunc(h.awaitedUsers, func(u *user) bool { return len(u.loadWaiters) == 0 })
+	return slices.ContainsFunc(h.awaitedUsers, func(u *user) bool { return now-u.loadWaitTime >= slowLoadDuration })
 }
 
 func (l *userLoader) enqueueUser(queue *loadQueue, u *user) {
@@ -89,12 +108,16 @@ func (l *userLoader) drainQueue(queue *loadQueue) {
 		for _, u := range users {
 			request.Users = append(request.Users, u.name)
 		}
-		response, _ := servicepb.ListGroups.Call(h.ctx, h.config.Router, l.id, request)
+		ctx := traffic.WithDeadline(h.ctx, traffic.NewDeadline(queryTimeout))
+		response, _ := servicepb.ListGroups.Call(ctx, h.config.Router, l.id, request)
 		h.queryGroups(users, response.GetGroupIds(), newCall(func(error) { close(finished) }))
-		if queue == &l.background { // This bounds the queries that no session waits for.
+		if queue == &l.background {
+			// This bounds the queries that no session waits for, and lets the sessions' queries and missed records pass.
 			select {
 			case <-finished:
 			case <-h.ctx.Done():
+			}
+			for (h.IsLagging() || h.cache.isReading()) && shard.SleepContext(h.ctx, maintenanceInterval) {
 			}
 		}
 	}
@@ -104,7 +127,7 @@ func (l *userLoader) takeUsers(queue *loadQueue) (users []*user) {
 	l.hub.mutex.Lock()
 	defer l.hub.mutex.Unlock()
 	for len(users) == 0 && len(queue.users) > 0 {
-		for _, u := range takeElements(&queue.users, maxLoadedUsers) {
+		for _, u := range takeElements(&queue.users, queue.batchSize) {
 			if u.loadState == loadQueued {
 				u.loadState, users = loadRunning, append(users, u)
 			}

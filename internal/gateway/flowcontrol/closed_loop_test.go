@@ -42,17 +42,11 @@ func (b *bottleneck) serve(unitCount int, latency time.Duration, finish func()) 
 	time.AfterFunc(b.busyUntil-now+latency, finish)
 }
 
-func (b *bottleneck) hasQueue() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.busyUntil-traffic.ReadClock() > time.Millisecond
-}
-
 // modelConfig gives the capacities in messages a second.
 type modelConfig struct {
-	linkCapacity, processorCapacity                          int
-	peerRoundTrip                                            time.Duration
-	lacksLink, lacksWindows, ignoresPushLag, lacksPreemption bool
+	linkCapacity, processorCapacity         int
+	peerRoundTrip                           time.Duration
+	lacksLink, lacksWindows, ignoresPushLag bool
 }
 
 // modelNode is a node with the real Controller and Link in front of a link and a processor.
@@ -63,7 +57,6 @@ type modelNode struct {
 	network, processor bottleneck
 
 	acceptedCount, deliveredCount, refusedCount atomic.Int64
-	isRevoking                                  atomic.Bool
 }
 
 func startModelNode(ctx context.Context, config modelConfig) *modelNode {
@@ -77,8 +70,8 @@ func startModelNode(ctx context.Context, config modelConfig) *modelNode {
 	}
 	n.controller = NewController(Config{
 		Layout: modelLayout, MaxBytes: 256 << 20, Link: n.link,
-		CountPushes: func() (int64, int64) { return n.acceptedCount.Load(), n.deliveredCount.Load() },
-		IsPreempted: func(shard.ID) bool { return n.isRevoking.Load() && n.processor.hasQueue() },
+		CountSessions: func() int64 { return 1 },
+		CountPushes:   func() (int64, int64) { return n.acceptedCount.Load(), n.deliveredCount.Load() },
 		ExchangePushLag: func(lag time.Duration) time.Duration {
 			if config.ignoresPushLag {
 				return 0
@@ -128,7 +121,10 @@ func (n *modelNode) offerMessages(rate int, duration time.Duration) (count int64
 	for start := time.Now(); time.Since(start) < duration; count++ {
 		time.Sleep(time.Duration(random.ExpFloat64() / float64(rate) * float64(time.Second)))
 		m := &modelMessage{node: n}
-		request := Request{Kind: traffic.KindMessage, Session: new(Usage), Shard: shards[random.IntN(len(shards))], ByteCount: messageBytes}
+		request := Request{
+			Kind: traffic.KindMessage, Session: new(Usage), Shard: shards[random.IntN(len(shards))],
+			ByteCount: messageBytes,
+		}
 		if n.lacksWindows {
 			request.Kind = traffic.KindLongPoll
 		}
@@ -143,8 +139,6 @@ func (n *modelNode) offerMessages(rate int, duration time.Duration) (count int64
 
 // measureRevocation returns the time of one request that waits for no window.
 func (n *modelNode) measureRevocation() time.Duration {
-	n.isRevoking.Store(!n.lacksPreemption)
-	defer n.isRevoking.Store(false)
 	start, finished := time.Now(), make(chan struct{})
 	n.transmit(1000, func() { n.processor.serve(1, 0, func() { n.transmit(2000, func() { close(finished) }) }) })
 	<-finished
@@ -155,6 +149,8 @@ func (n *modelNode) measureRevocation() time.Duration {
 type overloadResult struct {
 	// slowdown is the 90th percentile of a revocation's time, divided by its idle time.
 	utilization, slowdown float64
+	// addedDelay is that percentile minus the idle time.
+	addedDelay time.Duration
 }
 
 func runOverload(t *testing.T, config modelConfig) (result overloadResult) {
@@ -173,7 +169,8 @@ func runOverload(t *testing.T, config modelConfig) (result overloadResult) {
 		sender.Wait()
 		result.utilization = float64(n.deliveredCount.Load()-startCount) / time.Since(start).Seconds() / float64(capacity)
 		slices.Sort(revocationTimes)
-		result.slowdown = float64(revocationTimes[len(revocationTimes)*9/10]) / float64(idleTime)
+		result.addedDelay = revocationTimes[len(revocationTimes)*9/10] - idleTime
+		result.slowdown = 1 + float64(result.addedDelay)/float64(idleTime)
 		for n.deliveredCount.Load()+n.refusedCount.Load() < offeredCount {
 			time.Sleep(time.Second)
 			if time.Since(start) > (overloadFactor+1)*overloadDuration {
@@ -188,19 +185,26 @@ func runOverload(t *testing.T, config modelConfig) (result overloadResult) {
 	return result
 }
 
-func TestOverloadServesCapacityAndRevocations(t *testing.T) {
+func TestFullLinkServesCapacityAndRevocations(t *testing.T) {
 	const ample = 1_000_000
 	for name, config := range map[string]modelConfig{
 		"30 Mbit/s":     {linkCapacity: 100, processorCapacity: ample, peerRoundTrip: time.Millisecond},
 		"450 Mbit/s":    {linkCapacity: 1500, processorCapacity: ample, peerRoundTrip: 3 * time.Millisecond},
 		"distant peers": {linkCapacity: 500, processorCapacity: ample, peerRoundTrip: 80 * time.Millisecond},
-		"processors":    {linkCapacity: ample, processorCapacity: 2000, peerRoundTrip: time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if result := runOverload(t, config); result.utilization < 0.9 || result.slowdown > 2 {
 				t.Error("expected at least 0.9 of capacity, and revocations at most twice as slow")
 			}
 		})
+	}
+}
+
+func TestSaturatedProcessorsDelayARevocationByAboutTheTarget(t *testing.T) {
+	result := runOverload(t, modelConfig{linkCapacity: 1_000_000, processorCapacity: 2000, peerRoundTrip: time.Millisecond})
+	maxDelay := traffic.KindMessage.GetPolicy().Window.TargetDelay * 3 / 2
+	if result.utilization < 0.9 || result.addedDelay > maxDelay {
+		t.Errorf("got %+v, expected at least 0.9 of capacity and an added delay of at most %v", result, maxDelay)
 	}
 }
 
@@ -215,12 +219,5 @@ func TestEachControlLoopIsNeeded(t *testing.T) {
 				t.Error("expected a goal to be missed without this loop")
 			}
 		})
-	}
-}
-
-func TestPreemptionIsNeeded(t *testing.T) {
-	config := modelConfig{linkCapacity: 1_000_000, processorCapacity: 2000, peerRoundTrip: time.Millisecond, lacksPreemption: true}
-	if runOverload(t, config).slowdown <= 2 {
-		t.Error("expected revocations to be over twice as slow without preemption")
 	}
 }

@@ -26,14 +26,14 @@ type Config struct {
 	Layout shard.Layout
 	// MaxBytes is the size of the largest memory pools.
 	MaxBytes int64
-	// Link is the node's. If it is not nil, the two functions are required.
+	// Link is the node's. If it is not nil, the three functions are required.
 	Link *traffic.Link
 	// CountPushes returns the gateway's totals of the pushes that it has queued, and that it has written.
 	CountPushes func() (queuedCount, writtenCount int64)
+	// CountSessions returns the number of open sessions.
+	CountSessions func() int64
 	// ExchangePushLag converts the node's push lag to that of the cluster.
 	ExchangePushLag func(time.Duration) time.Duration
-	// IsPreempted, if set, reports whether a revocation needs the processors that serve a shard.
-	IsPreempted func(shard.ID) bool
 }
 
 // Controller admits the requests of one gateway. It is safe for concurrent use.
@@ -80,7 +80,6 @@ func NewController(config Config) *Controller {
 		for kind := range traffic.WindowedKindCount {
 			w := &c.windows[id][kind]
 			w.policy, w.limit = kind.GetPolicy(), traffic.NewWindow(kind)
-			w.checkPreemption = func() bool { return config.IsPreempted != nil && config.IsPreempted(id) }
 			if w.policy.AppendsRecord {
 				c.recordWindows = append(c.recordWindows, w)
 			}
@@ -111,6 +110,9 @@ func (c *Controller) adjustRecordRate() {
 		startCount += w.takeStartCount()
 	}
 	wasLimited := c.recordRate.limit > 0
+	if c.config.Link != nil {
+		c.recordRate.setSessionCount(c.config.CountSessions())
+	}
 	c.recordRate.adjustLimit(c.pushLag.measureClusterLag(), startCount)
 	if isLimited := c.recordRate.limit > 0; isLimited != wasLimited {
 		for _, w := range c.recordWindows {
@@ -143,7 +145,6 @@ func (c *Controller) expireRequests() {
 	now := traffic.ReadClock()
 	for _, windows := range c.windows {
 		for kind := range windows {
-			windows[kind].resumeIfNotPreempted(now)
 			for _, ticket := range windows[kind].takeExpiredTickets(now) {
 				ticket.handler.ExpireRequest()
 			}

@@ -14,10 +14,52 @@
 //   - Ordinary bytes wait for the node's traffic.Link, to peers and to devices alike. Its window follows
 //     the delay of probes.
 //   - New messages and commits start no faster than most nodes' links deliver them (recordRate).
-//   - Processors are efficient only with long queues. So a window with a backlog shrinks only while a
-//     revocation waits for saturated processors (traffic.ProcessorMeter).
+//   - Processors are efficient only with long queues. So a revocation waits for about one target of those windows.
 //
-// Every window is a traffic.Window. There is no other control loop in the request path.
+// # Loops
+//
+// These loops adapt a limit or a delay to a measured load. journal/controllers.md says what was measured without each.
+// traffic/policy.go has the targets and sizes of windows. Every other parameter is declared beside its loop.
+// TestDocumentationListsEveryLoop compares the list with the files that use a window or a signal of load.
+//
+//	Node                              Follows                            Files, relative to internal/
+//	The link's window                 the delay of probes                traffic/link.go, traffic/window.go
+//	Its target                        their jitter                       traffic/window.go
+//	Its base delay                    a delay that ignores the window    traffic/window.go
+//	Request windows                   the latency of a shard             gateway/flowcontrol/window.go
+//	The rate of new records           the lag of pushes, and sessions    gateway/flowcontrol/record_rate.go,
+//	                                                                     gateway/flowcontrol/push_lag.go,
+//	                                                                     gateway/flowcontrol/controller.go
+//	A connection's output window      the delay of acknowledgements      gateway/output_window.go
+//	Its reads in flight               response sizes, and congestion     gateway/read_queue.go
+//	Its catch-up reads                whether the link is full           gateway/fanout/backlog.go
+//	The delay of pushes and streams   the node's push rate               gateway/fanout/batching.go
+//	Whether that delay applies        the connection's push rate         gateway/fanout/batching.go
+//	The limit on a device's writes    its push rate                      gateway/fanout/batching.go
+//	The release of held commits       spare capacity                     gateway/fanout/lazy.go
+//	The delay of heartbeats           the gaps between pushes            gateway/heartbeat.go
+//	The rate of handshakes            waits for processors and the index gateway/handshake_limiter.go
+//	Background loads of the index     waits for the index and records    gateway/fanout/users.go
+//	Home gateways                     each organization's sessions       gateway/affinity/coordinator.go
+//	Moves off a slow node             its speed and that of its peers    cluster/slowness/detector.go, gateway/isolation.go
+//	Invitations through a gateway     its overdue replies                push/member_push.go
+//	The lane of a follower's appends  its lag                            shard/rafthost/catch_up.go
+//	The period of batches             the node's request rate            pacing/pacer.go
+//	The collector's target            the live heap, and seals           node/garbage_collection.go
+//
+//	Device
+//	The upload window                 the delay of pings                 ../device/transport/send_queue.go
+//	The retry budget                  answers                            ../device/transport/retry_budget.go
+//	The delay of pings during a call  earlier pings                      ../device/transport/health.go
+//	The read timeout                  earlier timeouts                   ../device/transport/connector.go
+//	The background window             the bytes that arrive              deviceengine/background_window.go
+//	Hedged commits                    those that have lost               deviceengine/refresh/hedge.go
+//	The delay of the store's writes   their duration                     deviceengine/persist/writer.go
+//
+// The list omits other exponential backoff, fixed quotas, and the terms of invitations and leases with which packages
+// group and groupservice schedule commits.
+//
+// # Overload
 //
 // Overload creates no work. A request waits instead of being refused while its pool has space, because
 // its device would only upload it again. It is dropped before it starts once its deadline has passed or

@@ -33,6 +33,17 @@ type recordRate struct {
 	limit, startRate float64
 	previousLag      time.Duration
 	idleCount        int
+	sessionCount     int64
+}
+
+// setSessionCount keeps the rate of each session. All gateways follow the same lag, so one that gains the clients of
+// others would keep its low limit for as long as the overload lasts.
+func (r *recordRate) setSessionCount(count int64) {
+	if count = max(count, 1); r.sessionCount > 0 {
+		factor := float64(count) / float64(r.sessionCount)
+		r.limit, r.startRate = r.limit*factor, r.startRate*factor
+	}
+	r.sessionCount = count
 }
 
 // adjustLimit is called after each controlInterval, in which startCount requests have started.

@@ -1,6 +1,8 @@
 package flowcontrol
 
 import (
+	"cmp"
+	"math"
 	"testing"
 	"time"
 
@@ -43,5 +45,27 @@ func TestPushLagSettlesAtItsTargetAndTheLimitEnds(t *testing.T) {
 		if m.rate.limit != 0 {
 			t.Errorf("capacity %g: the limit is %g at 3 s after the overload, expected none", capacity, m.rate.limit)
 		}
+	}
+}
+
+func TestRateFollowsTheSessionsThatMoveBetweenGateways(t *testing.T) {
+	const sessionCount, ratePerSession, movesPerInterval = 1000, 2, 10
+	var source, destination recordRate
+	runInterval := func(r *recordRate, sessionCount int64, lag time.Duration) {
+		rate := min(cmp.Or(r.limit, math.Inf(1)), float64(sessionCount*ratePerSession))
+		r.setSessionCount(sessionCount)
+		r.adjustLimit(lag, int64(rate*controlInterval.Seconds()))
+	}
+	for range 20 {
+		runInterval(&source, sessionCount, 0)
+		runInterval(&destination, movesPerInterval, 0)
+	}
+	for movedCount := int64(movesPerInterval); movedCount <= sessionCount/2; movedCount += movesPerInterval {
+		lag := traffic.TargetPushLag + 100*time.Millisecond
+		runInterval(&source, sessionCount-movedCount, lag)
+		runInterval(&destination, movedCount, lag)
+	}
+	if ratio := destination.limit / source.limit; !(ratio > 0.5 && ratio < 2) {
+		t.Errorf("the limits are %g and %g with equal sessions, expected about the same", source.limit, destination.limit)
 	}
 }

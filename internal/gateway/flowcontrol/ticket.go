@@ -43,7 +43,7 @@ func (t *Ticket) Submit(handler Handler) {
 	}
 }
 
-// Release returns the ticket's share. isServed means that the shard replied with something other than an error.
+// Release returns the ticket's share. isServed means that its latency measures the load of the shard.
 func (t *Ticket) Release(isServed bool) {
 	t.addUsage(-t.cost)
 	if t.windowCost > 0 {

@@ -10,14 +10,11 @@ import (
 	"korvel.example/korvel/internal/traffic"
 )
 
-const preemptionCheckInterval = 5 * time.Millisecond
-
 // window limits the requests of one kind that are at one shard, and holds those that wait.
 type window struct {
 	// admittedBytes includes the requests that wait.
-	admittedBytes   atomic.Int64
-	policy          *traffic.Policy
-	checkPreemption func() bool
+	admittedBytes atomic.Int64
+	policy        *traffic.Policy
 
 	mutex    sync.Mutex
 	limit    traffic.Window
@@ -31,20 +28,12 @@ type window struct {
 	permitCount int
 	// startCount is reset by takeStartCount.
 	startCount int64
-	// emptyTime is the latest arrival that found no backlog.
-	emptyTime time.Duration
-	// isPreempted is the result of checkPreemption at checkTime.
-	isPreempted bool
-	checkTime   time.Duration
 }
 
 // enterOrEnqueue reports whether t may start now.
 func (w *window) enterOrEnqueue(t *Ticket) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.hasBacklog() {
-		w.emptyTime = t.arrivalTime
-	}
 	switch {
 	case w.hasSpace() && !w.isDispatching && !w.needsPermit:
 		w.startTicket(t, t.arrivalTime)
@@ -57,12 +46,7 @@ func (w *window) enterOrEnqueue(t *Ticket) bool {
 	return false
 }
 
-func (w *window) hasSpace() bool {
-	if w.isPreempted {
-		return w.inFlight < w.limit.GetSize()/traffic.PreemptedWindowDivisor
-	}
-	return w.inFlight < w.limit.GetSize()
-}
+func (w *window) hasSpace() bool { return w.inFlight < w.limit.GetSize() }
 
 func (w *window) hasBacklog() bool { return len(w.queues[0])+len(w.queues[1]) > 0 }
 
@@ -75,30 +59,11 @@ func (w *window) startTicket(t *Ticket, now time.Duration) {
 	t.startTime, t.inFlight = now, w.inFlight
 }
 
-// updatePreemption spares a short backlog, which the revocation itself may have caused.
-func (w *window) updatePreemption(now time.Duration) {
-	if now-w.checkTime >= preemptionCheckInterval {
-		w.isPreempted = w.hasBacklog() && now-w.emptyTime > traffic.StaleAge && w.checkPreemption()
-		w.checkTime = now
-	}
-}
-
-// resumeIfNotPreempted keeps a preemption from lasting until a slow request has finished.
-func (w *window) resumeIfNotPreempted(now time.Duration) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isPreempted {
-		w.updatePreemption(now)
-		w.startDispatcher()
-	}
-}
-
 func (w *window) finishTicket(t *Ticket, isServed bool) {
 	now := traffic.ReadClock()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.updatePreemption(now)
-	if isServed && !w.isPreempted {
+	if isServed {
 		w.limit.AddSample(traffic.Sample{SendTime: t.startTime, ReplyTime: now, Delay: now - t.startTime, InFlight: t.inFlight})
 	}
 	w.inFlight -= t.windowCost

@@ -105,19 +105,3 @@ type delayedRequest struct {
 
 func (r *delayedRequest) StartRequest()  { time.AfterFunc(r.latency, func() { r.Release(true) }) }
 func (r *delayedRequest) ExpireRequest() { r.Release(false) }
-
-func TestOnlyAStandingBacklogIsPreempted(t *testing.T) {
-	for age, expectsStart := range map[time.Duration]bool{traffic.StaleAge / 2: true, 2 * traffic.StaleAge: false} {
-		synctest.Test(t, func(t *testing.T) {
-			submit, active := fillWindow(traffic.KindMessage)
-			active.window.checkPreemption = func() bool { return true }
-			waiting := submit(Request{})
-			time.Sleep(age)
-			active.Release(false)
-			synctest.Wait()
-			if waiting.isStarted.Load() != expectsStart {
-				t.Errorf("after a backlog of %v, the waiting message started: %t", age, !expectsStart)
-			}
-		})
-	}
-}

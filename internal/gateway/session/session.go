@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -51,10 +52,12 @@ type Session struct {
 func VerifyAuthentication(challenge []byte, input *korvelv1.AuthenticateRequest) *korvelv1.Error {
 	switch {
 	case input.User == "" || len(input.User) > korvelv1.MaxNameBytes || !utf8.ValidString(input.User):
-		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "user has %d bytes, expected 1 to %d bytes of UTF-8", len(input.User), korvelv1.MaxNameBytes)
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "user has %d bytes, expected 1 to %d bytes of UTF-8",
+			len(input.User), korvelv1.MaxNameBytes)
 	case len(input.DeviceKey) != ed25519.PublicKeySize:
-		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "device_key has %d bytes, expected %d", len(input.DeviceKey), ed25519.PublicKeySize)
-	case !ed25519.Verify(input.DeviceKey, korvelv1.BuildAuthenticationMessage(challenge, input.User), input.Signature):
+		return korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "device_key has %d bytes, expected %d",
+			len(input.DeviceKey), ed25519.PublicKeySize)
+	case !ciphersuite.VerifyEd25519(input.DeviceKey, korvelv1.BuildAuthenticationMessage(challenge, input.User), input.Signature):
 		return korvelv1.Errorf(korvelv1.Error_UNAUTHENTICATED, "signature does not match device_key, user and this connection's challenge")
 	}
 	return nil
@@ -62,14 +65,17 @@ func VerifyAuthentication(challenge []byte, input *korvelv1.AuthenticateRequest)
 
 // Open obtains the lease, reads the device's state and calls finish. The read starts after a grant, so a
 // revocation that it misses is in a later grant (P6). The owner then calls ReleaseWaiters or End.
-func (s *Session) Open(ctx context.Context, finish func(*servicepb.DeviceState, error)) {
+func (s *Session) Open(ctx context.Context, input *korvelv1.AuthenticateRequest, finish func(*servicepb.DeviceState, error)) {
+	caller := s.BuildCaller()
+	caller.AccountSequence = input.AccountSequence
+	caller.HistoryReceipts = input.HistoryReceipts[:min(len(input.HistoryReceipts), korvelv1.MaxHistoryReceipts)]
 	s.lease.callWhenValid(func(refusal *korvelv1.Error) {
 		if refusal != nil {
 			finish(nil, refusal)
 			return
 		}
 		router := s.lease.table.config.Router
-		servicepb.GetDeviceState.CallAsync(ctx, router, s.lease.id, s.BuildCaller(), func(state *servicepb.DeviceState, err error) {
+		servicepb.GetDeviceState.CallAsync(ctx, router, s.lease.id, caller, func(state *servicepb.DeviceState, err error) {
 			if err == nil {
 				err = s.applyState(state)
 			}
@@ -132,6 +138,9 @@ func (s *Session) GetOrganization() string { return s.organization }
 
 // GetEndCause returns nil until s has ended.
 func (s *Session) GetEndCause() *korvelv1.Error { return s.endCause.Load() }
+
+// IsOpen reports whether the authentication has finished.
+func (s *Session) IsOpen() bool { return s.isOpen.Load() }
 
 // IsReady reports whether CallWhenServable would pass nil at once.
 func (s *Session) IsReady() bool { return s.isOpen.Load() && s.IsServable(ReadClock()) }

@@ -49,16 +49,20 @@ type Group struct {
 	RecipientsVersion uint64 `protobuf:"varint,13,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
 	// The highest epoch that has had an Escrow.
 	LastEscrowEpoch uint64 `protobuf:"varint,14,opt,name=last_escrow_epoch,json=lastEscrowEpoch,proto3" json:"last_escrow_epoch,omitempty"`
-	// The latest commit that gave a member a new leaf by a resync or a Welcome.
-	LastRejoinSequence uint64 `protobuf:"varint,15,opt,name=last_rejoin_sequence,json=lastRejoinSequence,proto3" json:"last_rejoin_sequence,omitempty"`
 	// Set from a restore until a member has rebuilt the group.
 	Rebuild *Rebuild `protobuf:"bytes,30,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// The number of the latest entry of the change log.
 	LastChangeNumber uint64 `protobuf:"varint,31,opt,name=last_change_number,json=lastChangeNumber,proto3" json:"last_change_number,omitempty"`
 	// The highest epoch that has had a PendingDeposit.
 	LastPendingDepositEpoch uint64 `protobuf:"varint,40,opt,name=last_pending_deposit_epoch,json=lastPendingDepositEpoch,proto3" json:"last_pending_deposit_epoch,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The epoch that the latest commit with a copy in the evidence table started.
+	LastEvidenceEpoch uint64 `protobuf:"varint,60,opt,name=last_evidence_epoch,json=lastEvidenceEpoch,proto3" json:"last_evidence_epoch,omitempty"`
+	// The number of epochs before first_epoch whose rows are kept as the evidence of an eviction.
+	HeldEpochCount uint64 `protobuf:"varint,61,opt,name=held_epoch_count,json=heldEpochCount,proto3" json:"held_epoch_count,omitempty"`
+	// Set while a member may be unable to follow a commit of a revoked device.
+	RevokedCommits *DeviceCommits `protobuf:"bytes,62,opt,name=revoked_commits,json=revokedCommits,proto3" json:"revoked_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -189,13 +193,6 @@ func (x *Group) GetLastEscrowEpoch() uint64 {
 	return 0
 }
 
-func (x *Group) GetLastRejoinSequence() uint64 {
-	if x != nil {
-		return x.LastRejoinSequence
-	}
-	return 0
-}
-
 func (x *Group) GetRebuild() *Rebuild {
 	if x != nil {
 		return x.Rebuild
@@ -215,6 +212,27 @@ func (x *Group) GetLastPendingDepositEpoch() uint64 {
 		return x.LastPendingDepositEpoch
 	}
 	return 0
+}
+
+func (x *Group) GetLastEvidenceEpoch() uint64 {
+	if x != nil {
+		return x.LastEvidenceEpoch
+	}
+	return 0
+}
+
+func (x *Group) GetHeldEpochCount() uint64 {
+	if x != nil {
+		return x.HeldEpochCount
+	}
+	return 0
+}
+
+func (x *Group) GetRevokedCommits() *DeviceCommits {
+	if x != nil {
+		return x.RevokedCommits
+	}
+	return nil
 }
 
 // Rebuild is what a restored group needs before it accepts a message.
@@ -295,9 +313,12 @@ type Epoch struct {
 	// Empty, or the encoded servicepb.AbridgementPlan of the record at sequence.
 	AbridgementPlan []byte `protobuf:"bytes,14,opt,name=abridgement_plan,json=abridgementPlan,proto3" json:"abridgement_plan,omitempty"`
 	// That of the record at sequence, which can be large.
-	UnixMs        int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMs int64 `protobuf:"varint,15,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The epoch that the latest external commit started, and the latest one that a commit with confirms_epoch ended.
+	LastExternalEpoch  uint64 `protobuf:"varint,7,opt,name=last_external_epoch,json=lastExternalEpoch,proto3" json:"last_external_epoch,omitempty"`
+	LastConfirmedEpoch uint64 `protobuf:"varint,8,opt,name=last_confirmed_epoch,json=lastConfirmedEpoch,proto3" json:"last_confirmed_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
@@ -386,16 +407,32 @@ func (x *Epoch) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *Epoch) GetLastExternalEpoch() uint64 {
+	if x != nil {
+		return x.LastExternalEpoch
+	}
+	return 0
+}
+
+func (x *Epoch) GetLastConfirmedEpoch() uint64 {
+	if x != nil {
+		return x.LastConfirmedEpoch
+	}
+	return 0
+}
+
 // Span is the part of a log that one membership may read.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	FirstEpoch    uint64                 `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// Zero while the membership lasts.
-	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	LastEpoch     uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastEpoch    uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// If the span ends with an eviction, and the user was removed later: the group's head at that time.
+	EvictionEndSequence uint64 `protobuf:"varint,5,opt,name=eviction_end_sequence,json=evictionEndSequence,proto3" json:"eviction_end_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
@@ -456,6 +493,13 @@ func (x *Span) GetLastEpoch() uint64 {
 	return 0
 }
 
+func (x *Span) GetEvictionEndSequence() uint64 {
+	if x != nil {
+		return x.EvictionEndSequence
+	}
+	return 0
+}
+
 // Member is the row of a present or former member.
 type Member struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -469,8 +513,16 @@ type Member struct {
 	IsDelegated bool `protobuf:"varint,6,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// When the user's budget of sealed time is full again.
 	SealBudgetFullUnixMs int64 `protobuf:"varint,7,opt,name=seal_budget_full_unix_ms,json=sealBudgetFullUnixMs,proto3" json:"seal_budget_full_unix_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The number of devices that have been recipients of deposits during the current eviction.
+	RecipientCount uint32 `protobuf:"varint,70,opt,name=recipient_count,json=recipientCount,proto3" json:"recipient_count,omitempty"`
+	// With EVICTED: an undo has given a removed user the right to rejoin. The join starts a new span, and there is no escrow.
+	IsReinstated bool `protobuf:"varint,15,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	// One element for each of the user's devices that has committed or verified a commit, and is not known to be revoked.
+	DeviceCommits []*DeviceCommits `protobuf:"bytes,60,rep,name=device_commits,json=deviceCommits,proto3" json:"device_commits,omitempty"`
+	// The epoch that the user's latest commit with a path started, or the latest commit that covered an Update of the user.
+	LastCommitEpoch uint64 `protobuf:"varint,61,opt,name=last_commit_epoch,json=lastCommitEpoch,proto3" json:"last_commit_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -552,6 +604,208 @@ func (x *Member) GetSealBudgetFullUnixMs() int64 {
 	return 0
 }
 
+func (x *Member) GetRecipientCount() uint32 {
+	if x != nil {
+		return x.RecipientCount
+	}
+	return 0
+}
+
+func (x *Member) GetIsReinstated() bool {
+	if x != nil {
+		return x.IsReinstated
+	}
+	return false
+}
+
+func (x *Member) GetDeviceCommits() []*DeviceCommits {
+	if x != nil {
+		return x.DeviceCommits
+	}
+	return nil
+}
+
+func (x *Member) GetLastCommitEpoch() uint64 {
+	if x != nil {
+		return x.LastCommitEpoch
+	}
+	return 0
+}
+
+// DeviceCommits names a device's commits by the epochs that they started.
+type DeviceCommits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the device's key. It is zero in Group.
+	KeyDigest uint64 `protobuf:"fixed64,1,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	// The latest and the earliest commit with a path, including a revoked sibling's that only this device vouches for.
+	PathEpoch      uint64 `protobuf:"varint,2,opt,name=path_epoch,json=pathEpoch,proto3" json:"path_epoch,omitempty"`
+	FirstPathEpoch uint64 `protobuf:"varint,4,opt,name=first_path_epoch,json=firstPathEpoch,proto3" json:"first_path_epoch,omitempty"`
+	// The latest commits with a Welcome, in ascending order. Any commit up to overflow_welcome_epoch may have had one too.
+	WelcomeEpochs        []uint64 `protobuf:"varint,5,rep,packed,name=welcome_epochs,json=welcomeEpochs,proto3" json:"welcome_epochs,omitempty"`
+	OverflowWelcomeEpoch uint64   `protobuf:"varint,3,opt,name=overflow_welcome_epoch,json=overflowWelcomeEpoch,proto3" json:"overflow_welcome_epoch,omitempty"`
+	// From the device's latest ReportVerifiedEpochsRequest.
+	FirstVerifiedEpoch uint64 `protobuf:"varint,6,opt,name=first_verified_epoch,json=firstVerifiedEpoch,proto3" json:"first_verified_epoch,omitempty"`
+	LastVerifiedEpoch  uint64 `protobuf:"varint,7,opt,name=last_verified_epoch,json=lastVerifiedEpoch,proto3" json:"last_verified_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *DeviceCommits) Reset() {
+	*x = DeviceCommits{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceCommits) ProtoMessage() {}
+
+func (x *DeviceCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceCommits.ProtoReflect.Descriptor instead.
+func (*DeviceCommits) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeviceCommits) GetKeyDigest() uint64 {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetPathEpoch() uint64 {
+	if x != nil {
+		return x.PathEpoch
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetFirstPathEpoch() uint64 {
+	if x != nil {
+		return x.FirstPathEpoch
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetWelcomeEpochs() []uint64 {
+	if x != nil {
+		return x.WelcomeEpochs
+	}
+	return nil
+}
+
+func (x *DeviceCommits) GetOverflowWelcomeEpoch() uint64 {
+	if x != nil {
+		return x.OverflowWelcomeEpoch
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetFirstVerifiedEpoch() uint64 {
+	if x != nil {
+		return x.FirstVerifiedEpoch
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetLastVerifiedEpoch() uint64 {
+	if x != nil {
+		return x.LastVerifiedEpoch
+	}
+	return 0
+}
+
+// VerifiedEpochs is a ReportVerifiedEpochsRequest and its sender.
+type VerifiedEpochs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	KeyDigest     uint64                 `protobuf:"fixed64,2,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	FirstEpoch    uint64                 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	LastEpoch     uint64                 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedEpochs) Reset() {
+	*x = VerifiedEpochs{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedEpochs) ProtoMessage() {}
+
+func (x *VerifiedEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedEpochs.ProtoReflect.Descriptor instead.
+func (*VerifiedEpochs) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *VerifiedEpochs) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *VerifiedEpochs) GetKeyDigest() uint64 {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return 0
+}
+
+func (x *VerifiedEpochs) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *VerifiedEpochs) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *VerifiedEpochs) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // SealBudget sets Member.seal_budget_full_unix_ms.
 type SealBudget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -563,7 +817,7 @@ type SealBudget struct {
 
 func (x *SealBudget) Reset() {
 	*x = SealBudget{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +829,7 @@ func (x *SealBudget) String() string {
 func (*SealBudget) ProtoMessage() {}
 
 func (x *SealBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[5]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +842,7 @@ func (x *SealBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBudget.ProtoReflect.Descriptor instead.
 func (*SealBudget) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{5}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealBudget) GetUser() string {
@@ -616,13 +870,15 @@ type Join struct {
 	WelcomeIndex uint32 `protobuf:"varint,4,opt,name=welcome_index,json=welcomeIndex,proto3" json:"welcome_index,omitempty"`
 	// As in GetJoinResponse.
 	EvictionSequence uint64 `protobuf:"varint,5,opt,name=eviction_sequence,json=evictionSequence,proto3" json:"eviction_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The Welcome is that of a Replacement, and is in the record.
+	IsReplacement bool `protobuf:"varint,6,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +890,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +903,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Join) GetSequence() uint64 {
@@ -685,6 +941,13 @@ func (x *Join) GetEvictionSequence() uint64 {
 	return 0
 }
 
+func (x *Join) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
 // Removal is the row of a member whose removal the service proposes in each epoch.
 type Removal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -697,14 +960,18 @@ type Removal struct {
 	// The Remove proposal for the current epoch.
 	Proposal []byte `protobuf:"bytes,5,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// The membership has ended, and only the leaf remains.
-	IsExpelled    bool `protobuf:"varint,6,opt,name=is_expelled,json=isExpelled,proto3" json:"is_expelled,omitempty"`
+	IsExpelled bool `protobuf:"varint,6,opt,name=is_expelled,json=isExpelled,proto3" json:"is_expelled,omitempty"`
+	// With is_expelled: as in Member.
+	IsReinstated bool `protobuf:"varint,14,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	// The leaf is evicted unless the user has a new join first.
+	AwaitsJoin    bool `protobuf:"varint,15,opt,name=awaits_join,json=awaitsJoin,proto3" json:"awaits_join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +983,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +996,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Removal) GetUser() string {
@@ -774,6 +1041,20 @@ func (x *Removal) GetIsExpelled() bool {
 	return false
 }
 
+func (x *Removal) GetIsReinstated() bool {
+	if x != nil {
+		return x.IsReinstated
+	}
+	return false
+}
+
+func (x *Removal) GetAwaitsJoin() bool {
+	if x != nil {
+		return x.AwaitsJoin
+	}
+	return false
+}
+
 // Minimum is the row of a user with a revocation. It applies to all groups of the shard.
 type Minimum struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -785,7 +1066,7 @@ type Minimum struct {
 
 func (x *Minimum) Reset() {
 	*x = Minimum{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1078,7 @@ func (x *Minimum) String() string {
 func (*Minimum) ProtoMessage() {}
 
 func (x *Minimum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1091,7 @@ func (x *Minimum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Minimum.ProtoReflect.Descriptor instead.
 func (*Minimum) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Minimum) GetRevocationCount() uint64 {
@@ -831,16 +1112,19 @@ func (x *Minimum) GetDeviceKeys() [][]byte {
 type Escrow struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	MessageKeys []byte                 `protobuf:"bytes,1,opt,name=message_keys,json=messageKeys,proto3" json:"message_keys,omitempty"`
-	// Both lists have one element for each device.
-	DeviceKeys    [][]byte `protobuf:"bytes,2,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
-	WrappedKeys   [][]byte `protobuf:"bytes,3,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
+	// These lists have one element for each device.
+	DeviceKeys  [][]byte `protobuf:"bytes,2,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	WrappedKeys [][]byte `protobuf:"bytes,3,rep,name=wrapped_keys,json=wrappedKeys,proto3" json:"wrapped_keys,omitempty"`
+	UserIndexes []uint32 `protobuf:"varint,4,rep,packed,name=user_indexes,json=userIndexes,proto3" json:"user_indexes,omitempty"`
+	// Indexed by user_indexes. Empty in a deposit of release 0.2.0.
+	UserKeys      [][]byte `protobuf:"bytes,5,rep,name=user_keys,json=userKeys,proto3" json:"user_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1136,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1149,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Escrow) GetMessageKeys() []byte {
@@ -889,6 +1173,20 @@ func (x *Escrow) GetWrappedKeys() [][]byte {
 	return nil
 }
 
+func (x *Escrow) GetUserIndexes() []uint32 {
+	if x != nil {
+		return x.UserIndexes
+	}
+	return nil
+}
+
+func (x *Escrow) GetUserKeys() [][]byte {
+	if x != nil {
+		return x.UserKeys
+	}
+	return nil
+}
+
 // PendingDeposit lists the evicted users for whom an epoch needs a deposit. It is a row from the first message
 // of a client that cannot deposit until a member has done so.
 type PendingDeposit struct {
@@ -904,7 +1202,7 @@ type PendingDeposit struct {
 
 func (x *PendingDeposit) Reset() {
 	*x = PendingDeposit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1214,7 @@ func (x *PendingDeposit) String() string {
 func (*PendingDeposit) ProtoMessage() {}
 
 func (x *PendingDeposit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1227,7 @@ func (x *PendingDeposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeposit.ProtoReflect.Descriptor instead.
 func (*PendingDeposit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingDeposit) GetEpoch() uint64 {
@@ -978,7 +1276,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1288,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1301,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -1052,17 +1350,19 @@ type MemberChange struct {
 	WelcomeIndex uint32                  `protobuf:"varint,5,opt,name=welcome_index,json=welcomeIndex,proto3" json:"welcome_index,omitempty"`
 	// The user had no leaf before the commit.
 	IsNewLeaf bool `protobuf:"varint,6,opt,name=is_new_leaf,json=isNewLeaf,proto3" json:"is_new_leaf,omitempty"`
-	// The commit is another user's, and refreshes the leaf by an Update proposal.
+	// The commit is another user's, and refreshes the leaf: by a Replacement if join_kind is set, or else by an Update.
 	IsDelegated bool `protobuf:"varint,7,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// The Remove proposal is the committer's own.
 	IsRemovedByMember bool `protobuf:"varint,8,opt,name=is_removed_by_member,json=isRemovedByMember,proto3" json:"is_removed_by_member,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in Member.
+	IsReinstated  bool `protobuf:"varint,15,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1374,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1387,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1146,6 +1446,13 @@ func (x *MemberChange) GetIsRemovedByMember() bool {
 	return false
 }
 
+func (x *MemberChange) GetIsReinstated() bool {
+	if x != nil {
+		return x.IsReinstated
+	}
+	return false
+}
+
 // Commit starts an epoch. With a CREATION record it creates the group.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1162,13 +1469,19 @@ type Commit struct {
 	LeafReferences []byte     `protobuf:"bytes,8,opt,name=leaf_references,json=leafReferences,proto3" json:"leaf_references,omitempty"`
 	// For a creation: the shard's clock before the account recorded the attempt.
 	CreationClock uint32 `protobuf:"varint,9,opt,name=creation_clock,json=creationClock,proto3" json:"creation_clock,omitempty"`
+	// This commit alone. It is absent in a creation, and in a command of release 0.2.0.
+	DeviceCommit *DeviceCommits `protobuf:"bytes,60,opt,name=device_commit,json=deviceCommit,proto3" json:"device_commit,omitempty"`
+	// The changes of these users are not the committer's.
+	CarriedEdits []*CarriedEdit `protobuf:"bytes,20,rep,name=carried_edits,json=carriedEdits,proto3" json:"carried_edits,omitempty"`
+	// The users whose Update proposals the commit covers.
+	Proposers     []string `protobuf:"bytes,21,rep,name=proposers,proto3" json:"proposers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1493,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1506,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -1259,6 +1572,80 @@ func (x *Commit) GetCreationClock() uint32 {
 	return 0
 }
 
+func (x *Commit) GetDeviceCommit() *DeviceCommits {
+	if x != nil {
+		return x.DeviceCommit
+	}
+	return nil
+}
+
+func (x *Commit) GetCarriedEdits() []*CarriedEdit {
+	if x != nil {
+		return x.CarriedEdits
+	}
+	return nil
+}
+
+func (x *Commit) GetProposers() []string {
+	if x != nil {
+		return x.Proposers
+	}
+	return nil
+}
+
+// CarriedEdit is a MembershipEdit that another device has committed.
+type CarriedEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         *servicepb.Actor       `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	Users         []string               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CarriedEdit) Reset() {
+	*x = CarriedEdit{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CarriedEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CarriedEdit) ProtoMessage() {}
+
+func (x *CarriedEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CarriedEdit.ProtoReflect.Descriptor instead.
+func (*CarriedEdit) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CarriedEdit) GetActor() *servicepb.Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
+func (x *CarriedEdit) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
 // RequestRemoval stores a removal and appends its proposal, unless the epoch has one already.
 type RequestRemoval struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1272,7 +1659,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1671,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1684,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -1333,7 +1720,7 @@ type Expel struct {
 
 func (x *Expel) Reset() {
 	*x = Expel{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1732,7 @@ func (x *Expel) String() string {
 func (*Expel) ProtoMessage() {}
 
 func (x *Expel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1745,7 @@ func (x *Expel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expel.ProtoReflect.Descriptor instead.
 func (*Expel) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Expel) GetEpoch() uint64 {
@@ -1382,6 +1769,67 @@ func (x *Expel) GetRemovals() []*Removal {
 	return nil
 }
 
+// Reinstate lets removed users rejoin a group in which no member has a leaf. removals covers every leaf.
+type Reinstate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Users         []string               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	Removals      []*Removal             `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reinstate) Reset() {
+	*x = Reinstate{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reinstate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reinstate) ProtoMessage() {}
+
+func (x *Reinstate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reinstate.ProtoReflect.Descriptor instead.
+func (*Reinstate) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Reinstate) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Reinstate) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *Reinstate) GetRemovals() []*Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 // DepositEscrow stores escrow, unless the epoch has one or the group has another recipients_version.
 type DepositEscrow struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1394,7 +1842,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1854,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1867,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -1443,6 +1891,59 @@ func (x *DepositEscrow) GetEscrow() *Escrow {
 	return nil
 }
 
+// StoreAttestation replaces the group's attestation, unless epoch has ended or no user is evicted.
+type StoreAttestation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Attestation   []byte                 `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAttestation) Reset() {
+	*x = StoreAttestation{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAttestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAttestation) ProtoMessage() {}
+
+func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAttestation.ProtoReflect.Descriptor instead.
+func (*StoreAttestation) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StoreAttestation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StoreAttestation) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 // Resolve fences each attempt that is not applied yet.
 type Resolve struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -1453,7 +1954,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1966,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1979,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -1501,7 +2002,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +2014,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +2027,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -1560,7 +2061,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +2073,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +2086,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -1606,7 +2107,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +2119,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +2132,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -1654,6 +2155,11 @@ type Command struct {
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// Set if the command belongs in the change log.
 	Actor *servicepb.Actor `protobuf:"bytes,40,opt,name=actor,proto3" json:"actor,omitempty"`
+	// Selects the rules by which the command is applied, so that a replay after an upgrade has the same result.
+	// It is zero in a command of release 0.2.0, and in an entry of the ledger.
+	RulesVersion uint32 `protobuf:"varint,70,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// What the leader has read of the command's groups. They never affect the result.
+	Hints []*Hint `protobuf:"bytes,80,rep,name=hints,proto3" json:"hints,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Commit
@@ -1668,8 +2174,12 @@ type Command struct {
 	//	*Command_Seal
 	//	*Command_DepositEscrow
 	//	*Command_DeferDeposit
+	//	*Command_StoreAttestation
+	//	*Command_FinishRepair
+	//	*Command_VerifiedEpochs
 	//	*Command_SealBudget
 	//	*Command_Expel
+	//	*Command_Reinstate
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1677,7 +2187,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +2199,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +2212,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{21}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -1715,6 +2225,20 @@ func (x *Command) GetGroupId() []byte {
 func (x *Command) GetActor() *servicepb.Actor {
 	if x != nil {
 		return x.Actor
+	}
+	return nil
+}
+
+func (x *Command) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Command) GetHints() []*Hint {
+	if x != nil {
+		return x.Hints
 	}
 	return nil
 }
@@ -1834,6 +2358,33 @@ func (x *Command) GetDeferDeposit() *PendingDeposit {
 	return nil
 }
 
+func (x *Command) GetStoreAttestation() *StoreAttestation {
+	if x != nil {
+		if x, ok := x.Body.(*Command_StoreAttestation); ok {
+			return x.StoreAttestation
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishRepair() *DeviceCommits {
+	if x != nil {
+		if x, ok := x.Body.(*Command_FinishRepair); ok {
+			return x.FinishRepair
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetVerifiedEpochs() *VerifiedEpochs {
+	if x != nil {
+		if x, ok := x.Body.(*Command_VerifiedEpochs); ok {
+			return x.VerifiedEpochs
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSealBudget() *SealBudget {
 	if x != nil {
 		if x, ok := x.Body.(*Command_SealBudget); ok {
@@ -1847,6 +2398,15 @@ func (x *Command) GetExpel() *Expel {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Expel); ok {
 			return x.Expel
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReinstate() *Reinstate {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Reinstate); ok {
+			return x.Reinstate
 		}
 	}
 	return nil
@@ -1905,12 +2465,29 @@ type Command_DeferDeposit struct {
 	DeferDeposit *PendingDeposit `protobuf:"bytes,60,opt,name=defer_deposit,json=deferDeposit,proto3,oneof"`
 }
 
+type Command_StoreAttestation struct {
+	StoreAttestation *StoreAttestation `protobuf:"bytes,71,opt,name=store_attestation,json=storeAttestation,proto3,oneof"`
+}
+
+type Command_FinishRepair struct {
+	// Clears Group.revoked_commits if it has this value.
+	FinishRepair *DeviceCommits `protobuf:"bytes,72,opt,name=finish_repair,json=finishRepair,proto3,oneof"`
+}
+
+type Command_VerifiedEpochs struct {
+	VerifiedEpochs *VerifiedEpochs `protobuf:"bytes,73,opt,name=verified_epochs,json=verifiedEpochs,proto3,oneof"`
+}
+
 type Command_SealBudget struct {
 	SealBudget *SealBudget `protobuf:"bytes,50,opt,name=seal_budget,json=sealBudget,proto3,oneof"`
 }
 
 type Command_Expel struct {
 	Expel *Expel `protobuf:"bytes,41,opt,name=expel,proto3,oneof"`
+}
+
+type Command_Reinstate struct {
+	Reinstate *Reinstate `protobuf:"bytes,42,opt,name=reinstate,proto3,oneof"`
 }
 
 func (*Command_Commit) isCommand_Body() {}
@@ -1937,9 +2514,79 @@ func (*Command_DepositEscrow) isCommand_Body() {}
 
 func (*Command_DeferDeposit) isCommand_Body() {}
 
+func (*Command_StoreAttestation) isCommand_Body() {}
+
+func (*Command_FinishRepair) isCommand_Body() {}
+
+func (*Command_VerifiedEpochs) isCommand_Body() {}
+
 func (*Command_SealBudget) isCommand_Body() {}
 
 func (*Command_Expel) isCommand_Body() {}
+
+func (*Command_Reinstate) isCommand_Body() {}
+
+type Hint struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// In the format of a message's hint.
+	State []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Unless empty, a user who was a member at or after the head of state.
+	Member        string `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hint) Reset() {
+	*x = Hint{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hint) ProtoMessage() {}
+
+func (x *Hint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hint.ProtoReflect.Descriptor instead.
+func (*Hint) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Hint) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *Hint) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Hint) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
 
 type PendingDeposit_User struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1952,7 +2599,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2611,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2624,7 @@ func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeposit_User.ProtoReflect.Descriptor instead.
 func (*PendingDeposit_User) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *PendingDeposit_User) GetName() string {
@@ -2005,7 +2652,7 @@ var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8d\x06\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x81\a\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -2023,15 +2670,17 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10stale_leaf_count\x18\v \x01(\rR\x0estaleLeafCount\x12*\n" +
 	"\x11escrow_user_count\x18\f \x01(\rR\x0fescrowUserCount\x12-\n" +
 	"\x12recipients_version\x18\r \x01(\x04R\x11recipientsVersion\x12*\n" +
-	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x120\n" +
-	"\x14last_rejoin_sequence\x18\x0f \x01(\x04R\x12lastRejoinSequence\x12/\n" +
+	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x12/\n" +
 	"\arebuild\x18\x1e \x01(\v2\x15.korvel.group.RebuildR\arebuild\x12,\n" +
 	"\x12last_change_number\x18\x1f \x01(\x04R\x10lastChangeNumber\x12;\n" +
-	"\x1alast_pending_deposit_epoch\x18( \x01(\x04R\x17lastPendingDepositEpoch\"o\n" +
+	"\x1alast_pending_deposit_epoch\x18( \x01(\x04R\x17lastPendingDepositEpoch\x12.\n" +
+	"\x13last_evidence_epoch\x18< \x01(\x04R\x11lastEvidenceEpoch\x12(\n" +
+	"\x10held_epoch_count\x18= \x01(\x04R\x0eheldEpochCount\x12D\n" +
+	"\x0frevoked_commits\x18> \x01(\v2\x1b.korvel.group.DeviceCommitsR\x0erevokedCommitsJ\x04\b\x0f\x10\x10\"o\n" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\x9a\x02\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\xfc\x02\n" +
 	"\x05Epoch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12!\n" +
@@ -2041,14 +2690,17 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10checkpoint_epoch\x18\x05 \x01(\x04R\x0fcheckpointEpoch\x12!\n" +
 	"\fdelta_budget\x18\x06 \x01(\x03R\vdeltaBudget\x12)\n" +
 	"\x10abridgement_plan\x18\x0e \x01(\fR\x0fabridgementPlan\x12\x17\n" +
-	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\"\x92\x01\n" +
+	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12.\n" +
+	"\x13last_external_epoch\x18\a \x01(\x04R\x11lastExternalEpoch\x120\n" +
+	"\x14last_confirmed_epoch\x18\b \x01(\x04R\x12lastConfirmedEpoch\"\xc6\x01\n" +
 	"\x04Span\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x04R\n" +
 	"firstEpoch\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xb1\x02\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
+	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\"\xef\x03\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -2056,18 +2708,42 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x05joins\x18\x04 \x03(\v2\x12.korvel.group.JoinR\x05joins\x12(\n" +
 	"\x05spans\x18\x05 \x03(\v2\x12.korvel.group.SpanR\x05spans\x12!\n" +
 	"\fis_delegated\x18\x06 \x01(\bR\visDelegated\x126\n" +
-	"\x18seal_budget_full_unix_ms\x18\a \x01(\x03R\x14sealBudgetFullUnixMs\"B\n" +
+	"\x18seal_budget_full_unix_ms\x18\a \x01(\x03R\x14sealBudgetFullUnixMs\x12'\n" +
+	"\x0frecipient_count\x18F \x01(\rR\x0erecipientCount\x12#\n" +
+	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12B\n" +
+	"\x0edevice_commits\x18< \x03(\v2\x1b.korvel.group.DeviceCommitsR\rdeviceCommits\x12*\n" +
+	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\"\xb6\x02\n" +
+	"\rDeviceCommits\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +
+	"\n" +
+	"path_epoch\x18\x02 \x01(\x04R\tpathEpoch\x12(\n" +
+	"\x10first_path_epoch\x18\x04 \x01(\x04R\x0efirstPathEpoch\x12%\n" +
+	"\x0ewelcome_epochs\x18\x05 \x03(\x04R\rwelcomeEpochs\x124\n" +
+	"\x16overflow_welcome_epoch\x18\x03 \x01(\x04R\x14overflowWelcomeEpoch\x120\n" +
+	"\x14first_verified_epoch\x18\x06 \x01(\x04R\x12firstVerifiedEpoch\x12.\n" +
+	"\x13last_verified_epoch\x18\a \x01(\x04R\x11lastVerifiedEpoch\"\xa5\x01\n" +
+	"\x0eVerifiedEpochs\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x02 \x01(\x06R\tkeyDigest\x12\x1f\n" +
+	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
+	"firstEpoch\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"B\n" +
 	"\n" +
 	"SealBudget\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12 \n" +
 	"\ffull_unix_ms\x18\x02 \x01(\x03R\n" +
-	"fullUnixMs\"\xbf\x01\n" +
+	"fullUnixMs\"\xe6\x01\n" +
 	"\x04Join\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x123\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12#\n" +
 	"\rwelcome_index\x18\x04 \x01(\rR\fwelcomeIndex\x12+\n" +
-	"\x11eviction_sequence\x18\x05 \x01(\x04R\x10evictionSequence\"\xd6\x01\n" +
+	"\x11eviction_sequence\x18\x05 \x01(\x04R\x10evictionSequence\x12%\n" +
+	"\x0eis_replacement\x18\x06 \x01(\bR\risReplacement\"\x9c\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\x0fleaving_devices\x18\x02 \x03(\fR\x0eleavingDevices\x12*\n" +
@@ -2075,16 +2751,21 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0eis_deactivated\x18\x04 \x01(\bR\risDeactivated\x12\x1a\n" +
 	"\bproposal\x18\x05 \x01(\fR\bproposal\x12\x1f\n" +
 	"\vis_expelled\x18\x06 \x01(\bR\n" +
-	"isExpelled\"U\n" +
+	"isExpelled\x12#\n" +
+	"\ris_reinstated\x18\x0e \x01(\bR\fisReinstated\x12\x1f\n" +
+	"\vawaits_join\x18\x0f \x01(\bR\n" +
+	"awaitsJoin\"U\n" +
 	"\aMinimum\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
-	"deviceKeys\"o\n" +
+	"deviceKeys\"\xaf\x01\n" +
 	"\x06Escrow\x12!\n" +
 	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
 	"deviceKeys\x12!\n" +
-	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\"\x91\x02\n" +
+	"\fwrapped_keys\x18\x03 \x03(\fR\vwrappedKeys\x12!\n" +
+	"\fuser_indexes\x18\x04 \x03(\rR\vuserIndexes\x12\x1b\n" +
+	"\tuser_keys\x18\x05 \x03(\fR\buserKeys\"\x91\x02\n" +
 	"\x0ePendingDeposit\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x127\n" +
@@ -2100,7 +2781,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
 	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xd7\x02\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xfc\x02\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
@@ -2109,7 +2790,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\rwelcome_index\x18\x05 \x01(\rR\fwelcomeIndex\x12\x1e\n" +
 	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\x12!\n" +
 	"\fis_delegated\x18\a \x01(\bR\visDelegated\x12/\n" +
-	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\"\xfe\x02\n" +
+	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\x12#\n" +
+	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\"\x9e\x04\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -2119,7 +2801,13 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x13ends_message_window\x18\x06 \x01(\bR\x11endsMessageWindow\x121\n" +
 	"\bremovals\x18\a \x03(\v2\x15.korvel.group.RemovalR\bremovals\x12'\n" +
 	"\x0fleaf_references\x18\b \x01(\fR\x0eleafReferences\x12%\n" +
-	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\"z\n" +
+	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\x12@\n" +
+	"\rdevice_commit\x18< \x01(\v2\x1b.korvel.group.DeviceCommitsR\fdeviceCommit\x12>\n" +
+	"\rcarried_edits\x18\x14 \x03(\v2\x19.korvel.group.CarriedEditR\fcarriedEdits\x12\x1c\n" +
+	"\tproposers\x18\x15 \x03(\tR\tproposers\"P\n" +
+	"\vCarriedEdit\x12+\n" +
+	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x14\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\"z\n" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +
@@ -2127,11 +2815,18 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x05Expel\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
+	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"j\n" +
+	"\tReinstate\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
 	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\x82\x01\n" +
 	"\rDepositEscrow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12,\n" +
-	"\x06escrow\x18\x03 \x01(\v2\x14.korvel.group.EscrowR\x06escrow\"B\n" +
+	"\x06escrow\x18\x03 \x01(\v2\x14.korvel.group.EscrowR\x06escrow\"J\n" +
+	"\x10StoreAttestation\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
+	"\vattestation\x18\x02 \x01(\fR\vattestation\"B\n" +
 	"\aResolve\x127\n" +
 	"\battempts\x18\x01 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\"`\n" +
 	"\x06Refuse\x12\x14\n" +
@@ -2142,10 +2837,12 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\x8b\a\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xef\t\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
-	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12.\n" +
+	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12#\n" +
+	"\rrules_version\x18F \x01(\rR\frulesVersion\x12(\n" +
+	"\x05hints\x18P \x03(\v2\x12.korvel.group.HintR\x05hints\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.korvel.group.CommitH\x00R\x06commit\x12G\n" +
 	"\x0frequest_removal\x18\x03 \x01(\v2\x1c.korvel.group.RequestRemovalH\x00R\x0erequestRemoval\x12E\n" +
 	"\rcancel_rejoin\x18\x05 \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoin\x121\n" +
@@ -2158,11 +2855,19 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x04seal\x18\n" +
 	" \x01(\v2\x1b.korvel.service.SealRequestH\x00R\x04seal\x12D\n" +
 	"\x0edeposit_escrow\x18\v \x01(\v2\x1b.korvel.group.DepositEscrowH\x00R\rdepositEscrow\x12C\n" +
-	"\rdefer_deposit\x18< \x01(\v2\x1c.korvel.group.PendingDepositH\x00R\fdeferDeposit\x12;\n" +
+	"\rdefer_deposit\x18< \x01(\v2\x1c.korvel.group.PendingDepositH\x00R\fdeferDeposit\x12M\n" +
+	"\x11store_attestation\x18G \x01(\v2\x1e.korvel.group.StoreAttestationH\x00R\x10storeAttestation\x12B\n" +
+	"\rfinish_repair\x18H \x01(\v2\x1b.korvel.group.DeviceCommitsH\x00R\ffinishRepair\x12G\n" +
+	"\x0fverified_epochs\x18I \x01(\v2\x1c.korvel.group.VerifiedEpochsH\x00R\x0everifiedEpochs\x12;\n" +
 	"\vseal_budget\x182 \x01(\v2\x18.korvel.group.SealBudgetH\x00R\n" +
 	"sealBudget\x12+\n" +
-	"\x05expel\x18) \x01(\v2\x13.korvel.group.ExpelH\x00R\x05expelB\x06\n" +
-	"\x04bodyB.Z,korvel.example/korvel/internal/group/grouppbb\x06proto3"
+	"\x05expel\x18) \x01(\v2\x13.korvel.group.ExpelH\x00R\x05expel\x127\n" +
+	"\treinstate\x18* \x01(\v2\x17.korvel.group.ReinstateH\x00R\treinstateB\x06\n" +
+	"\x04body\"O\n" +
+	"\x04Hint\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\x12\x16\n" +
+	"\x06member\x18\x03 \x01(\tR\x06memberB.Z,korvel.example/korvel/internal/group/grouppbb\x06proto3"
 
 var (
 	file_internal_group_grouppb_group_proto_rawDescOnce sync.Once
@@ -2176,76 +2881,93 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                  // 0: korvel.group.Group
 	(*Rebuild)(nil),                // 1: korvel.group.Rebuild
 	(*Epoch)(nil),                  // 2: korvel.group.Epoch
 	(*Span)(nil),                   // 3: korvel.group.Span
 	(*Member)(nil),                 // 4: korvel.group.Member
-	(*SealBudget)(nil),             // 5: korvel.group.SealBudget
-	(*Join)(nil),                   // 6: korvel.group.Join
-	(*Removal)(nil),                // 7: korvel.group.Removal
-	(*Minimum)(nil),                // 8: korvel.group.Minimum
-	(*Escrow)(nil),                 // 9: korvel.group.Escrow
-	(*PendingDeposit)(nil),         // 10: korvel.group.PendingDeposit
-	(*Counters)(nil),               // 11: korvel.group.Counters
-	(*MemberChange)(nil),           // 12: korvel.group.MemberChange
-	(*Commit)(nil),                 // 13: korvel.group.Commit
-	(*RequestRemoval)(nil),         // 14: korvel.group.RequestRemoval
-	(*Expel)(nil),                  // 15: korvel.group.Expel
-	(*DepositEscrow)(nil),          // 16: korvel.group.DepositEscrow
-	(*Resolve)(nil),                // 17: korvel.group.Resolve
-	(*Refuse)(nil),                 // 18: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),     // 19: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                 // 20: korvel.group.Expire
-	(*Command)(nil),                // 21: korvel.group.Command
-	(*PendingDeposit_User)(nil),    // 22: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),       // 23: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 24: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 25: korvel.v1.Record
-	(*servicepb.JoinAttempt)(nil),  // 26: korvel.service.JoinAttempt
-	(*servicepb.Actor)(nil),        // 27: korvel.service.Actor
-	(*v1.CancelRejoinRequest)(nil), // 28: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),  // 29: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),  // 30: korvel.service.SealRequest
+	(*DeviceCommits)(nil),          // 5: korvel.group.DeviceCommits
+	(*VerifiedEpochs)(nil),         // 6: korvel.group.VerifiedEpochs
+	(*SealBudget)(nil),             // 7: korvel.group.SealBudget
+	(*Join)(nil),                   // 8: korvel.group.Join
+	(*Removal)(nil),                // 9: korvel.group.Removal
+	(*Minimum)(nil),                // 10: korvel.group.Minimum
+	(*Escrow)(nil),                 // 11: korvel.group.Escrow
+	(*PendingDeposit)(nil),         // 12: korvel.group.PendingDeposit
+	(*Counters)(nil),               // 13: korvel.group.Counters
+	(*MemberChange)(nil),           // 14: korvel.group.MemberChange
+	(*Commit)(nil),                 // 15: korvel.group.Commit
+	(*CarriedEdit)(nil),            // 16: korvel.group.CarriedEdit
+	(*RequestRemoval)(nil),         // 17: korvel.group.RequestRemoval
+	(*Expel)(nil),                  // 18: korvel.group.Expel
+	(*Reinstate)(nil),              // 19: korvel.group.Reinstate
+	(*DepositEscrow)(nil),          // 20: korvel.group.DepositEscrow
+	(*StoreAttestation)(nil),       // 21: korvel.group.StoreAttestation
+	(*Resolve)(nil),                // 22: korvel.group.Resolve
+	(*Refuse)(nil),                 // 23: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),     // 24: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                 // 25: korvel.group.Expire
+	(*Command)(nil),                // 26: korvel.group.Command
+	(*Hint)(nil),                   // 27: korvel.group.Hint
+	(*PendingDeposit_User)(nil),    // 28: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),       // 29: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),   // 30: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),              // 31: korvel.v1.Record
+	(*servicepb.Actor)(nil),        // 32: korvel.service.Actor
+	(*servicepb.JoinAttempt)(nil),  // 33: korvel.service.JoinAttempt
+	(*v1.CancelRejoinRequest)(nil), // 34: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),  // 35: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),  // 36: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
-	23, // 1: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
-	6,  // 2: korvel.group.Member.joins:type_name -> korvel.group.Join
-	3,  // 3: korvel.group.Member.spans:type_name -> korvel.group.Span
-	24, // 4: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	22, // 5: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	23, // 6: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	24, // 7: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	25, // 8: korvel.group.Commit.record:type_name -> korvel.v1.Record
-	2,  // 9: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	12, // 10: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	7,  // 11: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	7,  // 12: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	7,  // 13: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	9,  // 14: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	26, // 15: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	27, // 16: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	13, // 17: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	14, // 18: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	28, // 19: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	17, // 20: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	18, // 21: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	19, // 22: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	20, // 23: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	29, // 24: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	30, // 25: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	16, // 26: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	10, // 27: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	5,  // 28: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	15, // 29: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
+	29, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	8,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
+	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
+	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
+	30, // 6: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	28, // 7: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	29, // 8: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	30, // 9: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	31, // 10: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	2,  // 11: korvel.group.Commit.next:type_name -> korvel.group.Epoch
+	14, // 12: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	9,  // 13: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	5,  // 14: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
+	16, // 15: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
+	32, // 16: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	9,  // 17: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	9,  // 18: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	9,  // 19: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
+	11, // 20: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	33, // 21: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	32, // 22: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	27, // 23: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	15, // 24: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	17, // 25: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	34, // 26: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	22, // 27: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	23, // 28: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	24, // 29: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	25, // 30: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	35, // 31: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	36, // 32: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	20, // 33: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	12, // 34: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	21, // 35: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 36: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	6,  // 37: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	7,  // 38: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	18, // 39: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	19, // 40: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -2253,7 +2975,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[21].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[26].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -2266,8 +2988,12 @@ func file_internal_group_grouppb_group_proto_init() {
 		(*Command_Seal)(nil),
 		(*Command_DepositEscrow)(nil),
 		(*Command_DeferDeposit)(nil),
+		(*Command_StoreAttestation)(nil),
+		(*Command_FinishRepair)(nil),
+		(*Command_VerifiedEpochs)(nil),
 		(*Command_SealBudget)(nil),
 		(*Command_Expel)(nil),
+		(*Command_Reinstate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2275,7 +3001,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,3 +84,17 @@ func TestPauseDoesNotConsumeATurn(t *testing.T) {
 		}
 	})
 }
+
+// The records of an evicted user's conflict end in an earlier epoch than that of the turn.
+func TestEvictedUserIsToldOfItsTurn(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		member, evicted := f.evictSecondMember()
+		evicted.IssueCredential(1)
+		lostRejoin := evicted.BuildExternalCommit(f.getGroupInfo(evicted))
+		f.commitProposals(member)
+		if conflict := f.requireConflict(evicted, lostRejoin); conflict.Epoch != member.Group.Epoch() || conflict.ReservedMs == 0 {
+			f.Fatalf("the conflict is for epoch %d with a turn of %d ms, expected a turn in epoch %d",
+				conflict.Epoch, conflict.ReservedMs, member.Group.Epoch())
+		}
+	})
+}

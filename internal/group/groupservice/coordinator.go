@@ -8,7 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/group"
-	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/iolock"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -21,17 +21,9 @@ const (
 // coordinator orders the writes of one group on its leader. Its lock is held for short reads and
 // for the one proposal that changes the group, and for no other wait.
 type coordinator struct {
-	sync.Mutex
-	scheduler   group.CommitScheduler
-	pause       group.CommitPause
-	repairLease group.RepairLease
-	sealWait    group.SealWait
-	// epoch is the one that scheduler refers to.
-	epoch uint64
-	// lastChanges are those of the commit at lastSequence, which is the latest that this coordinator has appended.
-	lastChanges  []*grouppb.MemberChange
-	lastSequence uint64
-	// changed, if not nil, is closed once getVersion differs from version.
+	iolock.Mutex
+	group.Scheduler
+	// changed, if not nil, is closed once GetVersion differs from version.
 	changed chan struct{}
 	version uint64
 	// lockCount is the number of acquisitions of the lock.
@@ -58,29 +50,17 @@ func (c *coordinator) runUnlocked(task func() error) error {
 	return task()
 }
 
-func (c *coordinator) getVersion() uint64 {
-	return c.scheduler.GetVersion() + c.sealWait.Version
-}
-
 func (c *coordinator) wakeWaiters() {
-	if c.changed != nil && c.version != c.getVersion() {
+	if c.changed != nil && c.version != c.GetVersion() {
 		close(c.changed)
 		c.changed = nil
-	}
-}
-
-// observeEpoch resets a schedule whose epoch ended under another leader.
-func (c *coordinator) observeEpoch(epoch uint64) {
-	if c.epoch != epoch {
-		c.epoch = epoch
-		c.scheduler.EndEpoch(nil, nil)
 	}
 }
 
 func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) {
 	c.wakeWaiters()
 	if c.changed == nil {
-		c.changed, c.version = make(chan struct{}), c.getVersion()
+		c.changed, c.version = make(chan struct{}), c.GetVersion()
 	}
 	changed := c.changed
 	c.Unlock()
@@ -92,7 +72,7 @@ func (c *coordinator) waitForChange(ctx context.Context, timeout time.Duration) 
 	}
 }
 
-// coordinatorSet holds a coordinator for each group that has requests or reservations.
+// coordinatorSet holds a coordinator for each group that has requests or commit leases.
 type coordinatorSet struct {
 	mutex   sync.Mutex
 	entries map[group.ID]*coordinator
@@ -123,8 +103,7 @@ func (s *coordinatorSet) lockGroup(id group.ID) (_ *coordinator, unlock func()) 
 }
 
 func isUnused(_ group.ID, c *coordinator) bool {
-	now := time.Now()
-	return c.referenceCount == 0 && c.scheduler.IsIdle(now) && c.pause.IsIdle(now) && c.repairLease.IsIdle(now) && c.sealWait.IsIdle(now)
+	return c.referenceCount == 0 && c.IsIdle(time.Now())
 }
 
 func (s *coordinatorSet) runCleanup(ctx context.Context) {

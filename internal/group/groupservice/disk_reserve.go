@@ -16,7 +16,7 @@ func (c *handshakeCall) checkDiskSpace(admission *group.Admission) error {
 		return nil
 	}
 	endsAccess := slices.ContainsFunc(admission.Command.Changes, func(change *grouppb.MemberChange) bool {
-		return change.JoinKind == korvelv1.GetJoinResponse_UNSPECIFIED
+		return change.JoinKind == korvelv1.GetJoinResponse_UNSPECIFIED || change.IsDelegated
 	})
 	if c.isRefresh() || c.member.State == korvelv1.Membership_EVICTED || endsAccess && len(admission.Command.WelcomeParts) == 0 {
 		return nil

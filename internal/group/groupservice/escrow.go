@@ -51,6 +51,17 @@ func (l *depositLeases) releaseLease(key depositKey) {
 	}
 }
 
+// findRequiredRecipients spares the caller's next message the round trip for ESCROW_REQUIRED. Like that refusal, its
+// result is confirmed by a read barrier. After an error it returns nil, and the message gets the refusal.
+func (c *call) findRequiredRecipients() (recipients *korvelv1.EscrowRecipients) {
+	var list *grouppb.PendingDeposit
+	err := c.readSnapshot(func(view *group.View) error { list = view.FindRequiredDeposit(c.id, c.caller.User); return nil })
+	if err == nil && list != nil && c.replica.ReadBarrier(c.ctx) == nil {
+		_ = c.runRead(func() error { recipients = group.BuildRecipients(list, c.recipients); return nil })
+	}
+	return recipients
+}
+
 // deferDeposit lets an epoch accept the messages of clients that cannot deposit.
 func (c *messageCall) deferDeposit(pending *grouppb.PendingDeposit) error {
 	pending.UnixMs = time.Now().UnixMilli()
@@ -88,18 +99,19 @@ func (c *call) checkDepositor(view *group.View, epoch uint64) error {
 }
 
 func (c *call) depositEscrow(request *korvelv1.DepositEscrowRequest) error {
-	if len(request.MessageKeys) == 0 {
+	if len(request.Attestation) > 0 {
+		return c.storeAttestation(request)
+	} else if len(request.MessageKeys) == 0 {
 		return c.checkPendingDeposit(request.Epoch)
 	}
+	defer c.depositWaiters.wakeAll(c.id) // An outdated deposit also ends its message's wait.
 	// A leader that is behind would take the request as outdated, and its sender would then delete the keys.
 	if err := c.replica.ReadBarrier(c.ctx); err != nil {
 		return err
 	}
 	body := &grouppb.Command_DepositEscrow{}
-	err := c.readSnapshot(func(view *group.View) (err error) {
-		if err = c.checkDepositor(view, request.Epoch); err == nil {
-			body.DepositEscrow, err = group.BuildDeposit(view.ListEscrowUsers(c.id, request.Epoch), request)
-		}
+	err := c.readAsDepositor(request.Epoch, func(view *group.View) (err error) {
+		body.DepositEscrow, err = group.BuildDeposit(view.ListEscrowUsers(c.id, request.Epoch), request)
 		return err
 	})
 	if err != nil || body.DepositEscrow == nil {

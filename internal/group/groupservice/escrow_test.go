@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -104,15 +105,124 @@ func TestSecondRevocationEndsADepositedEpoch(t *testing.T) {
 func TestDepositMustMatchTheCurrentRecipients(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		phone := generateDeviceKey()
-		sender, owner := f.evictSecondMember(generateDeviceKey(), phone)
+		sender, owner := f.evictSecondMember(phone)
 		request, deposit := f.buildDeposit(sender)
 		incomplete := deposit.CloneVT()
 		incomplete.WrappedKeys = incomplete.WrappedKeys[:2]
 		f.requireError(sender, incomplete, korvelv1.Error_INVALID_ARGUMENT)
 		f.requireError(owner, deposit, korvelv1.Error_NOT_MEMBER)
-		f.sealMember(owner, 2, phone)
+		f.sealMember(owner, 1, phone, generateDeviceKey())
 		f.requireSuccess(sender, deposit)
 		f.requireError(sender, request, korvelv1.Error_ESCROW_REQUIRED)
+	})
+}
+
+func TestRemovingARecipientEndsAnEpochWhoseDepositIsInFlight(t *testing.T) {
+	for name, isRevoked := range map[string]bool{"device revoked": true, "user removed": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithGroup(t, 2, func(f *fixture) {
+				phone := generateDeviceKey()
+				sender, owner := f.evictSecondMember(generateDeviceKey(), phone)
+				request, deposit := f.buildDeposit(sender)
+				if isRevoked {
+					f.sealMember(owner, 2, phone)
+				} else {
+					f.requireSuccess(sender, &korvelv1.CancelRejoinRequest{User: owner.User})
+				}
+				f.requireSuccess(sender, deposit)
+				f.requireError(sender, request, korvelv1.Error_GROUP_SEALED)
+			})
+		})
+	}
+}
+
+func TestCommitCannotCancelAnEvictionThatTheServiceKeeps(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		sender, owner := f.evictSecondMember(generateDeviceKey())
+		buildCancellation := func() *korvelv1.CommitRequest {
+			options := mls.CommitOptions{AuthenticatedData: escrow.EncodeCancellation([]string{owner.User})}
+			result := grouptest.Must(sender.Group.Commit(options))
+			return &korvelv1.CommitRequest{Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal()}
+		}
+		f.requireError(sender, buildCancellation(), korvelv1.Error_ALREADY_EXISTS)
+		f.requireSuccess(sender, &korvelv1.CancelRejoinRequest{User: owner.User})
+		f.requireSuccess(sender, buildCancellation())
+	})
+}
+
+func TestJoinerReadsNoCommitBeforeACurrentEviction(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		sender, owner := f.evictSecondMember(generateDeviceKey())
+		joiner := f.authority.NewMember("joiner")
+		f.addMembers(sender, joiner)
+		epoch := sender.Group.Epoch()
+		firstEpochs := f.requireSuccess(joiner, &korvelv1.GetEvictionsRequest{Epoch: epoch}).GetEvictions().FirstEpochs
+		request := &korvelv1.GetCommitHistoryRequest{FirstEpoch: firstEpochs[owner.User] - 1, EndEpoch: epoch, DepositEpoch: epoch}
+		if commits := f.requireSuccess(joiner, request).GetCommitHistory().Commits; len(commits) != 2 {
+			f.Fatalf("the history has %d commits, expected the eviction and the addition", len(commits))
+		}
+		f.requireError(owner, request, korvelv1.Error_NOT_MEMBER)
+		earlier := request.CloneVT()
+		earlier.FirstEpoch--
+		f.requireError(joiner, earlier, korvelv1.Error_NOT_MEMBER)
+		f.rejoinGroup(owner, 1)
+		f.requireError(joiner, request, korvelv1.Error_NOT_MEMBER)
+
+		// An offline sibling reads the evicted period even after a later removal.
+		f.syncMembers(sender)
+		const ownerIndex = 2 // The joiner has the evicted leaf's index.
+		f.commitProposals(sender, mls.NewRemoveProposal(ownerIndex))
+		f.requireError(owner, &korvelv1.GetEvictionsRequest{Epoch: epoch}, korvelv1.Error_NOT_MEMBER)
+		f.requireSuccess(owner, request)
+	})
+}
+
+func TestEvidenceOfAnEvictionOutlivesRetentionUntilTheRejoin(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		const updateCount = 40 // The tree gets new checkpoints.
+		commitUpdates := func() {
+			for range updateCount {
+				f.commitProposals(f.members[0])
+			}
+			time.Sleep(2 * testRetention)
+		}
+		commitUpdates()
+		sender, owner := f.evictSecondMember(generateDeviceKey())
+		commitUpdates()
+		joiner := f.authority.NewMember("joiner")
+		f.addMembers(sender, joiner)
+		epoch := joiner.Group.Epoch()
+		firstEpoch := f.requireSuccess(joiner, &korvelv1.GetEvictionsRequest{Epoch: epoch}).GetEvictions().FirstEpochs[owner.User]
+		request := &korvelv1.GetCommitHistoryRequest{
+			FirstEpoch: firstEpoch - 1, EndEpoch: epoch, DepositEpoch: epoch, IncludeTree: true,
+		}
+		history := f.requireSuccess(joiner, request).GetCommitHistory()
+		config := &mls.Config{}
+		info := grouptest.Must(mls.ParseGroupInfo(history.Tree.GroupInfo))
+		public := grouptest.Must(mls.NewPublicGroup(config, info, grouptest.Must(mls.ParseTree(config, &info.Context, history.Tree.Tree))))
+		evictions := escrow.Evictions{}
+		for _, commit := range history.Commits {
+			var proposals []*mls.Message
+			for _, proposal := range commit.Proposals {
+				proposals = append(proposals, grouptest.Must(mls.ParseMessage(proposal)))
+			}
+			next, summary, err := public.ProcessCommit(grouptest.Must(mls.ParseMessage(commit.Body)), proposals)
+			public = grouptest.Must(next, err)
+			evictions.ApplyCommit(summary, public.Epoch())
+		}
+		if !bytes.Equal(public.Context().Marshal(), joiner.Group.Context().Marshal()) || evictions[owner.User] == nil {
+			f.Fatalf("the history leads to epoch %d with evictions %v, expected %d and %s",
+				public.Epoch(), evictions, epoch, owner.User)
+		}
+
+		f.rejoinGroup(owner, 1)
+		commitUpdates()
+		isEvidence := func(row []byte) bool {
+			return bytes.Contains(row, history.Commits[0].Body) || bytes.Contains(row, history.Tree.GroupInfo)
+		}
+		if slices.ContainsFunc(f.listRows(), isEvidence) {
+			f.Fatal("the evidence outlived the eviction and the retention period")
+		}
 	})
 }
 
@@ -152,10 +262,10 @@ func TestPendingDepositIsAcceptedAfterTheRejoin(t *testing.T) {
 		f.requireRelease(owner, phone, epoch, korvelv1.Error_NOT_FOUND)
 		f.requireNeedsDeposit(sequence, true)
 
-		inquiry := &korvelv1.DepositEscrowRequest{Epoch: epoch}
-		recipients := f.submitRequest(reader, inquiry).GetError().GetEscrowRecipients()
+		query := &korvelv1.DepositEscrowRequest{Epoch: epoch}
+		recipients := f.submitRequest(reader, query).GetError().GetEscrowRecipients()
 		secondResponse := make(chan *korvelv1.Response, 1)
-		go func() { secondResponse <- f.submitRequest(owner, inquiry) }()
+		go func() { secondResponse <- f.submitRequest(owner, query) }()
 		time.Sleep(depositLeaseDuration / 2)
 		messageKeys := grouptest.Must(reader.Group.ExportMessageKeys(epoch))
 		f.requireSuccess(reader, grouptest.Must(escrow.EncryptDeposit(f.id[:], epoch, messageKeys, recipients)))
@@ -174,6 +284,25 @@ func TestSecondRevocationEndsAnEpochWithAPendingDeposit(t *testing.T) {
 		f.foreignMember = sender
 		f.requireSendResult(sender, 0)
 		f.sealMember(owner, 2, phone)
+		f.requireSendResult(sender, korvelv1.Error_GROUP_SEALED)
+	})
+}
+
+func TestEvictedUserCannotChangeTheRecipientsWithoutBound(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		const linkCount = 100
+		phone := generateDeviceKey()
+		sender, owner := f.evictSecondMember(phone)
+		for count := range uint64(linkCount) {
+			f.sealMember(owner, count+2, phone, generateDeviceKey())
+		}
+		f.commitProposals(sender)
+		request, deposit := f.buildDeposit(sender)
+		f.sealMember(owner, linkCount+2, phone, generateDeviceKey())
+		f.requireSuccess(sender, deposit)
+		f.sealMember(owner, linkCount+3, phone, generateDeviceKey())
+		f.requireSuccess(sender, request)
+		f.sealMember(owner, linkCount+4)
 		f.requireSendResult(sender, korvelv1.Error_GROUP_SEALED)
 	})
 }

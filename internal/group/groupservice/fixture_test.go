@@ -26,14 +26,17 @@ import (
 type fakeAccounts struct {
 	shard.StateMachine
 	// onPrepare, if set, runs after an intent is recorded and before the reply.
-	onPrepare    func(*servicepb.JoinAttempt)
-	verdict      servicepb.ExpediteResponse_Verdict
-	inquiryCount atomic.Int32
+	onPrepare func(*servicepb.JoinAttempt)
+	// onCharge, if set, returns the refusal of a charge.
+	onCharge  func(*servicepb.ChargeRequest) *korvelv1.Error
+	verdict   servicepb.ExpediteResponse_Verdict
+	pollCount atomic.Int32
 
 	mutex            sync.Mutex
 	revocationCounts map[string]uint64
 	memberships      map[string]*korvelv1.Membership
 	intents          map[string]bool
+	unattendedCounts map[string]int
 	devices          []*korvelv1.Device
 }
 
@@ -49,9 +52,11 @@ func (a *fakeAccounts) HandleRequest(request shard.Request) {
 	case servicepb.MethodPrepareJoin:
 		servicepb.PrepareJoins.ServeInGoroutine(request, a.prepareJoins)
 	case servicepb.Charge.Method:
-		request.Reply(nil, nil)
+		servicepb.Charge.ServeInGoroutine(request, a.chargeQuota)
 	case servicepb.MethodExpedite:
 		servicepb.Expedite.ServeInGoroutine(request, a.expediteRefreshes)
+	case servicepb.MethodReportUnattended:
+		servicepb.ReportUnattended.ServeInGoroutine(request, a.countUnattended)
 	case servicepb.MethodReportMemberships:
 		servicepb.ReportMemberships.ServeInGoroutine(request, a.recordReports)
 	default:
@@ -59,7 +64,24 @@ func (a *fakeAccounts) HandleRequest(request shard.Request) {
 	}
 }
 
-func (a *fakeAccounts) prepareJoins(_ context.Context, request *servicepb.PrepareJoinRequest) (*servicepb.PrepareJoinResponse, error) {
+func (a *fakeAccounts) countUnattended(_ context.Context, report *servicepb.UnattendedGroups) (*servicepb.Empty, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unattendedCounts[report.User] += len(report.GroupIds)
+	return &servicepb.Empty{}, nil
+}
+
+func (a *fakeAccounts) chargeQuota(_ context.Context, request *servicepb.ChargeRequest) (*servicepb.ChargeResponse, error) {
+	response := &servicepb.ChargeResponse{}
+	if a.onCharge != nil {
+		response.Error = a.onCharge(request)
+	}
+	return response, nil
+}
+
+func (a *fakeAccounts) prepareJoins(
+	_ context.Context, request *servicepb.PrepareJoinRequest,
+) (*servicepb.PrepareJoinResponse, error) {
 	response := &servicepb.PrepareJoinResponse{}
 	a.mutex.Lock()
 	for _, join := range request.Joins {
@@ -132,8 +154,8 @@ type fixture struct {
 }
 
 const (
-	testRetention  = 1000 * time.Second
-	testSegmentAge = 5 * time.Second
+	testRetention  = 1400 * time.Second
+	testSegmentAge = 7 * time.Second // A fifth of it is no whole number of seconds.
 )
 
 var (
@@ -143,13 +165,18 @@ var (
 
 // runWithGroup runs test in virtual time, on a group whose members are all up to date.
 func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
+	runWithRepairLimit(t, memberCount, 0, test)
+}
+
+func runWithRepairLimit(t *testing.T, memberCount, maxRepairedMembers int, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, authority: grouptest.NewAuthority(), id: group.ID{1}, accounts: &fakeAccounts{
 			revocationCounts: map[string]uint64{}, memberships: map[string]*korvelv1.Membership{}, intents: map[string]bool{},
+			unattendedCounts: map[string]int{},
 		}}
 		factory := NewFactory(Config{
 			IssuerKeys: f.authority.IssuerKeys, SenderKey: f.authority.SenderKey, Retention: testRetention,
-			SegmentAge:      testSegmentAge,
+			SegmentAge: testSegmentAge, MaxRepairedMembers: maxRepairedMembers,
 			PushToOneMember: f.gateway.pushToOneMember,
 			ExpectRefreshes: func(groupCount int) { f.expectedRefreshCount.Add(int64(groupCount)) },
 			Publish: func(_ shard.ID, events []*servicepb.GroupEvent) {
@@ -190,7 +217,9 @@ func wrapRequest(id group.ID, body proto.Message) *korvelv1.Request {
 func (f *fixture) submitRequest(sender *grouptest.Member, body proto.Message) *korvelv1.Response {
 	caller := &servicepb.Caller{User: sender.User, DeviceKey: []byte(sender.User), RevocationCount: sender.RevocationCount}
 	caller.HandlesDeposits = sender != f.foreignMember
-	response, err := servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.DeviceRequest{Caller: caller, Request: wrapRequest(f.id, body)})
+	request := wrapRequest(f.id, body)
+	request.FollowsConflict = request.GetSend().GetDepositVersion() != 0
+	response, err := servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.DeviceRequest{Caller: caller, Request: request})
 	if err != nil {
 		return servicepb.NewErrorResponse(err)
 	}

@@ -12,24 +12,42 @@ import (
 
 const chargeIDBytes = 16
 
-// chargeInvitations charges the commit's new members to its sender's account. It returns nil if there
-// are none.
-func (c *handshakeCall) chargeInvitations() (*servicepb.Inviter, error) {
-	var invitees []string
-	for _, join := range c.admission.Joins {
+// listChargedUsers returns the new members among joins, and appends the former ones to replaced. The leaves of a
+// rebuild are free. Those of evicted users are not, because a member can cause evictions.
+func (c *handshakeCall) listChargedUsers(joins []*servicepb.PrepareJoin, replaced []string) (invitees, _ []string, err error) {
+	for _, join := range joins {
 		if join.IsInvitation {
 			invitees = append(invitees, join.Attempt.User)
 		}
 	}
-	if len(invitees) == 0 {
-		return nil, nil
+	if len(invitees) > 0 && c.lastRemovalSequence != 0 {
+		err = c.readSnapshot(func(view *group.View) error {
+			invitees = slices.DeleteFunc(invitees, func(user string) bool {
+				member := view.GetMember(c.id, user)
+				if member != nil {
+					replaced = append(replaced, user)
+				}
+				return member != nil
+			})
+			return nil
+		})
 	}
-	// Until the next removal, at most one commit can add these users. So one that lost its epoch is free.
+	if c.restoreSequence != 0 {
+		replaced = nil
+	}
+	return invitees, replaced, err
+}
+
+// chargeLeaves charges the caller's account, which refuses a revoked device.
+func (c *call) chargeLeaves(invitees, replaced []string) (*servicepb.Inviter, error) {
+	// A commit that lost its epoch is free. Another replacement of the same leaves adds nothing to a resync.
 	slices.Sort(invitees)
-	chargeID := sha256.Sum256(fmt.Appendf(nil, "%x %d %q", c.id, c.lastRemovalSequence, invitees))
+	slices.Sort(replaced)
+	chargeID := sha256.Sum256(fmt.Appendf(nil, "%x %q %q", c.id, invitees, replaced))
 	destination := servicepb.LocateAccount(c.router.Layout(), c.caller.User)
 	response, err := servicepb.Charge.Call(c.ctx, c.router, destination, &servicepb.ChargeRequest{
-		User: c.caller.User, DeviceKey: c.caller.DeviceKey, MembershipCount: uint64(len(invitees)), ChargeId: chargeID[:chargeIDBytes],
+		User: c.caller.User, DeviceKey: c.caller.DeviceKey, ChargeId: chargeID[:chargeIDBytes],
+		MembershipCount: uint64(len(invitees)), ReplacementCount: uint64(len(replaced)),
 	})
 	if err != nil {
 		return nil, newAccountUnavailableError(destination, err)

@@ -13,8 +13,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// headsPerRead bounds the time for which a HeadsRequest delays Apply.
-const headsPerRead = 128
+// headsPerRead bounds the time for which a HeadsRequest delays Apply. Each part also waits for Apply, which is long
+// on a saturated node.
+const headsPerRead = 1024
 
 // minPatchedBytesPerMember spares a well-filled tree, whose pruned form is small, the loading of a base tree.
 const minPatchedBytesPerMember = 32
@@ -46,6 +47,12 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 	case *korvelv1.Request_GetEscrow:
 		response, err := c.getEscrow(body.GetEscrow)
 		return &korvelv1.Response{Body: &korvelv1.Response_Escrow{Escrow: response}}, err
+	case *korvelv1.Request_GetEvictions:
+		response, err := c.getEvictions(body.GetEvictions)
+		return &korvelv1.Response{Body: &korvelv1.Response_Evictions{Evictions: response}}, err
+	case *korvelv1.Request_GetCommitHistory:
+		response, err := c.getCommitHistory(body.GetCommitHistory)
+		return &korvelv1.Response{Body: &korvelv1.Response_CommitHistory{CommitHistory: response}}, err
 	case *korvelv1.Request_LeaseRepair:
 		response, err := c.leaseRepair(body.LeaseRepair)
 		return &korvelv1.Response{Body: &korvelv1.Response_RepairLease{RepairLease: response}}, err
@@ -159,11 +166,11 @@ func (c *call) marshalTree(number uint64) ([]byte, error) {
 func (c *call) getGroupInfo(request *korvelv1.GetGroupInfoRequest) (*korvelv1.GetGroupInfoResponse, error) {
 	response := &korvelv1.GetGroupInfoResponse{Pruned: request.Pruned}
 	if request.Reserve {
-		turn, err := c.reserveForResync()
+		turn, err := c.acquireResyncLease()
 		if err != nil {
 			return nil, err
 		}
-		response.ReservedMs = roundUpMilliseconds(turn.ReservedFor)
+		response.ReservedMs = roundUpMilliseconds(turn.CommitLease)
 	}
 	return response, c.runRead(func() error {
 		number, err := c.readCurrentGroupInfo(response)
@@ -216,29 +223,33 @@ func (c *call) readCurrentGroupInfo(response *korvelv1.GetGroupInfoResponse) (ep
 	return epoch, err
 }
 
-func (c *call) reserveForResync() (group.Turn, error) {
+func (c *call) acquireResyncLease() (group.Turn, error) {
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	var member *grouppb.Member
 	var memberCount int
 	err := c.readSnapshot(func(view *group.View) (err error) {
 		row := view.GetGroup(c.id)
-		coordinator.observeEpoch(row.GetEpoch())
+		coordinator.ObserveEpoch(row.GetEpoch())
 		memberCount = int(row.GetMemberCount())
 		member, err = view.GetEntitledMember(c.id, c.caller.User)
 		return err
 	})
-	if err != nil || member.RevocationCount >= c.caller.RevocationCount {
+	if err != nil || member.State != korvelv1.Membership_MEMBER || member.RevocationCount >= c.caller.RevocationCount {
 		return group.Turn{}, err
 	}
-	arrival := group.Arrival{User: c.caller.User, Class: group.ClassRefresh, RevocationCount: c.caller.RevocationCount, IsResync: true}
-	return c.awaitTurn(coordinator, arrival, memberCount), nil
+	arrival := group.Arrival{User: c.caller.User, IsRefresh: true, RevocationCount: c.caller.RevocationCount, IsExternal: true}
+	return c.awaitRefreshTurn(coordinator, arrival, memberCount), nil
 }
 
 func (s *service) getHeads(ctx context.Context, request *servicepb.HeadsRequest) (*servicepb.HeadsResponse, error) {
 	topics, err := request.ListGroupTopics()
 	if err != nil {
 		return nil, err
+	}
+	// A gateway that loads its index would read the same groups as the scan, at several times the cost.
+	if len(topics) > headsPerRead {
+		waitForScan(ctx, s.cacheScanEnd.Load())
 	}
 	if err := s.replica.ReadBarrier(ctx); err != nil {
 		return nil, err

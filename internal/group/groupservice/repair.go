@@ -1,32 +1,67 @@
 package groupservice
 
 import (
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// leaseRepair reads the user's joins under the group's lock, so a user whom the previous holder has
-// restored never gets the lease.
+// maxNamedConfirmers bounds the list of users in an invitation. Above it, almost any member can confirm.
+const maxNamedConfirmers = 64
+
 func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
-	if len(request.SeenRemovals) > 0 {
+	listsUsers := request.UnrepairedEpoch != 0 || request.UnconfirmedEpoch != 0 || request.AfterRevokedCommit
+	switch {
+	case len(request.SeenRemovals) > 0:
 		return c.listRemainingUsers(request.SeenRemovals)
-	} else if request.LockoutEpoch != nil {
-		return c.listUnjoinedUsers(*request.LockoutEpoch)
-	}
-	if request.Release && request.RebuiltSequence != 0 {
+	case listsUsers && request.AfterSequence != 0:
+		return c.leaseUnjoinedUsers(request)
+	case listsUsers:
+		return c.listUnjoinedUsers(request)
+	case !request.Release:
+		return c.acquireRepairLease(request)
+	case request.RebuiltSequence != 0:
 		if err := c.finishRebuild(request.RebuiltSequence); err != nil {
 			return nil, err
 		}
 	}
+	c.releaseRepairLease()
+	return &korvelv1.LeaseRepairResponse{}, nil
+}
+
+// leaseUnjoinedUsers takes the lease first, so that the list lacks the users whom the previous holder has restored.
+func (c *call) leaseUnjoinedUsers(request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
+	lease, err := c.acquireRepairLease(&korvelv1.LeaseRepairRequest{AfterSequence: request.AfterSequence})
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.listUnjoinedUsers(request)
+	if err == nil && len(response.UnjoinedUsers) > 0 {
+		response.Granted = lease.Granted
+	} else if lease.Granted {
+		c.releaseRepairLease()
+	}
+	return response, err
+}
+
+func (c *call) releaseRepairLease() {
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	coordinator.ReleaseRepair(c.caller.DeviceKey)
+}
+
+// acquireRepairLease reads the user's joins under the group's lock, so a user whom the previous holder has
+// restored never gets the lease.
+func (c *call) acquireRepairLease(request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	response := &korvelv1.LeaseRepairResponse{}
-	if request.Release {
-		coordinator.repairLease.Release(c.caller.DeviceKey)
-		return response, nil
-	}
 	return response, c.readSnapshot(func(view *group.View) error {
 		member, err := view.GetEntitledMember(c.id, c.caller.User)
 		if err != nil {
@@ -34,28 +69,116 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 		}
 		response.LatestJoinSequence = member.Joins[len(member.Joins)-1].Sequence
 		row, isNeeded := view.GetGroup(c.id), response.LatestJoinSequence <= request.AfterSequence
-		acquire := coordinator.repairLease.Acquire
 		if request.OnlyForRebuild {
 			response.RestoreSequence, response.RemovedUsers = row.GetRebuild().GetRestoreSequence(), row.GetRebuild().GetRemovedUsers()
-			isNeeded, acquire = response.RestoreSequence != 0, coordinator.repairLease.AcquireForRebuild
+			isNeeded = response.RestoreSequence != 0
 		}
-		response.Granted = isNeeded && acquire(c.caller.User, c.caller.DeviceKey, int(row.GetMemberCount()), time.Now())
+		response.Granted = isNeeded && coordinator.AcquireRepair(group.RepairClaim{
+			User: c.caller.User, DeviceKey: c.caller.DeviceKey, MemberCount: int(row.GetMemberCount()), IsRebuild: request.OnlyForRebuild,
+			IsEvicted: member.State == korvelv1.Membership_EVICTED && row.GetRebuild() == nil,
+		}, time.Now())
 		return nil
 	})
 }
 
-func (c *call) listUnjoinedUsers(epoch uint64) (*korvelv1.LeaseRepairResponse, error) {
-	if err := c.replica.ReadBarrier(c.ctx); err != nil {
+func (c *call) listUnjoinedUsers(request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
+	if len(request.SkippedUsers) > korvelv1.MaxSkippedUsers {
+		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE,
+			"skipped_users has %d elements, the limit is %d", len(request.SkippedUsers), korvelv1.MaxSkippedUsers)
+	} else if err := c.replica.ReadBarrier(c.ctx); err != nil {
 		return nil, err
 	}
+	var epoch uint64
+	var needsConfirmation bool
+	var skippedUsers []string
+	var head uint64
+	var revoked *grouppb.DeviceCommits
 	response := &korvelv1.LeaseRepairResponse{}
-	return response, c.runRead(func() error {
+	err := c.runRead(func() error {
 		return c.readSnapshot(func(view *group.View) error {
 			_, err := view.GetEntitledMember(c.id, c.caller.User)
-			if err == nil {
-				response.UnjoinedUsers = view.ListUnjoinedUsers(c.id, epoch)
+			row := view.GetGroup(c.id)
+			if err != nil {
+				return err
+			} else if row.GetRebuild() != nil {
+				return korvelv1.Errorf(korvelv1.Error_REBUILD_REQUIRED, "the restored group must be rebuilt before a repair")
 			}
+			epoch, head, revoked = row.GetEpoch(), view.GetPosition(c.id).Head, row.GetRevokedCommits()
+			query := request
+			if limit := c.config.MaxRepairedMembers; limit > 0 && int(row.GetMemberCount()) > limit {
+				query = request.CloneVT()
+				query.AfterRevokedCommit = false
+			}
+			response.UnjoinedUsers, needsConfirmation = view.ListUnjoinedUsers(c.id, c.caller.User, query)
+			skippedUsers, err = c.selectSkippedUsers(view, request.SkippedUsers, response.UnjoinedUsers)
 			return err
 		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if request.AfterRevokedCommit && revoked != nil && len(response.UnjoinedUsers) == 0 {
+		body := &grouppb.Command_FinishRepair{FinishRepair: revoked}
+		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+		return response, err
+	}
+	if request.InviteConfirmation && needsConfirmation {
+		response.IsConfirmationInvited = c.inviteConfirmation(epoch, response.UnjoinedUsers)
+	}
+	return response, c.evictSkippedUsers(skippedUsers, head)
+}
+
+// finishNeedlessRepair spares a sender two round trips if no other member depends on the revoked commits, as in a group
+// of two or after a later repair. After an error it returns false, and the sender asks for itself.
+func (c *call) finishNeedlessRepair() (isFinished bool) {
+	response, err := c.listUnjoinedUsers(&korvelv1.LeaseRepairRequest{AfterRevokedCommit: true})
+	return err == nil && len(response.UnjoinedUsers) == 0
+}
+
+// selectSkippedUsers returns the requested users who are in unjoinedUsers. A revocation voids a user's KeyPackages
+// while a sibling may be about to resync, so the seal decides whether that user is evicted.
+func (c *call) selectSkippedUsers(view *group.View, requested, unjoinedUsers []string) (selected []string, _ error) {
+	if len(requested) == 0 || !view.HasLeaf(c.id, c.caller.User) {
+		return nil, nil
+	}
+	row := view.GetGroup(c.id)
+	for _, user := range unjoinedUsers {
+		if !slices.Contains(requested, user) {
+			continue
+		} else if view.HasStaleLeaf(c.id, row, user) {
+			return nil, korvelv1.Errorf(korvelv1.Error_GROUP_SEALED, "user %q of skipped_users has a stale leaf", user)
+		}
+		selected = append(selected, user)
+	}
+	return selected, nil
+}
+
+// evictSkippedUsers spares those of users who join after head, at which they were listed.
+func (c *call) evictSkippedUsers(users []string, head uint64) error {
+	var evictions errgroup.Group
+	evictions.SetLimit(maxConcurrentEvictions)
+	for _, user := range users {
+		evictions.Go(func() error { return (&call{service: c.service, ctx: c.ctx, id: c.id}).evictSkippedUser(user, head) })
+	}
+	return evictions.Wait()
+}
+
+// inviteConfirmation reports whether a connected member has been asked to commit in epoch.
+func (c *call) inviteConfirmation(epoch uint64, unjoinedUsers []string) bool {
+	invitation := &korvelv1.CommitInvitation{Epoch: epoch, IsConfirmation: true}
+	request := &servicepb.MemberPushRequest{
+		Update: &korvelv1.GroupUpdate{GroupId: c.id[:], CommitInvitation: invitation}, ExcludedUsers: []string{c.caller.User},
+	}
+	if len(unjoinedUsers) <= maxNamedConfirmers {
+		request.IncludedUsers = unjoinedUsers
+	}
+	return c.config.PushToOneMember(c.ctx, c.replica.ShardID(), request, 0) != ""
+}
+
+// inferConfirmation sets confirms_epoch for another implementation, which has followed every commit since its join.
+func (c *call) inferConfirmation(request *korvelv1.CommitRequest) error {
+	return c.readSnapshot(func(view *group.View) error {
+		request.ConfirmsEpoch = view.IsJoinConfirmed(c.id, c.caller.User)
+		return nil
 	})
 }

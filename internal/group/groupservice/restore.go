@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
@@ -42,6 +40,7 @@ func (c *handshakeCall) isJoinFromLostHistory() bool {
 // them (P7). It then answers REBUILD_REQUIRED until a commit has done so.
 func (c *call) finishRebuild(restoreSequence uint64) error {
 	var skippedUsers []string
+	var head uint64
 	err := c.readSnapshot(func(view *group.View) error {
 		caller := view.GetMember(c.id, c.caller.User)
 		if caller.GetState() != korvelv1.Membership_MEMBER {
@@ -49,16 +48,11 @@ func (c *call) finishRebuild(restoreSequence uint64) error {
 		}
 		isPending := view.GetGroup(c.id).GetRebuild().GetRestoreSequence() == restoreSequence
 		if isPending && group.HasJoinedAfter(caller, restoreSequence) {
-			skippedUsers = view.ListSkippedUsers(c.id, restoreSequence)
+			skippedUsers, head = view.ListSkippedUsers(c.id, restoreSequence), view.GetPosition(c.id).Head
 		}
 		return nil
 	})
-	var evictions errgroup.Group
-	evictions.SetLimit(maxConcurrentEvictions)
-	for _, user := range skippedUsers {
-		evictions.Go(func() error { return (&call{service: c.service, ctx: c.ctx, id: c.id}).evictSkippedUser(user) })
-	}
-	if err := cmp.Or(err, evictions.Wait()); err != nil {
+	if err := cmp.Or(err, c.evictSkippedUsers(skippedUsers, head)); err != nil {
 		return err
 	}
 	body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
@@ -68,12 +62,11 @@ func (c *call) finishRebuild(restoreSequence uint64) error {
 
 // evictSkippedUser first stores the devices of user, who may have had no revocation, as the recipients of
 // deposits. It reads the revocation count before the devices, so the seal of any later revocation replaces them.
-func (c *call) evictSkippedUser(user string) error {
-	var leafCount uint64
+func (c *call) evictSkippedUser(user string, head uint64) error {
 	seal, isProposed := &servicepb.SealRequest{User: user, GroupIds: [][]byte{c.id[:]}}, false
 	err := c.readSnapshot(func(view *group.View) error {
-		leafCount, isProposed = view.GetMember(c.id, user).GetRevocationCount(), view.GetRemoval(c.id, user) != nil
-		seal.RevocationCount = max(leafCount, view.GetMinimum(user).GetRevocationCount())
+		isProposed = view.GetRemoval(c.id, user) != nil
+		seal.RevocationCount = max(view.GetMember(c.id, user).GetRevocationCount(), view.GetMinimum(user).GetRevocationCount())
 		return nil
 	})
 	if err != nil || isProposed {
@@ -91,7 +84,19 @@ func (c *call) evictSkippedUser(user string) error {
 	if _, err := c.sealGroups(c.ctx, seal); err != nil {
 		return err
 	}
-	return c.evictLeaf(&servicepb.EvictRequest{User: user, MayRejoin: true, RevocationCount: leafCount + 1})
+	return c.evictUnlessJoined(user, head)
+}
+
+// evictUnlessJoined proposes an eviction that any join of user after sequence cancels.
+func (c *call) evictUnlessJoined(user string, sequence uint64) error {
+	_, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	member, removal, err := c.readRemoval(user)
+	if err != nil || member.GetState() != korvelv1.Membership_MEMBER || group.HasJoinedAfter(member, sequence) {
+		return err
+	}
+	removal.AwaitsJoin = true
+	return c.proposeRemoval(removal, nil)
 }
 
 // listRemainingUsers returns the users of seenRemovals whose membership is the one that the removal had ended.
@@ -107,7 +112,7 @@ func (c *call) listRemainingUsers(seenRemovals map[string]uint64) (*korvelv1.Lea
 		}
 		for user, sequence := range seenRemovals {
 			member, err := view.GetEntitledMember(c.id, user)
-			if err == nil && member.Spans[len(member.Spans)-1].FirstSequence <= sequence {
+			if err == nil && !member.IsReinstated && member.Spans[len(member.Spans)-1].FirstSequence <= sequence {
 				response.RemovedUsers = append(response.RemovedUsers, user)
 			}
 		}

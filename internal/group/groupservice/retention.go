@@ -10,9 +10,9 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-// getClockInterval returns the period at which a leader advances the shard's clock.
+// getClockInterval returns the period at which a leader advances the shard's clock, which counts whole seconds.
 func (c *Config) getClockInterval() time.Duration {
-	return max(min(c.Retention/100, c.SegmentAge/5, time.Minute), time.Second)
+	return max(min(c.Retention/100, c.SegmentAge/5, time.Minute).Truncate(time.Second), time.Second)
 }
 
 func convertToClock(duration time.Duration) uint32 {

@@ -16,8 +16,10 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-func (a *fakeAccounts) expediteRefreshes(_ context.Context, request *servicepb.ExpediteRequest) (*servicepb.ExpediteResponse, error) {
-	a.inquiryCount.Add(1)
+func (a *fakeAccounts) expediteRefreshes(
+	_ context.Context, request *servicepb.ExpediteRequest,
+) (*servicepb.ExpediteResponse, error) {
+	a.pollCount.Add(1)
 	return &servicepb.ExpediteResponse{Verdicts: slices.Repeat([]servicepb.ExpediteResponse_Verdict{a.verdict}, len(request.Users))}, nil
 }
 
@@ -128,25 +130,25 @@ func TestSealEndsOnlyWhenEveryLeafMeetsItsMinimum(t *testing.T) {
 	})
 }
 
-func TestSenderAndCommitterWaitForAWorkingSibling(t *testing.T) {
+func TestSenderWaitsForAWorkingSibling(t *testing.T) {
 	runWithGroup(t, 3, func(f *fixture) {
-		sender, committer, owner := f.members[0], f.members[1], f.members[2]
+		sender, owner := f.members[0], f.members[2]
 		f.accounts.verdict = servicepb.ExpediteResponse_REFRESHING
 		f.sealMember(owner, 1)
 		f.requireSendResult(sender, korvelv1.Error_GROUP_SEALED)
 		synctest.Wait()
-		if f.accounts.inquiryCount.Load() != 1 {
+		if f.accounts.pollCount.Load() != 1 {
 			f.Fatal("the refusal did not reach the account")
 		}
 		unseal := f.startRequest(sender, &korvelv1.AwaitUnsealRequest{AfterSequence: sender.Cursor})
-		commit := f.startRequest(committer, committer.BuildCommit(nil))
 		time.Sleep(100 * time.Millisecond)
 
 		owner.IssueCredential(1)
 		f.requireSuccess(owner, owner.BuildCommit(nil))
 		refreshTime, response := time.Now(), (<-unseal).GetUnseal()
-		if response.Sealed || (<-commit).GetCommit().GetConflict() == nil || time.Since(refreshTime) > 0 {
-			f.Fatalf("%v after the refresh the sender got %v, expected both requests to end at once", time.Since(refreshTime), response)
+		if response.Sealed || time.Since(refreshTime) > 0 {
+			f.Fatalf("%v after the refresh the sender got %v, expected the request to end at once",
+				time.Since(refreshTime), response)
 		}
 		sender.ProcessRecords(response.Missed.Records)
 		f.requireSuccess(sender, sender.BuildMessage("text"))

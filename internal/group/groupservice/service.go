@@ -16,6 +16,7 @@ import (
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/iolock"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -25,8 +26,11 @@ import (
 
 // The values of the Config fields that are zero.
 const (
-	DefaultRetention  = 30 * 24 * time.Hour
-	DefaultCacheBytes = 512 << 20
+	DefaultRetention = 30 * 24 * time.Hour
+	// After a restart the gateways ask for every group once for each member. A cache that lacks most groups then
+	// makes the leader read them as often. See journal/recovery.md.
+	defaultCacheBytesPerCore = 256 << 20
+	DefaultMaxSealWait       = 15 * time.Second
 )
 
 // maxTreeCacheBytes keeps garbage collections short: decoded trees have most of the heap's pointers.
@@ -41,13 +45,20 @@ type Config struct {
 	Publish func(shard.ID, []*servicepb.GroupEvent)
 	// PushToOneMember pushes an update to one connected device, and returns its user. The default, "", means
 	// that there is none.
-	PushToOneMember func(context.Context, shard.ID, *servicepb.MemberPushRequest) (user string)
+	PushToOneMember func(context.Context, shard.ID, *servicepb.MemberPushRequest, time.Duration) (user string)
 	// ExpectRefreshes, if set, is called on the leader before it seals groupCount groups.
 	ExpectRefreshes func(groupCount int)
 	// Retention is the minimum time for which a record is kept.
 	Retention time.Duration
 	// SegmentAge is the minimum age at which a record moves from the replicated state to a segment.
 	SegmentAge time.Duration
+	// MaxSealWait bounds the total time for which seals block one message.
+	MaxSealWait time.Duration
+	// MaxRepairedMembers, if positive, is the largest group that is repaired for unverified revoked commits. A repair
+	// sends bytes that grow with the square of the size, about 2 GB with 1,000 members. The limit is off by default,
+	// because above it an offline member whom a thief has desynchronized loses messages until it returns (P7). Set it
+	// if the links cannot carry the repairs of large groups. See journal/group-repair.md.
+	MaxRepairedMembers int
 	// CacheBytes bounds the node's caches: a quarter, up to maxTreeCacheBytes, for ratchet trees,
 	// and the rest for log heads and members.
 	CacheBytes int
@@ -58,21 +69,23 @@ func (c *Config) getTreeCacheBytes() int { return min(c.CacheBytes/4, maxTreeCac
 
 // node is the state that the group shards of one node share.
 type node struct {
-	config        Config
-	admitter      *group.Admitter
-	epochs        *epochCache
-	recipients    *group.RecipientCache
-	depositLeases depositLeases
+	config         Config
+	admitter       *group.Admitter
+	epochs         *epochCache
+	recipients     *group.RecipientCache
+	depositLeases  depositLeases
+	depositWaiters depositWaiters
 	// replicaCount includes stopped replicas until their memory is collected.
 	replicaCount *atomic.Int64
 	// archiveMutex limits the writing of segments to one core.
-	archiveMutex sync.Mutex
+	archiveMutex iolock.Mutex
 	// Refreshes have their own workers, so that they never queue behind other work. So do those for which
 	// other users wait, which would otherwise queue behind the first attempts in thousands of groups.
 	awaitedWorkers, refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers *workerPool
 	// fetchWorkers also bounds the memory of responses.
-	fetchWorkers *workerPool
-	fillBudget   fillBudget
+	fetchWorkers   *workerPool
+	fillBudget     fillBudget
+	invitationLoad group.InvitationLoad
 }
 
 type service struct {
@@ -85,19 +98,22 @@ type service struct {
 	fillQueue    fillQueue
 	// leadershipStart is nil on a follower.
 	leadershipStart atomic.Pointer[time.Time]
-	events          group.EventBuffer
+	// cacheScanEnd is closed when the latest scan of prepareCacheScan has ended.
+	cacheScanEnd atomic.Pointer[chan struct{}]
+	events       group.EventBuffer
 }
 
 // NewFactory returns the factory of one node's group shards.
 func NewFactory(config Config) shard.ServiceFactory {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	config.SegmentAge = cmp.Or(config.SegmentAge, DefaultSegmentAge)
-	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	config.MaxSealWait = cmp.Or(config.MaxSealWait, DefaultMaxSealWait)
+	coreCount := runtime.GOMAXPROCS(0)
+	config.CacheBytes = cmp.Or(config.CacheBytes, max(coreCount, 2)*defaultCacheBytesPerCore)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.PushToOneMember == nil {
-		config.PushToOneMember = func(context.Context, shard.ID, *servicepb.MemberPushRequest) string { return "" }
+		config.PushToOneMember = func(context.Context, shard.ID, *servicepb.MemberPushRequest, time.Duration) string { return "" }
 	}
-	coreCount := runtime.GOMAXPROCS(0)
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
@@ -137,12 +153,16 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.ResolveJoins.ServeInGoroutine(request, s.resolveJoins)
 	case servicepb.MethodSeal:
 		servicepb.Seal.ServeInGoroutine(request, s.sealGroups)
+	case servicepb.MethodOffer:
+		servicepb.Offer.ServeInGoroutine(request, s.acceptOffer)
 	case servicepb.MethodRestore:
 		servicepb.Restore.ServeInGoroutine(request, s.executeRestoreStep)
 	case servicepb.CountChanges.Method:
-		servicepb.CountChanges.ServeInGoroutine(request, newChangeLogHandler(s, (*group.View).CountChanges))
+		servicepb.CountChanges.ServeInGoroutine(request, newScanHandler(s, (*group.View).CountChanges))
 	case servicepb.ListChanges.Method:
-		servicepb.ListChanges.ServeInGoroutine(request, newChangeLogHandler(s, (*group.View).ListChanges))
+		servicepb.ListChanges.ServeInGoroutine(request, newScanHandler(s, (*group.View).ListChanges))
+	case servicepb.FindSentMessages.Method:
+		servicepb.FindSentMessages.ServeInGoroutine(request, newScanHandler(s, (*group.View).FindSentMessages))
 	case servicepb.UndoChanges.Method:
 		servicepb.UndoChanges.ServeInGoroutine(request, s.undoChanges)
 	case servicepb.MethodEvict:
@@ -155,6 +175,7 @@ func (s *service) HandleRequest(request shard.Request) {
 // ObserveApplied implements shard.Service.
 func (s *service) ObserveApplied(results []any) {
 	defer s.events.Reset()
+	s.scanBeforeLeadership()
 	for _, untyped := range results {
 		result := untyped.(*group.Result)
 		s.events.AddResult(result)
@@ -172,6 +193,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	s.leadershipStart.Store(new(time.Now()))
 	defer s.leadershipStart.Store(nil)
 	var tasks sync.WaitGroup
+	tasks.Go(s.prepareCacheScan(ctx))
 	tasks.Go(func() { s.runRetention(ctx) })
 	tasks.Go(func() { s.runArchiver(ctx) })
 	tasks.Go(func() { s.runTreeFill(ctx) })
@@ -220,22 +242,14 @@ func (s *service) serveDevice(request shard.Request) {
 			return
 		}
 		go func() {
-			if input.Request.GetProposeUpdate() == nil { // In a recall, tens of thousands of those wait at once.
-				growStack(0)
-			}
+			shard.GrowStack(0)
 			response, err := c.dispatchRequest(input.Request)
+			if response.GetCommit() != nil {
+				response.HistoryReceipt = ledger.GetReceipt(s.replica)
+			}
 			reply.sendResponse(s.confirmRefusal(ctx, response, err))
 		}()
 	}
-}
-
-// growStack allocates at once the stack that a request needs. Doubling it several times in the
-// middle of storage calls copies many frames.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [10 << 10]byte
-	return frame[index]
 }
 
 func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -252,6 +266,8 @@ func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, e
 		return &korvelv1.Response{}, c.leaveGroup()
 	case *korvelv1.Request_CancelRejoin:
 		return &korvelv1.Response{}, c.cancelRejoin(body.CancelRejoin)
+	case *korvelv1.Request_ReportVerifiedEpochs:
+		return &korvelv1.Response{}, c.reportVerifiedEpochs(body.ReportVerifiedEpochs)
 	}
 	return c.serveRead(request)
 }

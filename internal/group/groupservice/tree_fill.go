@@ -58,7 +58,7 @@ type fillQueue struct {
 // queueTreeFill follows an accepted commit.
 func (c *handshakeCall) queueTreeFill() {
 	memberCount := c.admission.Next.Public.Tree().MemberCount()
-	if c.isInvited && !c.carriesRefresh {
+	if c.isInvited && !c.isUrgent() {
 		byteCount := c.handshake.EstimatePushBytes(memberCount)
 		c.fillBudget.pauseFor(time.Duration(byteCount) * (time.Second / fillBytesPerSecond))
 	} else if !c.handshake.SuggestsBlankTree(memberCount) {
@@ -120,7 +120,7 @@ func (c *call) inviteTreeFill() error {
 	users, err := epoch.ListFillCandidates()
 	if len(users) > 0 {
 		update := &korvelv1.GroupUpdate{GroupId: c.id[:], CommitInvitation: &korvelv1.CommitInvitation{Epoch: number}}
-		c.config.PushToOneMember(c.ctx, c.replica.ShardID(), &servicepb.MemberPushRequest{Update: update, IncludedUsers: users})
+		c.config.PushToOneMember(c.ctx, c.replica.ShardID(), &servicepb.MemberPushRequest{Update: update, IncludedUsers: users}, 0)
 	}
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/group/grouptest"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 var fillMemberCount = flag.Int("fill-members", 128, "size of the group whose tree is filled")
@@ -36,17 +35,15 @@ func (f *fixture) acceptFillInvitations() (commitCount int, duration time.Durati
 	return commitCount, duration
 }
 
-// recallMembers refreshes the leaves of owners in one commit.
+// recallMembers replaces the leaves of owners in two commits.
 func (f *fixture) recallMembers(owners []*grouptest.Member) {
-	f.syncMembers(owners...)
 	for _, owner := range owners {
-		f.sealMember(owner, 1)
+		f.startReplacement(owner)
 	}
-	var replies []<-chan *korvelv1.Response
-	for _, owner := range owners {
-		replies = append(replies, f.startContendedRefresh(owner))
+	for range 2 {
+		invited := f.gateway.takeInvitations()[0]
+		f.requireSuccess(invited.member, f.buildInvitedCommit(invited))
 	}
-	f.commitCollection(owners[0], replies)
 }
 
 func TestInvitedCommitsFillABlankTreeAndRefillItAfterARecall(t *testing.T) {
@@ -87,7 +84,7 @@ func TestTreeFillYieldsToARevocation(t *testing.T) {
 	})
 }
 
-func TestDelegatedRefreshesDoNotBlankTheTree(t *testing.T) {
+func TestReplacementsDoNotBlankTheTree(t *testing.T) {
 	const memberCount = 128
 	runWithGroup(t, memberCount, func(f *fixture) {
 		for index := 3; index < memberCount; index += 16 {
@@ -98,13 +95,13 @@ func TestDelegatedRefreshesDoNotBlankTheTree(t *testing.T) {
 		f.gateway.connectMembers(f.members...)
 		for index := 20; index < memberCount; index += 30 {
 			f.syncMembers(f.members[index])
-			f.startDelegation(f.members[index])
+			f.startReplacement(f.members[index])
 			for _, invited := range f.gateway.takeInvitations() {
 				f.requireSuccess(invited.member, f.buildInvitedCommit(invited))
 			}
 		}
 		finalBytes := f.measureMeanCommit()
-		f.Logf("4 delegated refreshes changed the mean commit from %d to %d bytes", initialBytes, finalBytes)
+		f.Logf("4 Replacements changed the mean commit from %d to %d bytes", initialBytes, finalBytes)
 		if finalBytes > initialBytes {
 			f.Fatal("expected no growth")
 		}

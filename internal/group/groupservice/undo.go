@@ -9,18 +9,15 @@ import (
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func (c *call) buildActor() *servicepb.Actor {
 	return &servicepb.Actor{User: c.caller.User, DeviceKey: c.caller.DeviceKey, UnixMs: time.Now().UnixMilli()}
 }
 
-// newChangeLogHandler serves a linearizable read of the change log.
-func newChangeLogHandler[Out any](
-	s *service, read func(*group.View, *servicepb.ChangeQuery) *Out,
-) func(context.Context, *servicepb.ChangeQuery) (*Out, error) {
-	return func(ctx context.Context, query *servicepb.ChangeQuery) (output *Out, err error) {
+// newScanHandler serves a linearizable read of many rows.
+func newScanHandler[In, Out any](s *service, read func(*group.View, *In) *Out) func(context.Context, *In) (*Out, error) {
+	return func(ctx context.Context, query *In) (output *Out, err error) {
 		if err := s.replica.ReadBarrier(ctx); err != nil {
 			return nil, err
 		}
@@ -32,9 +29,7 @@ func newChangeLogHandler[Out any](
 }
 
 // undoChanges holds the group's lock from the trace to the expulsion, so no added user commits in between.
-func (s *service) undoChanges(
-	ctx context.Context, query *servicepb.ChangeQuery,
-) (*korvelv1.UndoMembershipChangesResponse, error) {
+func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery) (*servicepb.UndoResult, error) {
 	id, err := group.ParseID(slices.Concat(query.Undo.GetGroupIds()...)) // The account sends one group at a time.
 	if err != nil {
 		return nil, err
@@ -44,27 +39,53 @@ func (s *service) undoChanges(
 	}
 	_, unlock := s.coordinators.lockGroup(id)
 	defer unlock()
-	var users []string
-	err = s.readSnapshot(func(view *group.View) error { users = view.ListUndoableUsers(id, query); return nil })
+	c, response := &call{service: s, ctx: ctx, id: id}, &servicepb.UndoResult{}
+	response.RemovedUsers, err = c.undoAdditions(query)
+	if err == nil {
+		response.ReinstatedUsers, err = c.undoRemovals(query)
+	}
+	return response, err
+}
+
+func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ error) {
+	err := c.readSnapshot(func(view *group.View) error { users = view.ListUsersToExpel(c.id, query); return nil })
+	if err != nil {
+		return nil, err
+	} else if len(users) == 0 { // An earlier copy of the request may not have reached the ledger yet (P9).
+		return nil, ledger.WaitForReplication(c.ctx, c.replica)
+	}
+	_, epoch, err := c.loadMembership(users[0])
 	if err != nil {
 		return nil, err
 	}
-	response := &korvelv1.UndoMembershipChangesResponse{RemovedUserCount: uint32(len(users))}
-	if len(users) == 0 { // An earlier copy of the request may not have reached the ledger yet (P9).
-		return response, ledger.WaitForReplication(ctx, s.replica)
-	}
-	return response, (&call{service: s, ctx: ctx, id: id}).expelUsers(users)
-}
-
-func (c *call) expelUsers(users []string) error {
-	_, epoch, err := c.loadMembership(users[0])
-	if err != nil {
-		return err
-	}
 	command, err := c.admitter.BuildExpulsion(epoch, users)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_Expel{Expel: command}})
-	return err
+	return users, err
+}
+
+func (c *call) undoRemovals(query *servicepb.ChangeQuery) (users []string, _ error) {
+	var leftovers []*grouppb.Removal
+	var epochNumber uint64
+	err := c.readSnapshot(func(view *group.View) error {
+		users = view.ListUsersToReinstate(c.id, query)
+		leftovers, epochNumber = view.ListLeftoverLeaves(c.id), view.GetGroup(c.id).GetEpoch()
+		return nil
+	})
+	if err != nil || len(users) == 0 {
+		return nil, err
+	}
+	epoch, err := c.loadEpoch(epochNumber)
+	if err != nil {
+		return nil, err
+	}
+	command, err := c.admitter.BuildReinstatement(epoch, users, leftovers)
+	if err != nil {
+		return nil, err
+	}
+	body := &grouppb.Command_Reinstate{Reinstate: command}
+	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	return users, err
 }

@@ -53,8 +53,8 @@ func (f *fixture) requireUndo(query *servicepb.ChangeQuery, expectedCount uint32
 		}
 	}
 	reply := grouptest.Must(servicepb.UndoChanges.Call(f.Context(), f.cluster.Router(1), groupShard, query))
-	if reply.RemovedUserCount != expectedCount {
-		f.Fatalf("the undo removed %d users, expected %d", reply.RemovedUserCount, expectedCount)
+	if len(reply.RemovedUsers) != int(expectedCount) {
+		f.Fatalf("the undo removed %q, expected %d users", reply.RemovedUsers, expectedCount)
 	}
 }
 
@@ -97,9 +97,9 @@ func TestUndoFollowsAdditionsThroughRemovedUsers(t *testing.T) {
 		f.requireUndo(query, 1, "second", "third")
 		removal := "third REMOVED " + f.members[0].User
 		common := []string{"accomplice ADDED second SUPERSEDED", "second ADDED third UNDONE", "third REMOVED second SUPERSEDED"}
-		f.requireChanges(query, append(common, " ADDED accomplice UNDOABLE", removal+" NEEDS_ADD")...)
+		f.requireChanges(query, append(common, " ADDED accomplice UNDOABLE", removal+" UNDOABLE")...)
 		f.requireUndo(query, 1)
-		f.requireChanges(query, append(common, " ADDED accomplice UNDONE", removal+" GROUP_EMPTY")...)
+		f.requireChanges(query, append(common, " ADDED accomplice UNDONE", removal+" UNDONE")...)
 	})
 }
 
@@ -171,7 +171,8 @@ func TestOnlyAgeDeletesAChange(t *testing.T) {
 		page := f.listChanges(query)
 		query.Cursor = servicepb.BuildChangeCursor(page[len(page)-1])
 		if rest := f.listChanges(query); int(count) != len(adds)+1 || len(page) != len(adds) || len(rest) != 1 {
-			f.Fatalf("the count is %d and the pages have %d and %d changes, expected %d in all", count, len(page), len(rest), len(adds)+1)
+			f.Fatalf("the count is %d and the pages have %d and %d changes, expected %d in all",
+				count, len(page), len(rest), len(adds)+1)
 		}
 		query.Cursor = nil
 		f.requireUndo(query, count)

@@ -62,7 +62,7 @@ func (p *workerPool) submitTask(deadline traffic.Deadline, run func(refusal erro
 }
 
 func (p *workerPool) runWorker() {
-	growStack(0)
+	shard.GrowStack(0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.tasks) > 0 {

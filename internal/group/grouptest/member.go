@@ -3,14 +3,17 @@
 package grouptest
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/pendingchange"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // Must returns value, or panics if err is not nil.
@@ -90,6 +93,32 @@ func (m *Member) BuildAdd() *mls.Proposal {
 	return mls.NewAddProposal(Must(m.keyPackage, err))
 }
 
+// BuildReplacement returns a Replacement with the member's latest credential and no endorsement.
+func (m *Member) BuildReplacement() *korvelv1.Replacement {
+	var err error
+	options := mls.KeyPackageOptions{
+		Leaf: m.Leaf, Extensions: mls.Extensions{}.WithComponent(virtualclient.ReplacementComponent, nil),
+	}
+	m.keyPackage, m.joinSecrets, err = mls.NewKeyPackage(ciphersuite.Default(), options)
+	return &korvelv1.Replacement{KeyPackage: Must(m.keyPackage, err).Marshal()}
+}
+
+// BuildReplacingCommit stages a commit of the other users' replacements. It checks none of them.
+func (m *Member) BuildReplacingCommit(replacements []*korvelv1.Replacement) *korvelv1.CommitRequest {
+	var proposals []*mls.Proposal
+	for _, replacement := range replacements {
+		keyPackage := Must(mls.ParseKeyPackage(replacement.KeyPackage))
+		user := pendingchange.ReadUser(keyPackage.Leaf)
+		_ = m.Group.Tree().VisitLeaves(func(index mls.LeafIndex, leaf *mls.LeafNode) error { // The tree is in memory.
+			if user != m.User && pendingchange.ReadUser(leaf) == user {
+				proposals = append(proposals, mls.NewRemoveProposal(index), mls.NewAddProposal(keyPackage))
+			}
+			return nil
+		})
+	}
+	return m.BuildCommit(nil, proposals...)
+}
+
 // BuildRemove returns a proposal that removes the member.
 func (m *Member) BuildRemove() *mls.Proposal { return mls.NewRemoveProposal(m.Group.OwnIndex()) }
 
@@ -106,6 +135,12 @@ func (m *Member) BuildCommit(references []*mls.Message, proposals ...*mls.Propos
 	return m.stageCommit(Must(m.Group.Commit(mls.CommitOptions{Proposals: proposals, References: references, Leaf: m.Leaf})))
 }
 
+// BuildCarryingCommit is BuildCommit with authenticatedData.
+func (m *Member) BuildCarryingCommit(authenticatedData []byte, proposals ...*mls.Proposal) *korvelv1.CommitRequest {
+	options := mls.CommitOptions{Proposals: proposals, AuthenticatedData: authenticatedData, Leaf: m.Leaf}
+	return m.stageCommit(Must(m.Group.Commit(options)))
+}
+
 // BuildExternalCommit stages an external commit.
 func (m *Member) BuildExternalCommit(state *korvelv1.GetGroupInfoResponse, proposals ...*mls.Proposal) *korvelv1.CommitRequest {
 	info, parseTree := Must(mls.ParseGroupInfo(state.GroupInfo)), mls.ParseTree
@@ -118,7 +153,9 @@ func (m *Member) BuildExternalCommit(state *korvelv1.GetGroupInfoResponse, propo
 }
 
 func (m *Member) stageCommit(result *mls.CommitResult) *korvelv1.CommitRequest {
-	request := &korvelv1.CommitRequest{Commit: result.Message.Marshal(), CompactGroupInfo: result.GroupInfo.MarshalCompact(), AfterSequence: m.Cursor}
+	request := &korvelv1.CommitRequest{
+		Commit: result.Message.Marshal(), CompactGroupInfo: result.GroupInfo.MarshalCompact(), AfterSequence: m.Cursor,
+	}
 	if result.Welcome != nil {
 		request.Welcome = (&mls.Message{Welcome: result.Welcome}).Marshal()
 	}
@@ -128,15 +165,7 @@ func (m *Member) stageCommit(result *mls.CommitResult) *korvelv1.CommitRequest {
 
 // BuildUpdate returns an Update proposal.
 func (m *Member) BuildUpdate() *korvelv1.ProposeUpdateRequest {
-	return m.stageUpdate(Must(m.Group.ProposeUpdate(m.Leaf, mls.ProposalOptions{})))
-}
-
-// BuildUpdateAhead returns an Update proposal for a later epoch.
-func (m *Member) BuildUpdateAhead(context *mls.GroupContext) *korvelv1.ProposeUpdateRequest {
-	return m.stageUpdate(Must(m.Group.ProposeUpdateAhead(context, m.Leaf)))
-}
-
-func (m *Member) stageUpdate(result *mls.ProposalResult) *korvelv1.ProposeUpdateRequest {
+	result := Must(m.Group.ProposeUpdate(m.Leaf, mls.ProposalOptions{}))
 	m.updateSecrets[string(result.Secrets.EncryptionKey.Public)] = result.Secrets
 	return &korvelv1.ProposeUpdateRequest{Proposal: result.Message.Marshal(), AfterSequence: m.Cursor}
 }
@@ -174,9 +203,26 @@ func (m *Member) processCommit(record *korvelv1.Record) *mls.Group {
 	options := mls.ProcessOptions{Proposals: m.Proposals, OwnLeafSecrets: func(leaf *mls.LeafNode, _ bool) (*mls.LeafSecrets, error) {
 		return m.updateSecrets[string(leaf.EncryptionKey)], nil
 	}}
+	options.Readmit = func(summary *mls.CommitSummary) (*mls.Readmission, error) {
+		return m.readmit(summary, record.Welcome), nil
+	}
 	for _, proposal := range record.Proposals {
 		options.Proposals = append(options.Proposals, Must(mls.ParseMessage(proposal)))
 	}
 	next, _, err := m.Group.ProcessCommit(Must(mls.ParseMessage(record.Body)), options)
 	return Must(next, err)
+}
+
+// readmit returns nil unless the commit adds the member's last KeyPackage, and its record has the Welcome.
+func (m *Member) readmit(summary *mls.CommitSummary, welcome []byte) *mls.Readmission {
+	for _, added := range summary.Added {
+		if len(welcome) > 0 && m.keyPackage != nil && bytes.Equal(added.New.EncryptionKey, m.keyPackage.Leaf.EncryptionKey) {
+			initKey := mls.KeyPair{Private: m.joinSecrets.InitKey}
+			return &mls.Readmission{
+				Welcome: Must(mls.OpenWelcome(Must(mls.ParseMessage(welcome)).Welcome, m.keyPackage.Ref(), initKey, nil)), Added: added,
+				EncryptionKey: mls.KeyPair{Private: m.joinSecrets.EncryptionKey}, SignatureKey: mls.KeyPair{Private: m.joinSecrets.SignatureKey},
+			}
+		}
+	}
+	return nil
 }

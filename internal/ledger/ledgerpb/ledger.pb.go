@@ -11,6 +11,7 @@ package ledgerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	v1 "korvel.example/korvel/proto/korvel/v1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -115,8 +116,15 @@ type State struct {
 	IsReplicated bool `protobuf:"varint,4,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
 	// Set from an Advance with follows_loss until the fence is lifted.
 	HasLostEntries bool `protobuf:"varint,5,opt,name=has_lost_entries,json=hasLostEntries,proto3" json:"has_lost_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in korvel.v1.HistoryReceipt. Both are zero until the first Tick with a nonce.
+	OriginUnixMs int64  `protobuf:"varint,6,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
+	HistoryHash  uint64 `protobuf:"fixed64,7,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
+	// The highest position of a receipt that has fenced the shard.
+	LostPosition uint64 `protobuf:"varint,8,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"`
+	// The latest resumes that took the nodes' ledgers as complete, since the latest that did not. Oldest first.
+	VerifiedResumes []*VerifiedResume `protobuf:"bytes,9,rep,name=verified_resumes,json=verifiedResumes,proto3" json:"verified_resumes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -184,21 +192,116 @@ func (x *State) GetHasLostEntries() bool {
 	return false
 }
 
+func (x *State) GetOriginUnixMs() int64 {
+	if x != nil {
+		return x.OriginUnixMs
+	}
+	return 0
+}
+
+func (x *State) GetHistoryHash() uint64 {
+	if x != nil {
+		return x.HistoryHash
+	}
+	return 0
+}
+
+func (x *State) GetLostPosition() uint64 {
+	if x != nil {
+		return x.LostPosition
+	}
+	return 0
+}
+
+func (x *State) GetVerifiedResumes() []*VerifiedResume {
+	if x != nil {
+		return x.VerifiedResumes
+	}
+	return nil
+}
+
+// VerifiedResume says that no receipt has a position between ledger_position and the start of incarnation.
+type VerifiedResume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of the restored data after the replay, and of the newest copy.
+	DataPosition   uint64 `protobuf:"varint,1,opt,name=data_position,json=dataPosition,proto3" json:"data_position,omitempty"`
+	LedgerPosition uint64 `protobuf:"varint,2,opt,name=ledger_position,json=ledgerPosition,proto3" json:"ledger_position,omitempty"`
+	Incarnation    uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *VerifiedResume) Reset() {
+	*x = VerifiedResume{}
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedResume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedResume) ProtoMessage() {}
+
+func (x *VerifiedResume) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedResume.ProtoReflect.Descriptor instead.
+func (*VerifiedResume) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VerifiedResume) GetDataPosition() uint64 {
+	if x != nil {
+		return x.DataPosition
+	}
+	return 0
+}
+
+func (x *VerifiedResume) GetLedgerPosition() uint64 {
+	if x != nil {
+		return x.LedgerPosition
+	}
+	return 0
+}
+
+func (x *VerifiedResume) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Head describes one node's copy of one shard's ledger.
 type Head struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The copy has every entry up to position, and the shard then had these voters.
-	Position      uint64   `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	VoterNodeIds  []uint64 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
-	LastIndex     uint64   `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Position     uint64   `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	VoterNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	LastIndex    uint64   `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Those of the State at position.
+	OriginUnixMs int64  `protobuf:"varint,5,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
+	HistoryHash  uint64 `protobuf:"fixed64,6,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
+	// When the copy was last known to be current. It is only shown to the operator.
+	CurrentUnixMs int64 `protobuf:"varint,7,opt,name=current_unix_ms,json=currentUnixMs,proto3" json:"current_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +313,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +326,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetNodeId() uint64 {
@@ -254,6 +357,27 @@ func (x *Head) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *Head) GetOriginUnixMs() int64 {
+	if x != nil {
+		return x.OriginUnixMs
+	}
+	return 0
+}
+
+func (x *Head) GetHistoryHash() uint64 {
+	if x != nil {
+		return x.HistoryHash
+	}
+	return 0
+}
+
+func (x *Head) GetCurrentUnixMs() int64 {
+	if x != nil {
+		return x.CurrentUnixMs
+	}
+	return 0
+}
+
 // AppendRequest extends a copy. The reply is the copy's Head.
 type AppendRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -271,7 +395,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +407,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +420,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendRequest) GetShardId() uint32 {
@@ -339,14 +463,16 @@ type ReadRequest struct {
 	ShardId    uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	AfterIndex uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	// Delays the response until there is an entry after after_index, for at most a few seconds.
-	IsLongPoll    bool `protobuf:"varint,3,opt,name=is_long_poll,json=isLongPoll,proto3" json:"is_long_poll,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLongPoll bool `protobuf:"varint,3,opt,name=is_long_poll,json=isLongPoll,proto3" json:"is_long_poll,omitempty"`
+	// The caller has just brought a copy outside the cluster up to date, for all shards.
+	ReportsCurrentCopy bool `protobuf:"varint,4,opt,name=reports_current_copy,json=reportsCurrentCopy,proto3" json:"reports_current_copy,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +484,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +497,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRequest) GetShardId() uint32 {
@@ -395,6 +521,13 @@ func (x *ReadRequest) GetIsLongPoll() bool {
 	return false
 }
 
+func (x *ReadRequest) GetReportsCurrentCopy() bool {
+	if x != nil {
+		return x.ReportsCurrentCopy
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Head  *Head                  `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -406,7 +539,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +551,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +564,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadResponse) GetHead() *Head {
@@ -458,14 +591,17 @@ type Command struct {
 	//	*Command_Replay
 	//	*Command_Advance
 	//	*Command_OpenIncarnation
-	Body          isCommand_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*Command_LostReceipt
+	Body isCommand_Body `protobuf_oneof:"body"`
+	// If not zero, fence has no effect on a shard whose position has reached this one.
+	FenceBeforePosition uint64 `protobuf:"varint,7,opt,name=fence_before_position,json=fenceBeforePosition,proto3" json:"fence_before_position,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +613,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +626,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -545,6 +681,22 @@ func (x *Command) GetOpenIncarnation() uint64 {
 	return 0
 }
 
+func (x *Command) GetLostReceipt() *v1.HistoryReceipt {
+	if x != nil {
+		if x, ok := x.Body.(*Command_LostReceipt); ok {
+			return x.LostReceipt
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFenceBeforePosition() uint64 {
+	if x != nil {
+		return x.FenceBeforePosition
+	}
+	return 0
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -571,6 +723,11 @@ type Command_OpenIncarnation struct {
 	OpenIncarnation uint64 `protobuf:"varint,5,opt,name=open_incarnation,json=openIncarnation,proto3,oneof"`
 }
 
+type Command_LostReceipt struct {
+	// Fences the shard if its history lacks this receipt.
+	LostReceipt *v1.HistoryReceipt `protobuf:"bytes,6,opt,name=lost_receipt,json=lostReceipt,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Body() {}
 
 func (*Command_Fence) isCommand_Body() {}
@@ -581,17 +738,22 @@ func (*Command_Advance) isCommand_Body() {}
 
 func (*Command_OpenIncarnation) isCommand_Body() {}
 
+func (*Command_LostReceipt) isCommand_Body() {}
+
 // Tick raises the position after other commands, so that their loss can be detected.
 type Tick struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsReplicated  bool                   `protobuf:"varint,1,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	IsReplicated bool                   `protobuf:"varint,1,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
+	// Set in a leader's first tick. The nonce is random, so the history differs from any that a rollback has lost.
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	UnixMs        int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +765,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +778,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tick) GetIsReplicated() bool {
@@ -624,6 +786,20 @@ func (x *Tick) GetIsReplicated() bool {
 		return x.IsReplicated
 	}
 	return false
+}
+
+func (x *Tick) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Tick) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // Replay applies the entries that continue the shard's ledger, up to the first that does not.
@@ -636,7 +812,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +824,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +837,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Replay) GetEntries() []*Entry {
@@ -673,16 +849,18 @@ func (x *Replay) GetEntries() []*Entry {
 
 // Advance ends the replay, and moves the position past that of every copy.
 type Advance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	FollowsLoss   bool                   `protobuf:"varint,2,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	FollowsLoss bool                   `protobuf:"varint,2,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	// If a majority of the copies was found and the operator has vouched for none: the position of the newest.
+	VerifiedPosition uint64 `protobuf:"varint,3,opt,name=verified_position,json=verifiedPosition,proto3" json:"verified_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +872,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +885,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Advance) GetIncarnation() uint64 {
@@ -724,6 +902,13 @@ func (x *Advance) GetFollowsLoss() bool {
 	return false
 }
 
+func (x *Advance) GetVerifiedPosition() uint64 {
+	if x != nil {
+		return x.VerifiedPosition
+	}
+	return 0
+}
+
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *State                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -735,7 +920,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +932,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +945,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Status) GetState() *State {
@@ -777,18 +962,64 @@ func (x *Status) GetRollbackCause() string {
 	return ""
 }
 
+// CheckRequest makes a shard fence itself if its history lacks one of receipts. The reply is its Status.
+type CheckRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller has verified them.
+	Receipts      []*v1.HistoryReceipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRequest) Reset() {
+	*x = CheckRequest{}
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRequest) ProtoMessage() {}
+
+func (x *CheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
+func (*CheckRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CheckRequest) GetReceipts() []*v1.HistoryReceipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 var File_internal_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ledger/ledgerpb/ledger.proto\x12\rkorvel.ledger\"\xa0\x01\n" +
+	"%internal/ledger/ledgerpb/ledger.proto\x12\rkorvel.ledger\x1a\x1dproto/korvel/v1/account.proto\"\xa0\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eprevious_index\x18\x02 \x01(\x04R\rpreviousIndex\x12\x1d\n" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
-	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xb0\x01\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xe8\x02\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -796,13 +1027,24 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12#\n" +
 	"\ris_replicated\x18\x04 \x01(\bR\fisReplicated\x12(\n" +
-	"\x10has_lost_entries\x18\x05 \x01(\bR\x0ehasLostEntries\"\x80\x01\n" +
+	"\x10has_lost_entries\x18\x05 \x01(\bR\x0ehasLostEntries\x12$\n" +
+	"\x0eorigin_unix_ms\x18\x06 \x01(\x03R\foriginUnixMs\x12!\n" +
+	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\x12#\n" +
+	"\rlost_position\x18\b \x01(\x04R\flostPosition\x12H\n" +
+	"\x10verified_resumes\x18\t \x03(\v2\x1d.korvel.ledger.VerifiedResumeR\x0fverifiedResumes\"\x80\x01\n" +
+	"\x0eVerifiedResume\x12#\n" +
+	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
+	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xf1\x01\n" +
 	"\x04Head\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
 	"\x0evoter_node_ids\x18\x03 \x03(\x04R\fvoterNodeIds\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\xc5\x01\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12$\n" +
+	"\x0eorigin_unix_ms\x18\x05 \x01(\x03R\foriginUnixMs\x12!\n" +
+	"\fhistory_hash\x18\x06 \x01(\x06R\vhistoryHash\x12&\n" +
+	"\x0fcurrent_unix_ms\x18\a \x01(\x03R\rcurrentUnixMs\"\xc5\x01\n" +
 	"\rAppendRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -810,33 +1052,41 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12'\n" +
 	"\x04head\x18\x04 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"k\n" +
+	"firstIndex\"\x9d\x01\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12 \n" +
 	"\fis_long_poll\x18\x03 \x01(\bR\n" +
-	"isLongPoll\"g\n" +
+	"isLongPoll\x120\n" +
+	"\x14reports_current_copy\x18\x04 \x01(\bR\x12reportsCurrentCopy\"g\n" +
 	"\fReadResponse\x12'\n" +
 	"\x04head\x18\x01 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12.\n" +
-	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\xe6\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\xda\x02\n" +
 	"\aCommand\x12)\n" +
 	"\x04tick\x18\x01 \x01(\v2\x13.korvel.ledger.TickH\x00R\x04tick\x12\x16\n" +
 	"\x05fence\x18\x02 \x01(\tH\x00R\x05fence\x12/\n" +
 	"\x06replay\x18\x03 \x01(\v2\x15.korvel.ledger.ReplayH\x00R\x06replay\x122\n" +
 	"\aadvance\x18\x04 \x01(\v2\x16.korvel.ledger.AdvanceH\x00R\aadvance\x12+\n" +
-	"\x10open_incarnation\x18\x05 \x01(\x04H\x00R\x0fopenIncarnationB\x06\n" +
-	"\x04body\"+\n" +
+	"\x10open_incarnation\x18\x05 \x01(\x04H\x00R\x0fopenIncarnation\x12>\n" +
+	"\flost_receipt\x18\x06 \x01(\v2\x19.korvel.v1.HistoryReceiptH\x00R\vlostReceipt\x122\n" +
+	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePositionB\x06\n" +
+	"\x04body\"Z\n" +
 	"\x04Tick\x12#\n" +
-	"\ris_replicated\x18\x01 \x01(\bR\fisReplicated\"8\n" +
+	"\ris_replicated\x18\x01 \x01(\bR\fisReplicated\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"8\n" +
 	"\x06Replay\x12.\n" +
-	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"N\n" +
+	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"{\n" +
 	"\aAdvance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
-	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\"[\n" +
+	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12+\n" +
+	"\x11verified_position\x18\x03 \x01(\x04R\x10verifiedPosition\"[\n" +
 	"\x06Status\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.korvel.ledger.StateR\x05state\x12%\n" +
-	"\x0erollback_cause\x18\x02 \x01(\tR\rrollbackCauseB0Z.korvel.example/korvel/internal/ledger/ledgerpbb\x06proto3"
+	"\x0erollback_cause\x18\x02 \x01(\tR\rrollbackCause\"E\n" +
+	"\fCheckRequest\x125\n" +
+	"\breceipts\x18\x01 \x03(\v2\x19.korvel.v1.HistoryReceiptR\breceiptsB0Z.korvel.example/korvel/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_internal_ledger_ledgerpb_ledger_proto_rawDescOnce sync.Once
@@ -850,35 +1100,41 @@ func file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
-	(*Entry)(nil),         // 0: korvel.ledger.Entry
-	(*State)(nil),         // 1: korvel.ledger.State
-	(*Head)(nil),          // 2: korvel.ledger.Head
-	(*AppendRequest)(nil), // 3: korvel.ledger.AppendRequest
-	(*ReadRequest)(nil),   // 4: korvel.ledger.ReadRequest
-	(*ReadResponse)(nil),  // 5: korvel.ledger.ReadResponse
-	(*Command)(nil),       // 6: korvel.ledger.Command
-	(*Tick)(nil),          // 7: korvel.ledger.Tick
-	(*Replay)(nil),        // 8: korvel.ledger.Replay
-	(*Advance)(nil),       // 9: korvel.ledger.Advance
-	(*Status)(nil),        // 10: korvel.ledger.Status
+	(*Entry)(nil),             // 0: korvel.ledger.Entry
+	(*State)(nil),             // 1: korvel.ledger.State
+	(*VerifiedResume)(nil),    // 2: korvel.ledger.VerifiedResume
+	(*Head)(nil),              // 3: korvel.ledger.Head
+	(*AppendRequest)(nil),     // 4: korvel.ledger.AppendRequest
+	(*ReadRequest)(nil),       // 5: korvel.ledger.ReadRequest
+	(*ReadResponse)(nil),      // 6: korvel.ledger.ReadResponse
+	(*Command)(nil),           // 7: korvel.ledger.Command
+	(*Tick)(nil),              // 8: korvel.ledger.Tick
+	(*Replay)(nil),            // 9: korvel.ledger.Replay
+	(*Advance)(nil),           // 10: korvel.ledger.Advance
+	(*Status)(nil),            // 11: korvel.ledger.Status
+	(*CheckRequest)(nil),      // 12: korvel.ledger.CheckRequest
+	(*v1.HistoryReceipt)(nil), // 13: korvel.v1.HistoryReceipt
 }
 var file_internal_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	0, // 0: korvel.ledger.AppendRequest.entries:type_name -> korvel.ledger.Entry
-	2, // 1: korvel.ledger.AppendRequest.head:type_name -> korvel.ledger.Head
-	2, // 2: korvel.ledger.ReadResponse.head:type_name -> korvel.ledger.Head
-	0, // 3: korvel.ledger.ReadResponse.entries:type_name -> korvel.ledger.Entry
-	7, // 4: korvel.ledger.Command.tick:type_name -> korvel.ledger.Tick
-	8, // 5: korvel.ledger.Command.replay:type_name -> korvel.ledger.Replay
-	9, // 6: korvel.ledger.Command.advance:type_name -> korvel.ledger.Advance
-	0, // 7: korvel.ledger.Replay.entries:type_name -> korvel.ledger.Entry
-	1, // 8: korvel.ledger.Status.state:type_name -> korvel.ledger.State
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: korvel.ledger.State.verified_resumes:type_name -> korvel.ledger.VerifiedResume
+	0,  // 1: korvel.ledger.AppendRequest.entries:type_name -> korvel.ledger.Entry
+	3,  // 2: korvel.ledger.AppendRequest.head:type_name -> korvel.ledger.Head
+	3,  // 3: korvel.ledger.ReadResponse.head:type_name -> korvel.ledger.Head
+	0,  // 4: korvel.ledger.ReadResponse.entries:type_name -> korvel.ledger.Entry
+	8,  // 5: korvel.ledger.Command.tick:type_name -> korvel.ledger.Tick
+	9,  // 6: korvel.ledger.Command.replay:type_name -> korvel.ledger.Replay
+	10, // 7: korvel.ledger.Command.advance:type_name -> korvel.ledger.Advance
+	13, // 8: korvel.ledger.Command.lost_receipt:type_name -> korvel.v1.HistoryReceipt
+	0,  // 9: korvel.ledger.Replay.entries:type_name -> korvel.ledger.Entry
+	1,  // 10: korvel.ledger.Status.state:type_name -> korvel.ledger.State
+	13, // 11: korvel.ledger.CheckRequest.receipts:type_name -> korvel.v1.HistoryReceipt
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_ledger_proto_init() }
@@ -886,12 +1142,13 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 	if File_internal_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_internal_ledger_ledgerpb_ledger_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_Tick)(nil),
 		(*Command_Fence)(nil),
 		(*Command_Replay)(nil),
 		(*Command_Advance)(nil),
 		(*Command_OpenIncarnation)(nil),
+		(*Command_LostReceipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -899,7 +1156,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

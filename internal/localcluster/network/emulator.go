@@ -3,14 +3,16 @@
 // A blocked link delivers its bytes only after it is unblocked, as TCP does when packets are dropped.
 // An endpoint with a bandwidth limit has one FIFO queue for each direction, which all its connections
 // share. A connection has one segment in that queue at a time, so the queue's delay grows with the
-// number of busy connections, and nothing is dropped.
+// number of busy connections, and nothing is dropped. Jitter delays segments after that queue.
 package network
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -55,10 +57,21 @@ type Bandwidth struct {
 	BytesPerSecond float64
 }
 
+// Jitter delays each segment from or to Endpoint by a uniform random time below MaxDelay, and until the previous
+// segment of its connection has arrived. A MaxDelay of zero removes the delay.
+type Jitter struct {
+	Endpoint Endpoint
+	MaxDelay time.Duration
+}
+
 // networkInterface is the state of one endpoint.
 type networkInterface struct {
-	egress, ingress *rate.Limiter
-	sentBytes       atomic.Int64
+	egress, ingress     *rate.Limiter
+	sentBytes, maxDelay atomic.Int64
+}
+
+func (n *networkInterface) drawDelay() time.Duration {
+	return time.Duration(rand.Float64() * float64(n.maxDelay.Load()))
 }
 
 // Emulator holds the proxies. Its methods have the form that net/rpc requires, and are safe for
@@ -135,6 +148,12 @@ func (e *Emulator) SetBandwidth(bandwidth Bandwidth, _ *bool) error {
 	return nil
 }
 
+// SetJitter applies jitter to the segments that have not passed the queues yet.
+func (e *Emulator) SetJitter(jitter Jitter, _ *bool) error {
+	e.getInterface(jitter.Endpoint).maxDelay.Store(int64(jitter.MaxDelay))
+	return nil
+}
+
 // CountSentBytes sets byteCount to what endpoint has sent through all proxies.
 func (e *Emulator) CountSentBytes(endpoint Endpoint, byteCount *int64) error {
 	*byteCount = e.getInterface(endpoint).sentBytes.Load()
@@ -155,6 +174,8 @@ func (e *Emulator) relayConnection(client net.Conn, proxy Proxy) {
 // relaySegments withholds the end of source, like its bytes, while link is blocked.
 func (e *Emulator) relaySegments(destination, source net.Conn, link Link) {
 	defer destination.Close()
+	writer := delayedWriter{destination: destination}
+	defer writer.flushSegments()
 	_ = source.(*net.TCPConn).SetReadBuffer(receiveBufferBytes) // fails only if source is closed
 	sender, receiver := e.getInterface(link.From), e.getInterface(link.To)
 	for segment := make([]byte, minSegmentBytes); ; {
@@ -164,7 +185,7 @@ func (e *Emulator) relaySegments(destination, source net.Conn, link Link) {
 			return
 		}
 		sender.sentBytes.Add(int64(count))
-		if _, err := destination.Write(segment[:count]); err != nil {
+		if err := writer.writeSegment(segment[:count], sender.drawDelay()+receiver.drawDelay()); err != nil {
 			return
 		}
 		if count == len(segment) && count < maxSegmentBytes {

@@ -80,7 +80,8 @@ func TestConsole(t *testing.T) {
 	start := time.Now()
 	l.runConcurrently(len(connections), func(index int) error {
 		connections[index] = requireValue(dialer.DialContext(l.ctx, "tcp", l.node.WebAddress))
-		_, err := fmt.Fprintf(connections[index], "POST /api/FindUsers HTTP/1.1\r\nHost: console\r\nPadding: %030000d\r\nContent-Length: 2\r\n\r\n{", 0)
+		_, err := fmt.Fprintf(connections[index],
+			"POST /api/FindUsers HTTP/1.1\r\nHost: console\r\nPadding: %030000d\r\nContent-Length: 2\r\n\r\n{", 0)
 		return err
 	})
 	ctx, cancel := context.WithTimeout(l.ctx, 200*time.Millisecond)

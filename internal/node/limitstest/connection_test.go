@@ -78,10 +78,17 @@ func TestConnectionsWithoutSession(t *testing.T) {
 	const handshakesPerSecond = 500
 	l := startLargeTest(t, func(limits *gateway.Limits) { limits.MaxHandshakesPerSecond = handshakesPerSecond })
 	start, sockets := time.Now(), []*socket{}
-	for s, err := l.dialSocket(); err == nil && len(sockets) <= maxConnections; s, err = l.dialSocket() {
-		sockets = append(sockets, s)
+	// A refusal that lasts for the time of several handshakes is due to the limit on connections.
+	for refusalCount := 0; refusalCount < 10 && len(sockets) <= maxConnections; {
+		s, err := l.dialSocket()
+		if err == nil {
+			sockets, refusalCount = append(sockets, s), 0
+		} else {
+			refusalCount++
+			time.Sleep(time.Second / handshakesPerSecond)
+		}
 	}
-	// The test's devices hold the remaining connections.
+	// The test's devices and the reserve for urgent clients hold the remaining connections.
 	if count := len(sockets); count > maxConnections || count < maxConnections-16 {
 		t.Fatalf("%d connections are open, expected almost %d", count, maxConnections)
 	}

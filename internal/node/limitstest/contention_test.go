@@ -44,7 +44,9 @@ func TestUnusedRepairLeaseExpires(t *testing.T) {
 	member := l.OpenSession("member", requireValue(l.enrolUser("member").ExportSecrets()).DeviceKey)
 	join := requireValue(l.device.AddMembers(l.ctx, l.group, "member"))
 	requestLease := func(session *transport.Session) bool {
-		request := &korvelv1.Request{GroupId: l.group[:], Body: wrapBody(&korvelv1.LeaseRepairRequest{AfterSequence: join.Sequence}).Body}
+		request := &korvelv1.Request{
+			GroupId: l.group[:], Body: wrapBody(&korvelv1.LeaseRepairRequest{AfterSequence: join.Sequence}).Body,
+		}
 		return requireValue(session.Call(l.ctx, request)).GetRepairLease().GetGranted()
 	}
 	start := time.Now()
@@ -64,7 +66,8 @@ func TestOpenJoinsOfKeyPackage(t *testing.T) {
 	for index := range commits {
 		result := requireValue(state.Group.Commit(mls.CommitOptions{Proposals: []*mls.Proposal{add}}))
 		commits[index] = &korvelv1.CommitRequest{
-			Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
+			Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(),
+			Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
 		}
 	}
 	var acceptedCount atomic.Int64

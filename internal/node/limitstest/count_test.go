@@ -73,9 +73,13 @@ func TestKeyPackageLifetime(t *testing.T) {
 	l, suite := startLimitTest(t), ciphersuite.Default()
 	keys, signingKey := l.loadServiceKeys(), suite.GenerateSigningKey()
 	issuer := requireValue(credential.NewIssuer(keys.Issuer))
-	issued := requireValue(issuer.Issue(credential.Credential{User: heavyUser, Epoch: 1, EpochID: signingKey.Public, SigningKey: signingKey.Public}))
+	issued := requireValue(issuer.Issue(credential.Credential{
+		User: heavyUser, Epoch: 1, EpochID: signingKey.Public, SigningKey: signingKey.Public,
+	}))
 	keyPackage, _, err := mls.NewKeyPackage(suite, mls.KeyPackageOptions{Leaf: mls.LeafOptions{
-		Credential: mls.NewBasicCredential(issued.Marshal()), SignatureKey: signingKey, Lifetime: mls.Lifetime{NotAfter: uint64(time.Now().AddDate(0, 0, 367).Unix())},
+		Credential: mls.NewBasicCredential(issued.Marshal()), SignatureKey: signingKey, Lifetime: mls.Lifetime{
+			NotAfter: uint64(time.Now().AddDate(0, 0, 367).Unix()),
+		},
 	}})
 	upload := &korvelv1.UploadKeyPackagesRequest{KeyPackages: [][]byte{requireValue(keyPackage, err).Marshal()}}
 	l.checkRefusal(l.callService(wrapBody(upload)), korvelv1.Error_INVALID_ARGUMENT, "not_after")
@@ -84,7 +88,9 @@ func TestKeyPackageLifetime(t *testing.T) {
 func TestGenerationsOfEpoch(t *testing.T) {
 	l := startLimitTest(t)
 	creation := requireValue(l.session.Call(l.ctx, wrapBody(&korvelv1.SyncAccountRequest{}))).GetAccount().Records[0]
-	request := wrapBody(&korvelv1.ReserveGenerationsRequest{EpochId: requireValue(credential.Parse(creation.Credential)).EpochID, OperationType: 1, Count: 1 << 31})
+	request := wrapBody(&korvelv1.ReserveGenerationsRequest{
+		EpochId: requireValue(credential.Parse(creation.Credential)).EpochID, OperationType: 1, Count: 1 << 31,
+	})
 	if reserved := requireValue(l.session.Call(l.ctx, request)).GetGenerationRange(); reserved.First+reserved.Count != 1<<16 {
 		t.Errorf("the reserved range is %v, expected it to end at 65536", reserved)
 	}

@@ -67,7 +67,8 @@ func startLimitTest(t *testing.T, adjustments ...func(*gateway.Limits)) *limitTe
 		Configure: func(config *node.Config) {
 			config.Storage = node.StorageConfig{GroupCacheBytes: 32 << 20, BlockCacheBytes: 64 << 20, MemTableBytes: 8 << 20}
 			config.Limits = gateway.Limits{
-				MaxConnections: maxConnections, MaxSessions: maxSessions, MaxRequestBytes: 32 << 20, MaxInputBytes: 64 << 20, MaxOutputBytes: 32 << 20,
+				MaxConnections: maxConnections, MaxSessions: maxSessions, MaxRequestBytes: 32 << 20,
+				MaxInputBytes: 64 << 20, MaxOutputBytes: 32 << 20,
 			}
 			for _, adjust := range adjustments {
 				adjust(&config.Limits)
@@ -100,7 +101,9 @@ func startLargeTest(t *testing.T, adjustments ...func(*gateway.Limits)) *limitTe
 
 // enrolWithoutStore returns a device that shares the connection of heavyUser.
 func (l *limitTest) enrolWithoutStore(user string) (*deviceengine.Device, error) {
-	return deviceengine.Enrol(l.ctx, deviceengine.Config{User: user, Client: l.device.Config.Client, SignIn: l.Cluster.SignIn(user), KeyPackageCount: 1, SelfUpdateInterval: -1})
+	return deviceengine.Enrol(l.ctx, deviceengine.Config{
+		User: user, Client: l.device.Config.Client, SignIn: l.Cluster.SignIn(user), KeyPackageCount: 1, SelfUpdateInterval: -1,
+	})
 }
 
 // selectNode caps the memory of n and makes it the target of new sockets.

@@ -13,7 +13,9 @@ import (
 )
 
 func buildSubscription(group deviceengine.GroupID, cursor uint64) *korvelv1.Request {
-	return wrapBody(&korvelv1.SubscribeRequest{Groups: []*korvelv1.GroupCursor{{GroupId: group[:], Sequence: cursor}}, MaxRecordBytes: math.MaxUint32})
+	return wrapBody(&korvelv1.SubscribeRequest{
+		Groups: []*korvelv1.GroupCursor{{GroupId: group[:], Sequence: cursor}}, MaxRecordBytes: math.MaxUint32,
+	})
 }
 
 // createBusyGroup returns a group whose messageCount messages of 50 KiB were pushed to subscriber and l.session.
@@ -39,7 +41,8 @@ func (l *limitTest) checkRecentPush(group deviceengine.GroupID, cursor uint64) {
 		updates = slices.DeleteFunc(requireValue(s.readFrame()).GroupUpdates, isOtherGroup)
 	}
 	if records := updates[0].Records; len(records) == 0 || records[0].Sequence != cursor+1 {
-		l.Errorf("the push after sequence %d has head %d and %d records, expected the next record", cursor, updates[0].HeadSequence, len(records))
+		l.Errorf("the push after sequence %d has head %d and %d records, expected the next record",
+			cursor, updates[0].HeadSequence, len(records))
 	}
 }
 

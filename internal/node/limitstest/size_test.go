@@ -99,7 +99,9 @@ func TestFieldSizes(t *testing.T) {
 		l.checkRefusal(l.callService(wrapBody(body)), korvelv1.Error_TOO_LARGE, field+" has ")
 	}
 	for _, body := range []proto.Message{
-		&korvelv1.ClaimKeyPackageRequest{User: heavyUser, ClaimId: make([]byte, 16)}, &korvelv1.ReserveGenerationsRequest{OperationType: 1, Count: 1},
+		&korvelv1.ClaimKeyPackageRequest{User: heavyUser, ClaimId: make([]byte, 16)}, &korvelv1.ReserveGenerationsRequest{
+			OperationType: 1, Count: 1,
+		},
 	} {
 		body.ProtoReflect().SetUnknown(buildPadding(1 << 10))
 		l.checkRefusal(l.callService(wrapBody(body)), korvelv1.Error_TOO_LARGE, "the limit is 1024")
@@ -165,7 +167,9 @@ func TestFetchSize(t *testing.T) {
 		requireValue(l.device.Send(l.ctx, l.group, make([]byte, deviceengine.MaxPlaintextBytes)))
 	}
 	for maxBytes, limit := range map[uint32]int{0: 1 << 20, 1 << 31: 4 << 20} {
-		request := &korvelv1.Request{GroupId: l.group[:], Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{MaxBytes: maxBytes}}}
+		request := &korvelv1.Request{
+			GroupId: l.group[:], Body: &korvelv1.Request_Fetch{Fetch: &korvelv1.FetchRequest{MaxBytes: maxBytes}},
+		}
 		if size := requireValue(l.session.Call(l.ctx, request)).SizeVT(); size > limit || size < limit-korvelv1.MaxMessageBytes {
 			t.Errorf("a fetch with max_bytes %d returned %d bytes, expected almost %d", maxBytes, size, limit)
 		}

@@ -154,7 +154,6 @@ func (r *replica) finishApply(batch *applyBatch) {
 		return
 	}
 	r.applied, r.membership = batch.state.Applied, batch.state.Membership
-	r.recentCommandCount += float64(batch.commandCount)
 	r.log.evictCache(r.applied.Index)
 	if !r.isRestoring { // otherwise Raft already has the snapshot's newer membership
 		for _, change := range batch.changes {
@@ -204,7 +203,7 @@ func (r *replica) readSnapshot(read func(*pebbleReader) error) error {
 	}
 	defer r.host.goroutines.Done()
 	err := read(reader)
-	reader.recordError(snapshot.Close())
+	reader.closeSnapshot(snapshot)
 	r.host.failOnDamage(reader.err)
 	return r.View(func(shard.Reader) error {
 		if r.applier.restoreCount != restoreCount {

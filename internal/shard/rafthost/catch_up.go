@@ -48,7 +48,21 @@ type pendingAppend struct {
 func (r *replica) sendAppend(message *raftpb.Message) {
 	to := ReplicaID(message.GetTo())
 	delete(r.emptyAppends, to)
+	r.omitRepeatedEntries(to, message)
 	r.routeAppend(to, message)
+}
+
+// omitRepeatedEntries empties every probe but a leader's first. Raft repeats a probe of up to maxEntryBytes at each
+// heartbeat and after each rejection, so on a slow link the copies would delay the answer without bound. The
+// acceptance of an empty probe makes Raft send the entries. See journal/full-links.md.
+func (r *replica) omitRepeatedEntries(to ReplicaID, message *raftpb.Message) {
+	if len(message.Entries) == 0 {
+		return
+	}
+	if message.GetIndex() < r.maxSentIndexes[to] && r.isProbing(to) {
+		message.Entries = nil
+	}
+	r.maxSentIndexes[to] = max(r.maxSentIndexes[to], message.GetIndex()+uint64(len(message.Entries)))
 }
 
 func (r *replica) routeAppend(to ReplicaID, message *raftpb.Message) {
@@ -59,7 +73,7 @@ func (r *replica) routeAppend(to ReplicaID, message *raftpb.Message) {
 	case c == nil && lane == peer.LaneReplication && len(uncached) == 0:
 		r.queueMessage(lane, message)
 	case c != nil && (len(message.Entries) == 0 || r.isProbing(to)):
-		// Raft repeats these at each heartbeat, which would multiply a probe on a slow link.
+		// Raft repeats these at each heartbeat.
 	case c != nil && (c.lane != lane || len(c.held) > 0 || lane != peer.LaneReplication && c.pendingBytes > maxLimitedBytes):
 		c.held = append(c.held, message)
 	default:

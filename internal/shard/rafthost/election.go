@@ -43,6 +43,8 @@ func (r *replica) LeaderContext() context.Context {
 	return nil
 }
 
+func (r *replica) IsPreferredLeader() bool { return r.isPreferredLeader.Load() }
+
 func (r *replica) observeRole(ready raft.Ready) {
 	wasLeader := r.role == raft.StateLeader
 	if ready.SoftState != nil {
@@ -128,7 +130,7 @@ func (r *replica) campaignAtStart() {
 	if r.leader != 0 || r.role == raft.StateCandidate || loop.tickCount-r.createdTick >= electionTicks {
 		return
 	}
-	if targets := loop.targets[r.id]; len(targets) > 0 && targets[0] == r.host.nodeID {
+	if r.IsPreferredLeader() {
 		r.startCampaign()
 	}
 }

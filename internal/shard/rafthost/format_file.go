@@ -8,7 +8,7 @@ import (
 )
 
 // diskFormatVersion is the version that this program writes. It also reads the earlier ones.
-const diskFormatVersion = 2
+const diskFormatVersion = 3
 
 type diskFormat struct {
 	Version int          `json:"version"`

@@ -59,8 +59,9 @@ type HostConfig struct {
 	// DataDirectory, on DataFS, holds the log and the state.
 	DataFS        vfs.FS
 	DataDirectory string
-	// RuntimeDirectory holds the high-water mark of I8. It is always on the
-	// operating system's file system, and must not be restored with the data.
+	// RuntimeDirectory holds the high-water mark of I8. It must not be restored with the data.
+	// It is on RuntimeFS, which defaults to the operating system's.
+	RuntimeFS        vfs.FS
 	RuntimeDirectory string
 	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
 	RepairMetadata func(*Host) error
@@ -78,6 +79,7 @@ const (
 	methodExportChunk
 	methodReadSegment
 	methodStoreSegment
+	methodScanSegment
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -173,6 +175,7 @@ func (h *Host) Start(initialVoters map[shard.ID][]ReplicaID) error {
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)
 	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)
 	transport.RegisterHandler(methodReadSegment, h.buildSegmentHandler((*replica).serveReadSegment))
+	transport.RegisterHandler(methodScanSegment, h.buildSegmentHandler((*replica).serveScanSegment))
 	transport.RegisterHandler(methodStoreSegment, h.buildSegmentHandler((*replica).serveStoreSegment))
 	return h.runOnLoop(func() error {
 		h.loop.isStarted = true

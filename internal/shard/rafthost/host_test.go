@@ -48,7 +48,7 @@ var (
 
 func startTestHost(t *testing.T, disk vfs.FS, runtimeDirectory string, voters map[shard.ID][]ReplicaID) (*Host, *recordingService) {
 	logger, leaders := slog.New(slog.DiscardHandler), make(chan *recordingService, 2)
-	transport := peer.NewTransport(peer.Config{NodeID: 1, TLS: peertest.NewTLSConfig(""), Logger: logger, ResolveAddress: func(shard.NodeID, string) string { return "" }})
+	transport := peer.NewTransport(peer.Config{NodeID: 1, TLS: peertest.NewTLSConfig(""), Logger: logger, ListAddresses: func(shard.NodeID, string) []string { return nil }})
 	host, err := OpenHost(HostConfig{
 		Tuning:    Tuning{TickInterval: 2 * time.Millisecond, LogRetentionBytes: 64 << 10},
 		Transport: transport, DataFS: disk, DataDirectory: "/data", RuntimeDirectory: runtimeDirectory, Logger: logger,

@@ -16,9 +16,13 @@ const segmentSourceTicks = 100
 const (
 	impairmentDamage impairments = 1 << iota
 	impairmentLowDisk
-	impairmentMissingSegments
+	impairmentUninitialized
 	impairmentSlowNode
 )
+
+// hasSegmentsFlag accompanies the impairments of a replica that has every segment. One that lacks some reads them
+// from the others, so it is not impaired.
+const hasSegmentsFlag = 1 << 63
 
 func (r *replica) getImpairments() (set impairments) {
 	if r.host.scrub.isDamaged.Load() {
@@ -27,13 +31,18 @@ func (r *replica) getImpairments() (set impairments) {
 	if r.host.disk.isLow.Load() {
 		set |= impairmentLowDisk
 	}
-	if _, isComplete := r.segments.countMissing(); !isComplete || r.membership.Version == 0 {
-		set |= impairmentMissingSegments
+	if r.membership.Version == 0 {
+		set |= impairmentUninitialized
 	}
 	if r.host.isSlow.Load() {
 		set |= impairmentSlowNode
 	}
 	return set
+}
+
+func (r *replica) hasAllSegments() bool {
+	_, isComplete := r.segments.countMissing()
+	return isComplete && r.membership.Version != 0
 }
 
 // SetSlow makes the host give its leaderships to healthy voters while isSlow is true.
@@ -42,13 +51,17 @@ func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }
 // annotateHeartbeatResponse uses fields that Raft leaves unused in a MsgHeartbeatResp.
 func (r *replica) annotateHeartbeatResponse(response *raftpb.Message) {
 	response.LogTerm = new(uint64(r.getImpairments()))
+	if r.hasAllSegments() {
+		*response.LogTerm |= hasSegmentsFlag
+	}
 	response.RejectHint = new(uint64(r.host.loop.ledGroupShardCount))
 }
 
 func (f *follower) observeResponse(response *raftpb.Message) {
 	f.silentTickCount, f.isMissing = 0, false
 	if response.GetType() == raftpb.MsgHeartbeatResp {
-		f.impairments, f.ledGroupShardCount = impairments(response.GetLogTerm()), int(response.GetRejectHint())
+		f.impairments, f.hasSegments = impairments(response.GetLogTerm()&^hasSegmentsFlag), response.GetLogTerm()&hasSegmentsFlag != 0
+		f.ledGroupShardCount = int(response.GetRejectHint())
 	}
 }
 
@@ -67,14 +80,14 @@ func (r *replica) transferIfImpaired(l *leadership) bool {
 func (r *replica) isNeededForSegments(l *leadership, leaving ReplicaID) bool {
 	return r.describeVoter(l, leaving).silentTickCount < segmentSourceTicks &&
 		slices.ContainsFunc(r.membership.Voters, func(voter ReplicaID) bool {
-			return voter != leaving && r.describeVoter(l, voter).impairments&impairmentMissingSegments != 0
+			return voter != leaving && !r.describeVoter(l, voter).hasSegments
 		})
 }
 
 // describeVoter is leadership.getFollower that also describes the leader.
 func (r *replica) describeVoter(l *leadership, voter ReplicaID) *follower {
 	if voter == r.record.ID {
-		return &follower{impairments: r.getImpairments()}
+		return &follower{impairments: r.getImpairments(), hasSegments: r.hasAllSegments()}
 	}
 	return l.getFollower(voter)
 }

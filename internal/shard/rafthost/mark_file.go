@@ -2,12 +2,13 @@ package rafthost
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"os"
-	"path/filepath"
 
-	"korvel.example/korvel/internal/shard"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"korvel.example/korvel/internal/shard/wal"
 )
 
@@ -16,17 +17,19 @@ import (
 // synced, so it is valid only until a reboot. The boot ID enforces that on
 // Linux even if the runtime directory is on a persistent file system.
 type markFile struct {
-	*os.File
+	vfs.File
 	contents []byte
 }
 
 const markBytes = 16
 
-func openMarkFile(directory string, node shard.NodeID) (*markFile, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+func openMarkFile(config HostConfig) (*markFile, error) {
+	disk := cmp.Or(config.RuntimeFS, vfs.Default)
+	if err := disk.MkdirAll(config.RuntimeDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the runtime directory: %w", err)
 	}
-	file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("node-%d.mark", node)), os.O_RDWR|os.O_CREATE, 0o600)
+	path := disk.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d.mark", config.Transport.NodeID()))
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // absent on other systems
 	return &markFile{file, append(make([]byte, markBytes), bootID...)}, err
 }

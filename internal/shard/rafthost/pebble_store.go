@@ -88,6 +88,8 @@ type pebbleReader struct {
 	// cache may be nil. cacheVersion is its version for the state that source has.
 	cache        *rowCache
 	cacheVersion uint64
+	// idleIterator is kept between the scans of a snapshot, with its open tables and blocks.
+	idleIterator *pebble.Iterator
 	keyBuffer    []byte
 	err          error
 }
@@ -154,7 +156,9 @@ func (r *pebbleReader) FindLastKey(start, end []byte) (key []byte) {
 	return key
 }
 
-func (r *pebbleReader) iterateRange(start, end []byte, seek, advance func(*pebble.Iterator) bool, visit func(key, value []byte) bool) {
+func (r *pebbleReader) iterateRange(
+	start, end []byte, seek, advance func(*pebble.Iterator) bool, visit func(key, value []byte) bool,
+) {
 	r.useIterator(start, end, func(iterator *pebble.Iterator) {
 		for valid := seek(iterator); valid; valid = advance(iterator) {
 			value, err := iterator.ValueAndErr()
@@ -172,10 +176,28 @@ func (r *pebbleReader) useIterator(start, end []byte, use func(*pebble.Iterator)
 	if bytes.Compare(lower, upper) >= 0 {
 		return
 	}
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	r.recordError(err)
-	if err == nil {
-		use(iterator)
+	iterator := r.idleIterator
+	if r.idleIterator = nil; iterator != nil {
+		iterator.SetBounds(lower, upper)
+	} else {
+		var err error
+		if iterator, err = r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err != nil {
+			r.recordError(err)
+			return
+		}
+	}
+	use(iterator)
+	if _, isSnapshot := r.source.(*pebble.Snapshot); isSnapshot && r.idleIterator == nil && iterator.Error() == nil {
+		r.idleIterator = iterator
+	} else {
 		r.recordError(iterator.Close())
 	}
+}
+
+// closeSnapshot requires that the source is snapshot.
+func (r *pebbleReader) closeSnapshot(snapshot *pebble.Snapshot) {
+	if r.idleIterator != nil {
+		r.recordError(r.idleIterator.Close())
+	}
+	r.recordError(snapshot.Close())
 }

@@ -37,7 +37,8 @@ type follower struct {
 	caughtUpTickCount  int
 	nextTransferTick   int
 	impairments        impairments
-	ledGroupShardCount int  // of its node
+	ledGroupShardCount int // of its node
+	hasSegments        bool
 	isLagging          bool // it lacks entries that were committed several ticks ago
 	isMissing          bool // its node no longer has the replica
 }
@@ -46,7 +47,7 @@ func (f *follower) isActive() bool { return f.silentTickCount < electionTicks &&
 
 func (l *leadership) getFollower(id ReplicaID) *follower {
 	if l.followers[id] == nil {
-		l.followers[id] = &follower{silentTickCount: electionTicks, impairments: impairmentMissingSegments} // until it reports
+		l.followers[id] = &follower{silentTickCount: electionTicks, impairments: impairmentUninitialized} // until it reports
 	}
 	return l.followers[id]
 }
@@ -161,7 +162,8 @@ func (r *replica) createLearner(l *leadership, node shard.NodeID) {
 		h.events.push(func() {
 			l.isCreating = false
 			var learner ReplicaID
-			if err == nil && json.Unmarshal(reply, &learner) == nil && r.leadership.Load() == l && r.membership.Version == membership.Version {
+			if err == nil && json.Unmarshal(reply, &learner) == nil && r.leadership.Load() == l &&
+				r.membership.Version == membership.Version {
 				r.proposeChange(raftpb.ConfChangeAddLearnerNode, learner)
 			}
 		})
@@ -263,7 +265,8 @@ func (h *Host) HandOverLeadership(ctx context.Context) {
 		h.loop.isHandingOver = true
 		for _, r := range h.getReplicas() {
 			l := r.leadership.Load()
-			if l == nil || !slices.ContainsFunc(r.membership.Voters, func(voter ReplicaID) bool { return l.getFollower(voter).isActive() }) {
+			if l == nil ||
+				!slices.ContainsFunc(r.membership.Voters, func(voter ReplicaID) bool { return l.getFollower(voter).isActive() }) {
 				continue
 			}
 			if err = errPending; r.raft.BasicStatus().LeadTransferee == raft.None {

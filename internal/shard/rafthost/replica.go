@@ -15,8 +15,6 @@ import (
 
 const (
 	electionTicks = 6
-	// commandRateTicks is the time constant with which recentCommandCount decays.
-	commandRateTicks = 40
 	// maxEntryBytes is the size at which a Raft entry takes no more commands.
 	maxEntryBytes = 1 << 20
 	// A follower drops appends above these backlogs; the leader resends them.
@@ -36,6 +34,8 @@ type replica struct {
 	// leadership is non-nil while this replica is the established leader.
 	leadership atomic.Pointer[leadership]
 	leaderHint atomic.Uint32
+	// isPreferredLeader is updated at each tick.
+	isPreferredLeader atomic.Bool
 
 	// The event loop owns the remaining fields.
 	loggedState
@@ -50,6 +50,8 @@ type replica struct {
 	dispatchedIndex         uint64     // the last index passed to the applier
 	lastTickDispatchedIndex uint64
 	catchUps                map[ReplicaID]*catchUp
+	// maxSentIndexes holds the last entry that any append to each follower has carried.
+	maxSentIndexes map[ReplicaID]uint64
 	// emptyAppends holds the latest append to each follower if it has no entries. No client waits
 	// for one, and the next append supersedes it, so it is sent only at a tick.
 	emptyAppends map[ReplicaID]*raftpb.Message
@@ -64,7 +66,6 @@ type replica struct {
 	// offeredSnapshot is set while Raft decides whether to accept it.
 	offeredSnapshot    *stagedSnapshot
 	previousLeaderWork chan struct{} // closes when the last RunLeader returns
-	recentCommandCount float64
 	createdTick        int
 	lastContactTick    int // of the last message from a leader
 	// leaderContactTime is the latest time at which this replica, or one that voted for it, led or heard a leader.
@@ -91,7 +92,8 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 		host: h, id: id, logger: h.config.Logger.With("shard", id.String()), loggedState: state.loggedState,
 		applied: state.Applied, membership: state.Membership,
 		catchUps: map[ReplicaID]*catchUp{}, emptyAppends: map[ReplicaID]*raftpb.Message{},
-		createdTick: h.loop.tickCount, lastContactTick: h.loop.tickCount, replicatedIndex: state.log.base.Index,
+		maxSentIndexes: map[ReplicaID]uint64{},
+		createdTick:    h.loop.tickCount, lastContactTick: h.loop.tickCount, replicatedIndex: state.log.base.Index,
 	}
 	r.service = factory(r, h.config.Router)
 	r.startApplier(state.appliedState)
@@ -105,7 +107,10 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 
 // createReplica adds a verified replica with an empty log.
 func (h *Host) createReplica(id shard.ID, state appliedState) error {
-	logged := loggedState{replicaRecord{ID: state.ReplicaID, Term: state.Applied.Term, Trust: TrustVerified}, raftLog{base: state.Applied}, state.Applied.Index}
+	logged := loggedState{
+		replicaRecord{ID: state.ReplicaID, Term: state.Applied.Term, Trust: TrustVerified},
+		raftLog{base: state.Applied}, state.Applied.Index,
+	}
 	r, err := h.addReplica(id, recoveredReplica{logged, state})
 	if err == nil {
 		r.resetToState(state)
@@ -182,7 +187,6 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 }
 
 func (r *replica) tick() {
-	r.recentCommandCount -= r.recentCommandCount / commandRateTicks
 	if r.isRestoring {
 		return
 	}
@@ -194,6 +198,8 @@ func (r *replica) tick() {
 	r.sendEmptyAppends()
 	r.raft.Tick()
 	r.markDirty()
+	targets := r.host.loop.targets[r.id]
+	r.isPreferredLeader.Store(len(targets) > 0 && targets[0] == r.host.nodeID)
 	r.campaignAtStart()
 	if leadership := r.leadership.Load(); leadership != nil {
 		r.lastContactTick = r.host.loop.tickCount

@@ -43,11 +43,13 @@ func TestRowCacheServesEachSnapshotItsOwnRows(t *testing.T) {
 		if index := random.IntN(10 * len(readers)); index < len(readers) {
 			snapshot := db.NewSnapshot()
 			t.Cleanup(func() { _ = snapshot.Close() })
-			readers[index] = pebbleReader{source: snapshot, id: store.id, cache: store.cache, cacheVersion: store.cache.getVersion()}
+			readers[index] = pebbleReader{
+				source: snapshot, id: store.id, cache: store.cache, cacheVersion: store.cache.getVersion(),
+			}
 			readers[index].Get(drawKey())
 		}
 	}
-	if size := len(store.cache.older.arena); hitCount < 5000 || size == 0 || size > generationBytes+maxCachedRowBytes {
-		t.Errorf("got %d hits and an older generation of %d bytes, expected many hits and a full generation", hitCount, size)
+	if size := store.cache.endPosition; hitCount < 5000 || size < 2*rowArenaBytes || len(store.cache.arena) > rowArenaBytes {
+		t.Errorf("got %d hits and rows of %d bytes, expected many hits and an arena that has wrapped", hitCount, size)
 	}
 }

@@ -64,23 +64,6 @@ func (r *replica) writeSegmentFile(number uint64, produceRows func(shard.RowFunc
 	return segment, config.installSegment(path, r.id, segment)
 }
 
-// ScanSegment opens the file for each call, so memory and descriptors do not grow with history.
-func (r *replica) ScanSegment(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) error {
-	config := &r.host.config
-	table, err := openTable(config.DataFS, config.getSegmentPath(r.id, segment), sstable.ReaderOptions{})
-	if err == nil {
-		err = errors.Join(scanTable(table, start, end, visit), table.Close())
-	}
-	if err == nil {
-		return nil
-	}
-	if isDamage(err) {
-		r.segments.reportDamage(segment)
-	}
-	r.logger.Debug("reading a segment failed", "segment", segment.Number, "error", err.Error())
-	return fmt.Errorf("%w: number %d of shard %s", shard.ErrSegmentUnavailable, segment.Number, r.id)
-}
-
 func scanTable(table *sstable.Reader, start, end []byte, visit func(key, value []byte) bool) error {
 	iterator, err := table.NewIter(sstable.NoTransforms, start, end, sstable.AssertNoBlobHandles)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/shard"
@@ -16,7 +17,7 @@ import (
 const segmentRetryTicks = 5
 
 // maxCopyingReplicas bounds the replicas of a node that copy missing segments. On a full link they then
-// complete, and can lead, one after another, and not all at the end.
+// complete one after another, and not all at the end.
 const maxCopyingReplicas = 2
 
 // segmentInventory compares the segments that a replica's state lists with its files.
@@ -24,6 +25,8 @@ type segmentInventory struct {
 	// changed wakes maintainSegments, and cancel stops it.
 	changed chan struct{}
 	cancel  context.CancelFunc
+	// lastSource is the node that last served a scan.
+	lastSource atomic.Uint64
 
 	mutex  sync.Mutex
 	listed []shard.Segment // immutable
@@ -179,7 +182,7 @@ func (r *replica) copyMissingSegments(ctx context.Context) (lastErr error) {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	sources := SubtractNodes(ListNodes(r.getAppliedMembership().listMembers()), []shard.NodeID{r.host.nodeID})
+	sources := r.listSegmentSources()
 	for _, segment := range slices.Backward(r.segments.listSegments(true)) {
 		// Snapshots go first, because a replica cannot vote without one.
 		if ctx.Err() != nil || r.host.disk.isLow.Load() || r.host.incomingSnapshotCount.Load() > 0 {

@@ -19,11 +19,14 @@ import (
 const stragglerTicks = 50
 
 // segmentRequest is the payload of methodReadSegment, whose reply is a chunk from Offset,
-// and of methodStoreSegment, which makes the receiver copy the segment from the sender.
+// of methodStoreSegment, which makes the receiver copy the segment from the sender,
+// and of methodScanSegment, whose reply is the first page of the rows in [Start, End).
 type segmentRequest struct {
 	Shard   shard.ID      `json:"shard"`
 	Segment shard.Segment `json:"segment"`
 	Offset  int64         `json:"offset,omitempty"`
+	Start   []byte        `json:"start,omitempty"`
+	End     []byte        `json:"end,omitempty"`
 }
 
 func (r *replica) WriteSegment(ctx context.Context, number uint64, produceRows func(shard.RowFunc) error) (shard.Segment, error) {
@@ -148,7 +151,8 @@ func DownloadSegment(
 ) error {
 	var digest durable.Digest
 	for digest.Size < segment.Size {
-		message := peer.Message{Method: methodReadSegment, Payload: mustMarshalJSON(segmentRequest{id, segment, digest.Size})}
+		request := segmentRequest{Shard: id, Segment: segment, Offset: digest.Size}
+		message := peer.Message{Method: methodReadSegment, Payload: mustMarshalJSON(request)}
 		chunk, err := requestChunk(ctx, transport, node, message)
 		if err == nil {
 			_, err = io.MultiWriter(&digest, output).Write(chunk)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,7 +45,9 @@ func FindNewestMembership(statuses []ReplicaStatus) (newest Membership) {
 
 // InspectReplicas returns the status of a shard's replica on each of nodes that
 // has one and answers within timeout, in node order.
-func InspectReplicas(ctx context.Context, transport *peer.Transport, id shard.ID, nodes []shard.NodeID, timeout time.Duration) []ReplicaStatus {
+func InspectReplicas(
+	ctx context.Context, transport *peer.Transport, id shard.ID, nodes []shard.NodeID, timeout time.Duration,
+) []ReplicaStatus {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
@@ -65,7 +66,9 @@ func InspectReplicas(ctx context.Context, transport *peer.Transport, id shard.ID
 }
 
 // CallPeer is the blocking form of peer.Transport.Call.
-func CallPeer(ctx context.Context, transport *peer.Transport, node shard.NodeID, lane peer.Lane, message peer.Message) ([]byte, error) {
+func CallPeer(
+	ctx context.Context, transport *peer.Transport, node shard.NodeID, lane peer.Lane, message peer.Message,
+) ([]byte, error) {
 	return shard.AwaitCallback(ctx, func(callback func([]byte, error)) { transport.Call(node, lane, message, callback) })
 }
 
@@ -122,20 +125,13 @@ func (h *Host) GetLeader(id shard.ID) (node shard.NodeID, term uint64) {
 	return shard.NodeID(r.leaderHint.Load()), 0
 }
 
-// LedShard is a shard as its leader sees it.
-type LedShard struct {
-	Membership Membership `json:"membership"`
-	// CommandRate is a moving average of the commands applied per second.
-	CommandRate float64 `json:"command_rate,omitempty"`
-}
-
 // ListLedShards returns the shards that this node leads.
-func (h *Host) ListLedShards() (map[shard.ID]LedShard, error) {
-	led := map[shard.ID]LedShard{}
+func (h *Host) ListLedShards() (map[shard.ID]Membership, error) {
+	led := map[shard.ID]Membership{}
 	if err := h.runOnLoop(func() error {
 		for id, r := range h.getReplicas() {
 			if r.leadership.Load() != nil {
-				led[id] = LedShard{r.membership, math.Round(r.recentCommandCount / commandRateTicks / h.config.TickInterval.Seconds())}
+				led[id] = r.membership
 			}
 		}
 		return nil

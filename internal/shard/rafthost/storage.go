@@ -81,7 +81,7 @@ func (s *storage) open(fail func(error)) (map[shard.ID]recoveredReplica, error) 
 	if err := s.openState(replay, fail); err != nil {
 		return nil, err
 	}
-	if s.markFile, err = openMarkFile(s.config.RuntimeDirectory, s.config.Transport.NodeID()); err != nil {
+	if s.markFile, err = openMarkFile(s.config); err != nil {
 		return nil, err
 	}
 	s.closers = append(s.closers, s.markFile)

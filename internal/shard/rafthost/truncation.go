@@ -34,21 +34,25 @@ func (h *Host) runTruncation() {
 	}
 }
 
-// truncateLog drops the old segments whose entries are durable in Pebble.
+// truncateLog drops the segments whose entries are durable in Pebble and on every replica. The log then overwrites
+// them, and syncing an overwrite takes half as long as syncing an append. See journal/server-cpu.md.
 func (h *Host) truncateLog(end uint64) error {
 	flushed, err := h.flushState()
 	if err != nil {
 		return err
 	}
 	log, retention := h.storage.log, uint64(h.config.LogRetentionBytes)
-	position := end - min(end, retention)
+	position, retained := end, end-min(end, retention)
 	earliest := end - min(end, catchUpRetentionFactor*retention)
 	if usage, err := h.config.DataFS.GetDiskUsage(h.config.DataDirectory); err == nil && usage.AvailBytes < 2*retention+uint64(h.config.MinFreeDiskBytes) {
-		earliest = position // the extension must not fill the disk
+		earliest = retained // the extension must not fill the disk
 	}
 	err = h.awaitLoop(func(done func(error)) {
 		for _, r := range h.getReplicas() {
-			r.relocateEntries(flushed[r], position)
+			r.relocateEntries(flushed[r], retained)
+			if len(r.membership.Learners) > 0 { // Installing a snapshot can make it look inactive.
+				position = min(position, retained)
+			}
 			position = min(position, r.findFirstNeededPosition(flushed[r], earliest))
 		}
 		position = log.FindSegmentStart(position)

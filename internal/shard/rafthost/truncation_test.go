@@ -38,6 +38,22 @@ func waitUntil(t *testing.T, host *Host, description string, isSatisfied func() 
 	}
 }
 
+func TestLogRetainsNoSegmentThatEveryReplicaHas(t *testing.T) {
+	host, service := startTestHost(t, vfs.NewMem(), t.TempDir(), testVoters)
+	replicateEntry(t, host, 2, 2)
+	for host.storage.log.GetEndMark().Position < uint64(host.config.LogRetentionBytes)*3/4 {
+		if _, err := service.Propose(t.Context(), make([]byte, 1<<10)); err != nil {
+			t.Fatal(err)
+		}
+		waitUntil(t, host, "every entry is known to be replicated", func() bool {
+			r := host.getReplicas()[service.ShardID()]
+			return r.replicatedIndex == r.log.getLastIndex()
+		})
+	}
+	position := uint64(host.config.LogRetentionBytes) / 4
+	waitUntil(t, host, "the first segments are truncated", func() bool { return host.storage.log.FindSegmentStart(position) == 0 })
+}
+
 func TestRestartedReplicaRetainsTheLogForAnAbsentVoter(t *testing.T) {
 	const replicatedIndex, lastIndex = 2, 5
 	disk, runtimeDirectory := vfs.NewCrashableMem(), t.TempDir()
@@ -60,7 +76,8 @@ func TestRestartedReplicaRetainsTheLogForAnAbsentVoter(t *testing.T) {
 	_ = host.runOnLoop(func() error {
 		r := host.getReplicas()[followerShard]
 		if !r.log.hasEntry(EntryID{1, replicatedIndex}) {
-			t.Errorf("the log starts after %v, expected index %d, from which the absent voter continues", r.log.base, replicatedIndex)
+			t.Errorf("the log starts after %v, expected index %d, from which the absent voter continues",
+				r.log.base, replicatedIndex)
 		}
 		if actual, expected := r.findFirstNeededPosition(lastIndex, 0), r.log.entries[0].position; actual != expected {
 			t.Errorf("truncation retains the log from position %d, expected %d", actual, expected)

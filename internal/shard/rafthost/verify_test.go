@@ -47,10 +47,12 @@ func TestOnlyAHeartbeatOfTheCurrentTermMarksAVerifiedReplicaStale(t *testing.T) 
 	runWithRebootedReplica(t, func(r *replica) {
 		leaderTail := EntryID{Term: 5, Index: 100}
 		r.finishPoll(peerPoll{membership: r.membership, maxTerm: leaderTail.Term, bestTail: leaderTail})
-		if deliverHeartbeat(r, leaderTail.Term, leaderTail.Index); r.record.Trust != TrustVerified {
+		deliverHeartbeat(r, leaderTail.Term, leaderTail.Index)
+		if r.record.Trust != TrustVerified {
 			t.Errorf("the replica is %s after a heartbeat of the deposed leader, expected verified", r.record.Trust)
 		}
-		if deliverHeartbeat(r, r.record.Term, leaderTail.Index); r.record.Trust != TrustStale {
+		deliverHeartbeat(r, r.record.Term, leaderTail.Index)
+		if r.record.Trust != TrustStale {
 			t.Errorf("the replica is %s after a heartbeat of its own term, expected stale", r.record.Trust)
 		}
 	})

@@ -81,6 +81,8 @@ func (r *replica) LeaderContext() context.Context {
 	return r.ctx
 }
 
+func (r *replica) IsPreferredLeader() bool { return true }
+
 func (r *replica) Propose(ctx context.Context, command []byte) (any, error) {
 	return shard.AwaitCallback(ctx, func(callback func(any, error)) { r.ProposeAsync(ctx, command, callback) })
 }

@@ -3,6 +3,8 @@ package audit
 import (
 	"testing"
 
+	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 )
@@ -34,5 +36,18 @@ func TestOnlyTheProposalsThatACommitCitesAreResolved(t *testing.T) {
 	}
 	if _, err := resolveProposals(commit, candidates[:1]); err == nil {
 		t.Error("a reference to a missing proposal was resolved")
+	}
+}
+
+func TestCancellationEndsOnlyACurrentEvictionOfItsUser(t *testing.T) {
+	const eviction, removal, rejoin = history.LeafChange_EVICTION, history.LeafChange_REMOVE, history.LeafChange_OWN_COMMIT
+	log := &history.GroupLog{Leaves: []*history.LeafChange{
+		{User: 1, Cause: eviction}, {User: 2, Cause: eviction}, {User: 1, Cause: rejoin}, {User: 2, Cause: rejoin},
+		{User: 2, Cause: eviction}, {User: 3, Cause: eviction},
+	}}
+	r := replay{log: log, parseUser: func(name string) uint32 { return uint32(name[0] - '0') }}
+	r.applyCancellations(escrow.EncodeCancellation([]string{"1", "2"}))
+	if added := log.Leaves[6:]; len(added) != 1 || added[0].User != 2 || !added[0].Removed || added[0].Cause != removal {
+		t.Errorf("the added changes are %v, expected only the removal of user 2", added)
 	}
 }

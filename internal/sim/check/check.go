@@ -24,8 +24,8 @@ type Violation struct {
 
 // RevocationResult is the verification of one revocation.
 type RevocationResult struct {
-	GroupCount, VerifiedGroupCount, MaxAttemptCount int
-	EvictedGroupCount, DelegatedGroupCount          int
+	GroupCount, VerifiedGroupCount, MaxAttemptCount            int
+	EvictedGroupCount, DelegatedGroupCount, ReplacedGroupCount int
 	// ExposedMessageCount counts others' messages, accepted after the report, that the stolen state decrypts.
 	ExposedMessageCount int
 }
@@ -49,11 +49,11 @@ type deviceGroup struct {
 
 // run holds what the checks of all partitions share.
 type run struct {
-	common        *history.History
-	devices       map[uint32]*history.Device
-	devicesByUser map[uint32][]*history.Device
-	exposures     map[deviceGroup]*history.Exposure // by stolen device
-	lockouts      map[uint64]lockout                // by commit digest
+	common         *history.History
+	devices        map[uint32]*history.Device
+	devicesByUser  map[uint32][]*history.Device
+	exposures      map[deviceGroup]*history.Exposure // by stolen device
+	hostileCommits map[uint64]hostileCommit          // by commit digest
 	// resyncedCopies holds the stolen devices whose SDK had to resync in the inner group.
 	resyncedCopies map[uint32]bool
 	stolenDevices  map[uint32]bool
@@ -68,7 +68,7 @@ type run struct {
 func newRun(common *history.History) *run {
 	r := &run{
 		common: common, devices: map[uint32]*history.Device{}, devicesByUser: map[uint32][]*history.Device{},
-		exposures: map[deviceGroup]*history.Exposure{}, lockouts: map[uint64]lockout{}, resyncedCopies: map[uint32]bool{},
+		exposures: map[deviceGroup]*history.Exposure{}, hostileCommits: map[uint64]hostileCommit{}, resyncedCopies: map[uint32]bool{},
 		stolenDevices: map[uint32]bool{}, maxClockOffsets: map[uint32]map[uint32]int64{}, commitsByLeafKey: map[uint64]uint64{},
 	}
 	r.restores = r.listRestores()
@@ -91,10 +91,13 @@ func newRun(common *history.History) *run {
 			r.exposures[deviceGroup{revocation.StolenDevice, exposure.Group}] = exposure
 		}
 		for _, digest := range revocation.MalformedCommits {
-			r.lockouts[digest] = lockout{GapMalformedCommit, revocation.User}
+			r.hostileCommits[digest] = hostileCommit{cause: GapMalformedCommit, user: revocation.User}
 		}
 		for _, digest := range revocation.HijackingCommits {
-			r.lockouts[digest] = lockout{GapHijackedLeaf, revocation.User}
+			r.hostileCommits[digest] = hostileCommit{cause: GapHijackedLeaf, user: revocation.User}
+		}
+		for _, digest := range revocation.SelectiveCommits {
+			r.hostileCommits[digest] = hostileCommit{GapBeforeSeal, revocation.User, revocation.PreviousCount}
 		}
 	}
 	return r
@@ -128,6 +131,8 @@ type checker struct {
 	groups       map[uint64]*group
 	groupsByUser map[uint32][]*group
 	streams      map[deviceGroup]*history.Stream
+	// selectedUsers holds, by the sequence of a selective commit, the user whose gaps it has excused.
+	selectedUsers map[groupValue]uint32
 }
 
 // checkPartition checks h, which is a partition or the common entries, against every promise.
@@ -143,6 +148,7 @@ func (r *run) checkPartition(h *history.History) *Result {
 	c.checkRefusals()
 	c.checkQuorumLosses()
 	c.checkObservations()
+	c.checkMemberChanges()
 	c.checkGenerations()
 	c.checkStreams()
 	c.SealedSends = measureSealedSends(h.Attempts)
@@ -161,7 +167,7 @@ func (r *run) newChecker(h *history.History) *checker {
 		Result: result, run: r, history: h,
 		attempts: map[uint32][]*history.Attempt{}, claims: map[uint32][]*history.Attempt{},
 		groups: map[uint64]*group{}, groupsByUser: map[uint32][]*group{},
-		streams: make(map[deviceGroup]*history.Stream, len(h.Streams)),
+		streams: make(map[deviceGroup]*history.Stream, len(h.Streams)), selectedUsers: map[groupValue]uint32{},
 	}
 	for _, log := range h.Logs {
 		g := newGroup(log)

@@ -84,7 +84,7 @@ func moveMemberToOtherWorker(h *history.History, maxOffset int64) {
 }
 
 func TestRevocationResultCountsFromTheLog(t *testing.T) {
-	type counts struct{ evicted, delegated, exposed int }
+	type counts struct{ evicted, delegated, replaced, exposed int }
 	for name, test := range map[string]struct {
 		mutate   func(*history.History)
 		expected counts
@@ -92,6 +92,11 @@ func TestRevocationResultCountsFromTheLog(t *testing.T) {
 		"eviction":                  {evictUser, counts{evicted: 1}},
 		"Update":                    {func(h *history.History) { h.Logs[0].Leaves[2].Cause = history.LeafChange_UPDATE }, counts{delegated: 1}},
 		"accepted after the report": {func(h *history.History) { h.Attempts[controlAttempt].Start = 96 }, counts{exposed: 1}},
+		"Remove and Add": {func(h *history.History) {
+			added := h.Logs[0].Leaves[2]
+			added.Cause = history.LeafChange_ADD
+			h.Logs[0].Leaves = append(h.Logs[0].Leaves[:2], &history.LeafChange{Sequence: 4, Removed: true, Cause: history.LeafChange_REMOVE}, added)
+		}, counts{replaced: 1}},
 		"the stolen device's message": {func(h *history.History) {
 			h.Attempts[controlAttempt].Start, h.Attempts[controlAttempt].Device = 96, stolenDevice
 		}, counts{}},
@@ -99,7 +104,7 @@ func TestRevocationResultCountsFromTheLog(t *testing.T) {
 		h := buildValidHistory()
 		test.mutate(h)
 		r := checkHistory(t, h).Revocations[0]
-		if actual := (counts{r.EvictedGroupCount, r.DelegatedGroupCount, r.ExposedMessageCount}); actual != test.expected {
+		if actual := (counts{r.EvictedGroupCount, r.DelegatedGroupCount, r.ReplacedGroupCount, r.ExposedMessageCount}); actual != test.expected {
 			t.Errorf("%s: counts = %+v, expected %+v", name, actual, test.expected)
 		}
 	}
@@ -135,6 +140,15 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"P1", "acknowledged at sequence 4", func(h *H) { h.Logs[0].Records[3].Digest++ }},
 		{"P1", "acknowledged at sequence 2", func(h *H) { h.Logs = nil }},
 		{"P1", "saw a COMMIT at sequence 4", func(h *H) { appendObservation(h, 1).Digest++ }},
+		{"P1", "the change of user 0 by device 0, acknowledged at sequence 3", func(h *H) {
+			h.Observations = append(h.Observations, &history.Observation{
+				Group: testGroup, Sequence: 3, Kind: korvelv1.Record_PROPOSAL, IsCall: true,
+			})
+		}},
+		{"P1", "second author", func(h *H) {
+			call := &history.Observation{Group: testGroup, Sequence: 2, Kind: korvelv1.Record_PROPOSAL, IsCall: true}
+			h.Observations = append(h.Observations, call, &history.Observation{Group: testGroup, Sequence: 2, Kind: call.Kind, Author: 1})
+		}},
 		{"P1", "unreadable", func(h *H) { h.Logs[0].Error = "NOT_FOUND" }},
 		{"P2", "handed out", func(h *H) { h.Attempts[claimAttempt].RevocationCount = 0 }},
 		{"P2", "stale leaf entered", func(h *H) { h.Attempts[addAttempt].Start = 201 }},
@@ -208,6 +222,7 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.Streams[0].Runs[0] = &history.Span{First: 3, Last: 3, Count: 1}
 		}},
 		{"P7", "without a sync", func(h *H) { h.Streams[1].StalledSequence = 5 }},
+		{"P8", "while the stolen leaf remained", func(h *H) { h.Revocations[0].EmptiedGroups = map[uint64]uint64{testGroup: 2} }},
 		{"P8", "1 µs after the seal", func(h *H) { h.Attempts[controlAttempt].Start = 221 }},
 		{"P8", "2 µs after the seal", func(h *H) {
 			h.Attempts[controlAttempt].Start, h.Revocations[0].PendingLists[0].SealedGroups = 152, []uint64{testGroup}

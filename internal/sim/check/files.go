@@ -78,6 +78,7 @@ func (r *Result) mergeResult(other *Result) {
 		total.VerifiedGroupCount += part.VerifiedGroupCount
 		total.EvictedGroupCount += part.EvictedGroupCount
 		total.DelegatedGroupCount += part.DelegatedGroupCount
+		total.ReplacedGroupCount += part.ReplacedGroupCount
 		total.ExposedMessageCount += part.ExposedMessageCount
 		total.MaxAttemptCount = max(total.MaxAttemptCount, part.MaxAttemptCount)
 	}

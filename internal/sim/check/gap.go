@@ -13,17 +13,21 @@ type GapCause string
 // The causes of a gap. docs/checking.md defines them.
 const (
 	GapNotMember       GapCause = "not_member"
+	GapCancelledRejoin GapCause = "cancelled_rejoin"
 	GapMalformedCommit GapCause = "malformed_commit"
 	GapHijackedLeaf    GapCause = "hijacked_leaf"
+	GapBeforeSeal      GapCause = "before_seal"
 	GapCopiedStore     GapCause = "copied_store"
 	// GapUnexplained violates P7.
 	GapUnexplained GapCause = "unexplained"
 )
 
-// lockout describes a commit that the stolen device of user built to be unprocessable.
-type lockout struct {
+// hostileCommit describes a commit that the stolen device of user built to be unprocessable.
+type hostileCommit struct {
 	cause GapCause
 	user  uint32
+	// previousCount is that of the revocation. It is set with GapBeforeSeal.
+	previousCount uint64
 }
 
 // accessChange determines which messages after sequence a user can read. It is a join or an eviction unless
@@ -31,11 +35,11 @@ type lockout struct {
 type accessChange struct {
 	sequence uint64
 	cause    GapCause
-	// firstEpoch is the first to whose messages cause applies. A lockout takes no key of an earlier epoch.
+	// firstEpoch is the first to whose messages cause applies. A commit takes no key of an earlier epoch.
 	firstEpoch uint64
 }
 
-// listAccessChanges returns the joins, removals and lockouts of user in g, in log order.
+// listAccessChanges returns the joins, removals and desynchronizations of user in g, in log order.
 func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
 	changes, leaves := []accessChange{{cause: GapNotMember}}, g.leavesByUser[user]
 	if len(leaves) > 0 && leaves[0].Sequence == 1 {
@@ -46,16 +50,19 @@ func (c *checker) listAccessChanges(g *group, user uint32) []accessChange {
 		record := g.getRecord(sequence)
 		for ; len(leaves) > 0 && leaves[0].Sequence == sequence; leaves = leaves[1:] {
 			change := accessChange{sequence: sequence}
-			// An evicted user reads from deposits, which no lockout affects.
+			// An evicted user reads from deposits, which no hostile commit affects.
 			isEvicted = leaves[0].Cause == history.LeafChange_EVICTION
 			if leaves[0].Removed && !isEvicted {
 				change.cause = GapNotMember
+			} else if isEvicted && len(leaves) > 1 && leaves[1].Removed {
+				change.cause = GapCancelledRejoin
 			}
 			changes = append(changes, change)
 		}
-		l, isLockout := c.lockouts[record.Digest]
-		if isLockout && !isEvicted && changes[len(changes)-1].cause == "" && (l.cause == GapMalformedCommit || l.user == user) {
-			changes = append(changes, accessChange{sequence: sequence, cause: l.cause, firstEpoch: record.Epoch + 1})
+		hostile, previousCause := c.hostileCommits[record.Digest], changes[len(changes)-1].cause
+		isHijacked := hostile.cause == GapHijackedLeaf && hostile.user == user && previousCause == ""
+		if !isEvicted && previousCause != GapNotMember && (isHijacked || hostile.cause == GapMalformedCommit) {
+			changes = append(changes, accessChange{sequence: sequence, cause: hostile.cause, firstEpoch: record.Epoch + 1})
 		}
 	}
 	return changes
@@ -71,6 +78,20 @@ func findGapCause(changes []accessChange, sequence, epoch uint64) GapCause {
 	return GapNotMember
 }
 
+// precedesSeal reports whether a selective commit precedes sequence, and its sender's leaf was still there and stale.
+// A sealed group accepts no message until that leaf is replaced, so the message was accepted before the seal.
+// Such a commit is wrong for one user, so it excuses only the first who needs it.
+func (c *checker) precedesSeal(g *group, user uint32, sequence uint64) bool {
+	return slices.ContainsFunc(g.commitSequences, func(commitSequence uint64) bool {
+		hostile := c.hostileCommits[g.getRecord(commitSequence).Digest]
+		endsTheft := func(leaf *history.LeafChange) bool {
+			return commitSequence < leaf.Sequence && leaf.Sequence < sequence && (leaf.Removed || leaf.RevocationCount > hostile.previousCount)
+		}
+		return hostile.cause == GapBeforeSeal && commitSequence < sequence && !slices.ContainsFunc(g.leavesByUser[hostile.user], endsTheft) &&
+			loadOrStore(c.selectedUsers, groupValue{g.Group, commitSequence}, user) == user
+	})
+}
+
 // hasNewLeaf reports whether a commit in [first, last] adds user or was sent by one of its devices.
 func (c *checker) hasNewLeaf(g *group, user uint32, first, last uint64) bool {
 	isOwnCommit := func(a *history.Attempt) bool {
@@ -82,6 +103,11 @@ func (c *checker) hasNewLeaf(g *group, user uint32, first, last uint64) bool {
 		}
 	}
 	return slices.ContainsFunc(g.leavesByUser[user], func(leaf *history.LeafChange) bool { return first <= leaf.Sequence && leaf.Sequence <= last })
+}
+
+func (c *checker) isFromStolenDevice(g *group, sequence uint64) bool {
+	attempts := g.attemptsByDigest[g.getRecord(sequence).GetDigest()]
+	return slices.ContainsFunc(attempts, func(attempt *history.Attempt) bool { return c.stolenDevices[attempt.Device] })
 }
 
 // checkGaps checks that no gap of stream covers a message that the device could read (P7). The causes
@@ -97,6 +123,12 @@ func (c *checker) checkGaps(stream *history.Stream) {
 		var readable []uint64
 		for _, sequence := range g.listMessages(gap.First, gap.Last) {
 			cause := findGapCause(changes, sequence, g.getRecord(sequence).Epoch)
+			if cause == GapMalformedCommit && !c.isFromStolenDevice(g, sequence) {
+				cause = GapUnexplained // The SDK sends only after a repair.
+			}
+			if cause == GapUnexplained && c.precedesSeal(g, user, sequence) {
+				cause = GapBeforeSeal
+			}
 			if cause == GapUnexplained && c.resyncedCopies[stream.Device] && c.hasNewLeaf(g, user, gap.First-1, sequence) {
 				cause = GapCopiedStore
 			}

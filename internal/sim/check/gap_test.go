@@ -43,6 +43,10 @@ func buildGapHistory(script string) *history.History {
 			own.HijackingCommits = append(own.HijackingCommits, record.Digest)
 		case "other_hijack":
 			other.HijackingCommits = append(other.HijackingCommits, record.Digest)
+		case "selective":
+			other.SelectiveCommits = append(other.SelectiveCommits, record.Digest)
+		case "other_refresh":
+			log.Leaves = append(log.Leaves, &history.LeafChange{Sequence: sequence, User: 1, RevocationCount: 1})
 		case "malformed":
 			other.MalformedCommits = append(other.MalformedCommits, record.Digest)
 		}
@@ -67,13 +71,19 @@ func TestGapNeedsACause(t *testing.T) {
 		"join evict stolen_message commit message join":    {GapUnexplained: 2},
 		"join evict stolen_message message join":           {GapUnexplained: 2},
 		"join stolen_message evict join stolen_message":    {GapUnexplained: 2},
+		"join evict message remove message":                {GapCancelledRejoin: 1, GapNotMember: 1},
+		"join evict message join message remove":           {GapUnexplained: 2},
 		"join join late_message":                           {GapUnexplained: 1},
-		"join message malformed message":                   {GapMalformedCommit: 1, GapUnexplained: 1},
-		"join malformed other_join message":                {GapMalformedCommit: 1},
+		"join message selective other_join message":        {GapBeforeSeal: 1, GapUnexplained: 1},
+		"join selective other_refresh message":             {GapUnexplained: 1},
+		"join malformed message":                           {GapUnexplained: 1},
+		"join hijack message malformed message":            {GapHijackedLeaf: 1, GapUnexplained: 1},
+		"join message malformed stolen_message":            {GapMalformedCommit: 1, GapUnexplained: 1},
+		"join malformed other_join stolen_message":         {GapMalformedCommit: 1},
 		"join malformed join late_message message":         {GapUnexplained: 2},
 		"malformed message join message":                   {GapNotMember: 1, GapUnexplained: 1},
 		"join hijack message join message":                 {GapHijackedLeaf: 1, GapUnexplained: 1},
-		"join malformed late_message message":              {GapMalformedCommit: 1, GapUnexplained: 1},
+		"join malformed late_message stolen_message":       {GapMalformedCommit: 1, GapUnexplained: 1},
 		"join hijack message evict message join":           {GapHijackedLeaf: 1, GapUnexplained: 1},
 		"join evict malformed other_join message join":     {GapUnexplained: 1},
 		"join other_hijack message":                        {GapUnexplained: 1},
@@ -103,6 +113,18 @@ func TestCopiedStoreNeedsAnInnerResyncAndANewLeaf(t *testing.T) {
 		h.Streams[0].Gaps[0] = &history.Span{First: test.precedingCommit + 1, Last: test.precedingCommit + 1}
 		if counts := checkHistory(t, h).GapCounts; counts[test.expected] != 1 {
 			t.Errorf("%+v: gaps = %v", test, counts)
+		}
+	}
+}
+
+func TestSelectiveCommitExcusesOneUser(t *testing.T) {
+	for secondUser, expected := range map[uint32]uint64{0: 0, 2: 1} {
+		h := buildGapHistory("join selective message")
+		h.Logs[0].Leaves = append(h.Logs[0].Leaves, &history.LeafChange{Sequence: 2, User: 2})
+		h.Devices = append(h.Devices, &history.Device{Index: 3, User: secondUser})
+		h.Streams = append(h.Streams, &history.Stream{Device: 3, Gaps: h.Streams[0].Gaps})
+		if gaps := checkHistory(t, h).GapCounts; gaps[GapUnexplained] != expected || gaps[GapBeforeSeal] != 2-expected {
+			t.Errorf("with a second device of user %d, gaps = %v, expected %d unexplained", secondUser, gaps, expected)
 		}
 	}
 }

@@ -80,6 +80,13 @@ func (g *group) isMember(user uint32) bool {
 	return len(leaves) > 0 && !leaves[len(leaves)-1].Removed
 }
 
+// isAddedAt reports whether the commit at sequence has an Add of user.
+func (g *group) isAddedAt(user uint32, sequence uint64) bool {
+	return slices.ContainsFunc(g.leavesByUser[user], func(leaf *history.LeafChange) bool {
+		return leaf.Sequence == sequence && leaf.Cause == history.LeafChange_ADD
+	})
+}
+
 // getEarliestAppend returns a time on worker's clock before which the record at sequence cannot
 // have been in the log: the latest first transmission of it or of any record before it.
 func (c *checker) getEarliestAppend(g *group, sequence uint64, worker uint32) int64 {

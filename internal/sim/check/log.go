@@ -96,6 +96,9 @@ func (c *checker) checkQuorumLosses() {
 func (c *checker) checkObservations() {
 	plaintexts, positions := map[groupValue]uint64{}, map[groupValue]uint64{}
 	for _, o := range c.history.Observations {
+		if o.Kind == korvelv1.Record_PROPOSAL {
+			continue
+		}
 		g, promise := c.groups[o.Group], getDurabilityPromise(o.Kind)
 		record := g.getRecord(o.Sequence)
 		isMessage := o.Kind == korvelv1.Record_MESSAGE

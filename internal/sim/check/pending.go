@@ -17,6 +17,9 @@ func (r *revocationChecker) checkPendingLists() {
 		}
 	}
 	for _, g := range r.groupsByUser[r.User] {
+		if r.isEmptied(g) {
+			continue
+		}
 		refresh, isFinished := r.findRefresh(g)
 		if !isFinished {
 			r.require("P3", r.Done == 0 && !r.FinallyDone && slices.Contains(r.PendingGroups, g.Group),

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"korvel.example/korvel/internal/sim/history"
@@ -111,8 +112,13 @@ func (c *checker) checkLostRemoval(g *group, removal *history.Attempt) {
 // checkReopening checks that no restore gave the stolen device access again (P9). A restore that follows
 // done starts the refresh again, so it replaces r.Revocation by one that describes the last refresh.
 func (r *revocationChecker) checkReopening() {
+	reported := r.Reported
 	for _, fault := range r.restores {
 		start, end := fault.Interval.GetStart(), fault.Interval.GetEnd()
+		if r.history == r.common && r.Scheduled != 0 && r.Scheduled < cmp.Or(fault.Scheduled, start) {
+			r.require("P9", reported < start,
+				"user %d: the report was due before a restore but followed it by %d µs, so the test is void", r.User, reported-start)
+		}
 		if r.history == r.common && r.isAfterAcknowledgement(start) {
 			r.checkLockoutAfter(start)
 		}

@@ -60,6 +60,7 @@ func TestEachCheckOfARestoreCanFail(t *testing.T) {
 		mutate          func(*H)
 	}{
 		{"P9", "served after a restore", func(h *H) { h.Attempts[refusedAttempt].Code = 0 }},
+		{"P9", "due before a restore", func(h *H) { h.Revocations[0].Scheduled, h.Revocations[0].Reported = 100, 311 }},
 		{"P9", "no node refused", func(h *H) { h.Attempts[refusedAttempt].Code = korvelv1.Error_UNAVAILABLE }},
 		{"P9", "not written between", func(h *H) { h.Attempts[lostAttempt].Start = 49 }},
 		{"P9", "not written between", func(h *H) { h.Attempts[lostAttempt].Start = 311 }},

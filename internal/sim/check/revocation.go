@@ -71,11 +71,16 @@ func (r *revocationChecker) checkGroup(g *group, result *RevocationResult) {
 	r.checkSeal(g, exposure)
 	result.ExposedMessageCount += r.countExposedMessages(g, exposure)
 	refresh, isFinished := r.findRefresh(g)
-	isEvicted := refresh.GetCause() == history.LeafChange_EVICTION
+	if r.isEmptied(g) {
+		r.checkEmptiedGroup(g, refresh)
+	}
+	isEvicted := refresh.GetCause() == history.LeafChange_EVICTION && !r.isEmptied(g)
 	if isEvicted {
 		result.EvictedGroupCount++
 	} else if refresh.GetCause() == history.LeafChange_UPDATE {
 		result.DelegatedGroupCount++
+	} else if g.isAddedAt(r.User, refresh.GetSequence()) {
+		result.ReplacedGroupCount++
 	}
 	isLockedOut := isFinished && r.checkRefresh(g, refresh, exposure)
 	if g.isMember(r.User) || isEvicted {
@@ -180,7 +185,8 @@ func (r *revocationChecker) requireAll(g *group) (require func(holds bool, failu
 func (r *revocationChecker) checkRefresh(g *group, refresh *history.LeafChange, exposure *history.Exposure) bool {
 	require, allHold := r.requireAll(g)
 	commit := g.getRecord(refresh.GetSequence())
-	require(r.Done == 0 || r.getEarliestAppend(g, refresh.GetSequence(), r.worker) <= r.Done, "done was reported before the refresh")
+	require(r.Done == 0 || r.isEmptied(g) || r.getEarliestAppend(g, refresh.GetSequence(), r.worker) <= r.Done,
+		"done was reported before the refresh")
 	require(!exposure.GetHasEpoch() || commit != nil && exposure.HighestEpoch <= commit.Epoch,
 		"the stolen state derived an epoch after the refresh")
 	return *allHold

@@ -684,7 +684,13 @@ type Observation struct {
 	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Authenticator uint64 `protobuf:"fixed64,7,opt,name=authenticator,proto3" json:"authenticator,omitempty"`
 	// MESSAGE: the plaintext is too short to be unique.
-	IsShort       bool `protobuf:"varint,8,opt,name=is_short,json=isShort,proto3" json:"is_short,omitempty"`
+	IsShort bool `protobuf:"varint,8,opt,name=is_short,json=isShort,proto3" json:"is_short,omitempty"`
+	// Kind PROPOSAL is one Add or Remove of a commit, as an event or its call's result reports it. digest is then
+	// that of the user's name, and author that of the author's. With is_call, user is the user's index.
+	Author        uint64 `protobuf:"fixed64,20,opt,name=author,proto3" json:"author,omitempty"`
+	IsRemoval     bool   `protobuf:"varint,21,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	IsCall        bool   `protobuf:"varint,22,opt,name=is_call,json=isCall,proto3" json:"is_call,omitempty"`
+	User          uint32 `protobuf:"varint,23,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +781,34 @@ func (x *Observation) GetIsShort() bool {
 	return false
 }
 
+func (x *Observation) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *Observation) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
+func (x *Observation) GetIsCall() bool {
+	if x != nil {
+		return x.IsCall
+	}
+	return false
+}
+
+func (x *Observation) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
 // Span is an inclusive range of sequences.
 type Span struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -849,7 +883,7 @@ type Stream struct {
 	Sequence      uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Authenticator uint64 `protobuf:"fixed64,7,opt,name=authenticator,proto3" json:"authenticator,omitempty"`
-	// A message that had not reached the connected device when the simulator made it sync.
+	// A message or commit that had not reached the connected device when the simulator made it sync.
 	StalledSequence uint64 `protobuf:"varint,8,opt,name=stalled_sequence,json=stalledSequence,proto3" json:"stalled_sequence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1382,6 +1416,8 @@ type Revocation struct {
 	MalformedCommits []uint64 `protobuf:"fixed64,14,rep,packed,name=malformed_commits,json=malformedCommits,proto3" json:"malformed_commits,omitempty"`
 	// Digests of its commits that only its siblings cannot process.
 	HijackingCommits []uint64 `protobuf:"fixed64,15,rep,packed,name=hijacking_commits,json=hijackingCommits,proto3" json:"hijacking_commits,omitempty"`
+	// Digests of its commits that only one other member cannot process.
+	SelectiveCommits []uint64 `protobuf:"fixed64,60,rep,packed,name=selective_commits,json=selectiveCommits,proto3" json:"selective_commits,omitempty"`
 	// The number of the user's earlier revocations. A leaf or KeyPackage with at most this count is stale.
 	PreviousCount uint64 `protobuf:"varint,16,opt,name=previous_count,json=previousCount,proto3" json:"previous_count,omitempty"`
 	// When a client heard that every group is sealed or finished.
@@ -1392,7 +1428,13 @@ type Revocation struct {
 	AccountShard string            `protobuf:"bytes,19,opt,name=account_shard,json=accountShard,proto3" json:"account_shard,omitempty"`
 	GroupShards  map[uint64]string `protobuf:"bytes,20,rep,name=group_shards,json=groupShards,proto3" json:"group_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The revocation of a sibling after the final logs were read, with every device of the user stopped.
-	FollowUp      *Revocation `protobuf:"bytes,21,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	FollowUp *Revocation `protobuf:"bytes,21,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	// When the reporting sibling could read and send in every group.
+	Usable int64 `protobuf:"varint,22,opt,name=usable,proto3" json:"usable,omitempty"`
+	// When the workload has the report.
+	Scheduled int64 `protobuf:"varint,23,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
+	// The groups that a stolen device left as the last member, with the sequence at which it had removed the others.
+	EmptiedGroups map[uint64]uint64 `protobuf:"bytes,30,rep,name=emptied_groups,json=emptiedGroups,proto3" json:"emptied_groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,6 +1574,13 @@ func (x *Revocation) GetHijackingCommits() []uint64 {
 	return nil
 }
 
+func (x *Revocation) GetSelectiveCommits() []uint64 {
+	if x != nil {
+		return x.SelectiveCommits
+	}
+	return nil
+}
+
 func (x *Revocation) GetPreviousCount() uint64 {
 	if x != nil {
 		return x.PreviousCount
@@ -1570,6 +1619,27 @@ func (x *Revocation) GetGroupShards() map[uint64]string {
 func (x *Revocation) GetFollowUp() *Revocation {
 	if x != nil {
 		return x.FollowUp
+	}
+	return nil
+}
+
+func (x *Revocation) GetUsable() int64 {
+	if x != nil {
+		return x.Usable
+	}
+	return 0
+}
+
+func (x *Revocation) GetScheduled() int64 {
+	if x != nil {
+		return x.Scheduled
+	}
+	return 0
+}
+
+func (x *Revocation) GetEmptiedGroups() map[uint64]uint64 {
+	if x != nil {
+		return x.EmptiedGroups
 	}
 	return nil
 }
@@ -1794,7 +1864,9 @@ type Fault struct {
 	// Groups of which a majority of replicas is among nodes.
 	GroupsWithoutQuorum []uint64 `protobuf:"varint,5,rep,packed,name=groups_without_quorum,json=groupsWithoutQuorum,proto3" json:"groups_without_quorum,omitempty"`
 	// For a restore: when its backup was started. Its interval ends when the shards serve again.
-	BackupTime    int64 `protobuf:"varint,10,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	BackupTime int64 `protobuf:"varint,10,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	// For a restore of a local cluster: when the workload has it.
+	Scheduled     int64 `protobuf:"varint,11,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1867,6 +1939,13 @@ func (x *Fault) GetGroupsWithoutQuorum() []uint64 {
 func (x *Fault) GetBackupTime() int64 {
 	if x != nil {
 		return x.BackupTime
+	}
+	return 0
+}
+
+func (x *Fault) GetScheduled() int64 {
+	if x != nil {
+		return x.Scheduled
 	}
 	return 0
 }
@@ -2246,7 +2325,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\n" +
 	"\x06COMMIT\x10\x02\x12\t\n" +
 	"\x05CLAIM\x10\x03\x12\v\n" +
-	"\aREMOVAL\x10\x04\"\xf2\x01\n" +
+	"\aREMOVAL\x10\x04\"\xd6\x02\n" +
 	"\vObservation\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1a\n" +
@@ -2255,7 +2334,12 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12$\n" +
 	"\rauthenticator\x18\a \x01(\x06R\rauthenticator\x12\x19\n" +
-	"\bis_short\x18\b \x01(\bR\aisShort\"F\n" +
+	"\bis_short\x18\b \x01(\bR\aisShort\x12\x16\n" +
+	"\x06author\x18\x14 \x01(\x06R\x06author\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x15 \x01(\bR\tisRemoval\x12\x17\n" +
+	"\ais_call\x18\x16 \x01(\bR\x06isCall\x12\x12\n" +
+	"\x04user\x18\x17 \x01(\rR\x04user\"F\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -2308,7 +2392,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x04Push\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc9\a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc0\t\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\rR\x05block\x12\x12\n" +
@@ -2326,16 +2410,23 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x18exposed_revocation_count\x18\f \x01(\x04R\x16exposedRevocationCount\x122\n" +
 	"\x15revoked_sibling_count\x18\r \x01(\rR\x13revokedSiblingCount\x12+\n" +
 	"\x11malformed_commits\x18\x0e \x03(\x06R\x10malformedCommits\x12+\n" +
-	"\x11hijacking_commits\x18\x0f \x03(\x06R\x10hijackingCommits\x12%\n" +
+	"\x11hijacking_commits\x18\x0f \x03(\x06R\x10hijackingCommits\x12+\n" +
+	"\x11selective_commits\x18< \x03(\x06R\x10selectiveCommits\x12%\n" +
 	"\x0eprevious_count\x18\x10 \x01(\x04R\rpreviousCount\x12\x16\n" +
 	"\x06sealed\x18\x11 \x01(\x03R\x06sealed\x12<\n" +
 	"\rpending_lists\x18\x12 \x03(\v2\x17.korvel.sim.PendingListR\fpendingLists\x12#\n" +
 	"\raccount_shard\x18\x13 \x01(\tR\faccountShard\x12J\n" +
 	"\fgroup_shards\x18\x14 \x03(\v2'.korvel.sim.Revocation.GroupShardsEntryR\vgroupShards\x123\n" +
-	"\tfollow_up\x18\x15 \x01(\v2\x16.korvel.sim.RevocationR\bfollowUp\x1a>\n" +
+	"\tfollow_up\x18\x15 \x01(\v2\x16.korvel.sim.RevocationR\bfollowUp\x12\x16\n" +
+	"\x06usable\x18\x16 \x01(\x03R\x06usable\x12\x1c\n" +
+	"\tscheduled\x18\x17 \x01(\x03R\tscheduled\x12P\n" +
+	"\x0eemptied_groups\x18\x1e \x03(\v2).korvel.sim.Revocation.EmptiedGroupsEntryR\remptiedGroups\x1a>\n" +
 	"\x10GroupShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
+	"\x12EmptiedGroupsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x83\x01\n" +
 	"\vPendingList\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12#\n" +
 	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x12\x16\n" +
@@ -2350,7 +2441,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\thas_epoch\x18\x02 \x01(\bR\bhasEpoch\x12#\n" +
 	"\rhighest_epoch\x18\x03 \x01(\x04R\fhighestEpoch\x12/\n" +
 	"\x13decrypted_sequences\x18\x04 \x03(\x04R\x12decryptedSequences\x12)\n" +
-	"\x10control_sequence\x18\x05 \x01(\x04R\x0fcontrolSequence\"\xd0\x01\n" +
+	"\x10control_sequence\x18\x05 \x01(\x04R\x0fcontrolSequence\"\xee\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x14\n" +
@@ -2359,7 +2450,8 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x15groups_without_quorum\x18\x05 \x03(\x04R\x13groupsWithoutQuorum\x12\x1f\n" +
 	"\vbackup_time\x18\n" +
 	" \x01(\x03R\n" +
-	"backupTime\"\xac\x01\n" +
+	"backupTime\x12\x1c\n" +
+	"\tscheduled\x18\v \x01(\x03R\tscheduled\"\xac\x01\n" +
 	"\tHistogram\x129\n" +
 	"\x06counts\x18\x01 \x03(\v2!.korvel.sim.Histogram.CountsEntryR\x06counts\x12)\n" +
 	"\x10max_microseconds\x18\x02 \x01(\x03R\x0fmaxMicroseconds\x1a9\n" +
@@ -2410,7 +2502,7 @@ func file_internal_sim_history_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sim_history_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_sim_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_sim_history_history_proto_goTypes = []any{
 	(Attempt_Operation)(0),     // 0: korvel.sim.Attempt.Operation
 	(LeafChange_Cause)(0),      // 1: korvel.sim.LeafChange.Cause
@@ -2441,12 +2533,13 @@ var file_internal_sim_history_history_proto_goTypes = []any{
 	(*Placement_Replicas)(nil), // 26: korvel.sim.Placement.Replicas
 	nil,                        // 27: korvel.sim.Placement.ShardsEntry
 	nil,                        // 28: korvel.sim.Revocation.GroupShardsEntry
-	nil,                        // 29: korvel.sim.Histogram.CountsEntry
-	nil,                        // 30: korvel.sim.Summary.CountersEntry
-	nil,                        // 31: korvel.sim.Summary.FailuresEntry
-	nil,                        // 32: korvel.sim.Summary.RequestsEntry
-	(v1.Error_Code)(0),         // 33: korvel.v1.Error.Code
-	(v1.Record_Kind)(0),        // 34: korvel.v1.Record.Kind
+	nil,                        // 29: korvel.sim.Revocation.EmptiedGroupsEntry
+	nil,                        // 30: korvel.sim.Histogram.CountsEntry
+	nil,                        // 31: korvel.sim.Summary.CountersEntry
+	nil,                        // 32: korvel.sim.Summary.FailuresEntry
+	nil,                        // 33: korvel.sim.Summary.RequestsEntry
+	(v1.Error_Code)(0),         // 34: korvel.v1.Error.Code
+	(v1.Record_Kind)(0),        // 35: korvel.v1.Record.Kind
 }
 var file_internal_sim_history_history_proto_depIdxs = []int32{
 	6,  // 0: korvel.sim.History.devices:type_name -> korvel.sim.Device
@@ -2464,14 +2557,14 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	25, // 12: korvel.sim.ClockBounds.max_offsets:type_name -> korvel.sim.ClockBounds.MaxOffsetsEntry
 	27, // 13: korvel.sim.Placement.shards:type_name -> korvel.sim.Placement.ShardsEntry
 	0,  // 14: korvel.sim.Attempt.operation:type_name -> korvel.sim.Attempt.Operation
-	33, // 15: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
-	34, // 16: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
+	34, // 15: korvel.sim.Attempt.code:type_name -> korvel.v1.Error.Code
+	35, // 16: korvel.sim.Observation.kind:type_name -> korvel.v1.Record.Kind
 	9,  // 17: korvel.sim.Stream.runs:type_name -> korvel.sim.Span
 	9,  // 18: korvel.sim.Stream.gaps:type_name -> korvel.sim.Span
 	13, // 19: korvel.sim.GroupLog.records:type_name -> korvel.sim.Record
 	14, // 20: korvel.sim.GroupLog.leaves:type_name -> korvel.sim.LeafChange
 	12, // 21: korvel.sim.GroupLog.jumps:type_name -> korvel.sim.SequenceJump
-	34, // 22: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
+	35, // 22: korvel.sim.Record.kind:type_name -> korvel.v1.Record.Kind
 	1,  // 23: korvel.sim.LeafChange.cause:type_name -> korvel.sim.LeafChange.Cause
 	5,  // 24: korvel.sim.Revocation.sibling_uptimes:type_name -> korvel.sim.Interval
 	19, // 25: korvel.sim.Revocation.progress:type_name -> korvel.sim.Progress
@@ -2479,23 +2572,24 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	18, // 27: korvel.sim.Revocation.pending_lists:type_name -> korvel.sim.PendingList
 	28, // 28: korvel.sim.Revocation.group_shards:type_name -> korvel.sim.Revocation.GroupShardsEntry
 	17, // 29: korvel.sim.Revocation.follow_up:type_name -> korvel.sim.Revocation
-	5,  // 30: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
-	29, // 31: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
-	22, // 32: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
-	22, // 33: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
-	5,  // 34: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
-	30, // 35: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
-	31, // 36: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
-	23, // 37: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
-	22, // 38: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
-	23, // 39: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
-	32, // 40: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
-	26, // 41: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 30: korvel.sim.Revocation.emptied_groups:type_name -> korvel.sim.Revocation.EmptiedGroupsEntry
+	5,  // 31: korvel.sim.Fault.interval:type_name -> korvel.sim.Interval
+	30, // 32: korvel.sim.Histogram.counts:type_name -> korvel.sim.Histogram.CountsEntry
+	22, // 33: korvel.sim.Second.acknowledgements:type_name -> korvel.sim.Histogram
+	22, // 34: korvel.sim.Second.deliveries:type_name -> korvel.sim.Histogram
+	5,  // 35: korvel.sim.Summary.measured:type_name -> korvel.sim.Interval
+	31, // 36: korvel.sim.Summary.counters:type_name -> korvel.sim.Summary.CountersEntry
+	32, // 37: korvel.sim.Summary.failures:type_name -> korvel.sim.Summary.FailuresEntry
+	23, // 38: korvel.sim.Summary.seconds:type_name -> korvel.sim.Second
+	22, // 39: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
+	23, // 40: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
+	33, // 41: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
+	26, // 42: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }
@@ -2509,7 +2603,7 @@ func file_internal_sim_history_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sim_history_history_proto_rawDesc), len(file_internal_sim_history_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,9 +23,9 @@ func ComputeDigest(data []byte) uint64 { return xxhash.Sum64(data) }
 
 // View is the part of an Observation on which all devices must agree.
 type View struct {
-	Group, Sequence, Digest, Epoch, Authenticator uint64
-	Kind                                          korvelv1.Record_Kind
-	IsShort                                       bool
+	Group, Sequence, Digest, Epoch, Authenticator, Author uint64
+	Kind                                                  korvelv1.Record_Kind
+	IsShort, IsRemoval                                    bool
 }
 
 // Recorder writes one worker's history file. It is safe for concurrent use.
@@ -157,6 +157,7 @@ func (r *Recorder) RecordView(device uint32, view View) {
 	r.Record(&History{Observations: []*Observation{{
 		Device: device, Group: view.Group, Sequence: view.Sequence, Kind: view.Kind,
 		Digest: view.Digest, Epoch: view.Epoch, Authenticator: view.Authenticator, IsShort: view.IsShort,
+		Author: view.Author, IsRemoval: view.IsRemoval,
 	}}})
 }
 

@@ -33,6 +33,9 @@ func (p *Plan) listFaultTargets() []string {
 	if p.Workload.Cluster.ZoneCount >= 3 {
 		targets = append(targets, workload.TargetZone)
 	}
+	if p.Workload.Cluster.GatewayCount > 0 {
+		targets = append(targets, workload.TargetGateway)
+	}
 	return targets
 }
 
@@ -57,7 +60,7 @@ func (p *Plan) drawFaults(
 func (p *Plan) drawNodeFault(random *rand.Rand, fault *workload.Fault) {
 	kinds := []string{workload.FaultKill, workload.FaultPause, workload.FaultPartition}
 	hasOneTarget := fault.Target != workload.TargetHotGroupQuorum && fault.Target != workload.TargetZone
-	if hasOneTarget && p.Workload.Cluster.NodeCount >= 3 {
+	if hasOneTarget && fault.Target != workload.TargetGateway && p.Workload.Cluster.NodeCount >= 3 {
 		kinds = append(kinds, workload.FaultEmptyDisk, workload.FaultOldDisk, workload.FaultPartialPartition)
 	}
 	fault.Kind = kinds[random.IntN(len(kinds))]

@@ -58,7 +58,7 @@ func (p *Population) deriveInnerGroup(user, deviceCount int) (*innerGroup, error
 	}
 	leaves = append(leaves, slices.Repeat(leaves[:1], planned.DeviceCount-deviceCount)...)
 	getLeaf := func(index int) (*mls.LeafNode, []byte) { return leaves[index], leaves[index].Marshal() }
-	inner.groupAssembly = mlsAssembler.StartGroup(innerConfig, creation, len(leaves), getLeaf).(groupAssembly)
+	inner.groupAssembly = mlsAssembler.StartGroup(innerConfig, creation, len(leaves), getLeaf)
 	return inner, inner.Finish()
 }
 
@@ -97,9 +97,11 @@ func (p *Population) deriveClient(user int) (*virtualClient, error) {
 		name: p.plan.FormatUserName(user), keyring: virtualclient.NewKeyring(nil), epoch: creation.Epoch,
 		firstDevice: inner.leafKeys[0].SignatureKey.Public,
 	}
-	issued, err := p.issuer.Issue(credential.Credential{
-		User: c.name, Epoch: 1, EpochID: c.epoch.ID(), SigningKey: c.epoch.SigningPublicKey(),
-	})
+	claims := credential.Credential{User: c.name, Epoch: 1, EpochID: c.epoch.ID(), SigningKey: c.epoch.SigningPublicKey()}
+	if p.plan.Users[user].DeviceCount > 1 { // The credential of a link has one.
+		claims.EscrowKey = claims.SigningKey
+	}
+	issued, err := p.issuer.Issue(claims)
 	if err != nil {
 		return nil, err
 	}
@@ -174,4 +176,9 @@ func (a *Account) ImportDevice(offset int, config deviceengine.Config) (*devicee
 		source.UsedOperations = append(source.UsedOperations, operation)
 	}
 	return deviceengine.Import(config, source)
+}
+
+// HasDeviceKey reports whether publicKey belongs to a device of the account.
+func (a *Account) HasDeviceKey(publicKey ed25519.PublicKey) bool {
+	return slices.ContainsFunc(a.inner.deviceKeys, func(key ed25519.PrivateKey) bool { return publicKey.Equal(key.Public()) })
 }

@@ -38,7 +38,7 @@ func (p *Population) DeriveGroup(planned *plan.Group) (_ *Group, err error) {
 	}
 	g.assembly = mlsAssembler.StartGroup(treeConfig, creation, memberCount, func(index int) (*mls.LeafNode, []byte) {
 		return g.clients[index].lastResort.KeyPackages[0].Leaf, g.clients[index].encodedLeaf
-	}).(groupAssembly)
+	})
 
 	generations := p.getGenerations[p.plan.GetOrganization(int(planned.Members[0]))]()[planned.ID]
 	for position, index := range planned.FillerIndexes {

@@ -3,11 +3,11 @@ package population
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/internal/account"
@@ -74,10 +74,10 @@ func (p *Population) newShardBuilder(issuerURL string) *shardBuilder {
 // PopulateNode writes the shards of an initial member of a new cluster, which has never been started.
 // It calls reportShard, possibly concurrently, after each shard.
 func (p *Population) PopulateNode(
-	ctx context.Context, config *node.Config, reportShard func(id shard.ID, byteCount int),
+	ctx context.Context, config *node.Config, disk vfs.FS, reportShard func(id shard.ID, byteCount int),
 ) error {
 	for _, directory := range []string{config.DataDirectory, config.GetLedgerDirectory()} {
-		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		if entries, _ := disk.List(directory); len(entries) > 0 {
 			return fmt.Errorf("%s is not empty: a derived population needs a new cluster", directory)
 		}
 	}
@@ -98,7 +98,9 @@ func (p *Population) PopulateNode(
 		}
 		return err
 	}
-	return cluster.ImportNode(ctx, config.BuildClusterConfig(), p.FormatID(), readRows)
+	clusterConfig := config.BuildClusterConfig()
+	clusterConfig.DataFS = disk
+	return cluster.ImportNode(ctx, clusterConfig, p.FormatID(), readRows)
 }
 
 func (b *shardBuilder) readRows(ctx context.Context, layout shard.Layout, id shard.ID, visit shard.RowFunc) error {
@@ -200,7 +202,9 @@ func (b *shardBuilder) describeAccount(user int) (*account.Import, error) {
 		Time: b.creationTime, InnerGroup: first.Public(), GroupInfo: info.Marshal(),
 		LeafGenerationCount: b.countGenerations(user),
 		SignIn:              &servicepb.VerifiedSignIn{Binding: binding, Organization: b.plan.GetOrganization(user).FormatName()},
-		Credential:          &korvelv1.CredentialRequest{EpochId: a.epoch.ID(), SigningKey: a.epoch.SigningPublicKey()},
+		Credential: &korvelv1.CredentialRequest{
+			EpochId: a.epoch.ID(), SigningKey: a.epoch.SigningPublicKey(), EscrowKey: a.epoch.SigningPublicKey(),
+		},
 	}
 	for offset, keys := range a.inner.leafKeys {
 		name := plan.FormatDeviceName(b.plan.Users[user].FirstDevice + offset)

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,8 +33,6 @@ const (
 // Config describes the probe's traffic.
 type Config struct {
 	Profile profile.Profile
-	// Directory receives the devices' stores. If it is empty, they are in memory.
-	Directory string
 	// GroupCount is the number of two-member groups, each of which carries one message a second.
 	GroupCount int
 	Duration   time.Duration
@@ -48,17 +45,25 @@ type Result struct {
 	FailureCount int64
 }
 
-// prober has one device for each user, each with its own connection and store.
+// prober has one device for each user, each with its own connection and store. The stores are in memory,
+// because together they would saturate one disk. See journal/peak.md.
 type prober struct {
 	Config
 	devices []*deviceengine.Device
 	groups  []deviceengine.GroupID
 	// deliveries maps the scheduled time of each message in flight to the channel for its arrival time.
-	deliveries   sync.Map
+	deliveries sync.Map
+	// gaps maps the logPosition of each acknowledged message in flight to a channel that a gap over it closes.
+	gaps         sync.Map
 	failureCount atomic.Int64
 
 	mutex   sync.Mutex
 	seconds []*history.Second
+}
+
+type logPosition struct {
+	group    deviceengine.GroupID
+	sequence uint64
 }
 
 func runParallel(count int, runTask func(index int) error) error {
@@ -85,24 +90,11 @@ func newProber(ctx context.Context, config Config) (*prober, error) {
 	return p, runParallel(len(p.groups), func(index int) error { return p.createGroup(ctx, index) })
 }
 
-func (p *prober) openStore(user string) (store.Store, error) {
-	if p.Directory == "" {
-		return store.NewMemory(), nil
-	}
-	key := make([]byte, store.KeyBytes)
-	rand.Read(key)
-	return store.OpenSQLite(filepath.Join(p.Directory, user+".db"), key)
-}
-
 // startDevice enrols a user and reads its inbox until the process ends.
-func (p *prober) startDevice(ctx context.Context, index int, tlsConfig *tls.Config) error {
+func (p *prober) startDevice(ctx context.Context, index int, tlsConfig *tls.Config) (err error) {
 	user := "probe-" + rand.Text()
-	deviceStore, err := p.openStore(user)
-	if err != nil {
-		return err
-	}
 	p.devices[index], err = deviceengine.Enrol(ctx, deviceengine.Config{
-		User: user, Name: "probe", SignIn: sibling.BuildSignIn(p.Profile, user), Store: deviceStore,
+		User: user, Name: "probe", SignIn: sibling.BuildSignIn(p.Profile, user), Store: store.NewMemory(),
 		Client:          transport.Dial(transport.Config{Addresses: p.Profile.Addresses, TLS: tlsConfig}),
 		KeyPackageCount: groupsPerUser, SelfUpdateInterval: -1,
 	})
@@ -130,8 +122,25 @@ func (p *prober) createGroup(ctx context.Context, index int) (err error) {
 }
 
 func (p *prober) handleEvent(event deviceengine.Event) {
+	if event.Kind == deviceengine.EventGap {
+		p.handleGap(event)
+	}
 	if arrival, isInFlight := p.deliveries.LoadAndDelete(observe.ParseScheduledTime(event.Plaintext)); isInFlight {
 		arrival.(chan time.Time) <- time.Now()
+	}
+}
+
+// handleGap ends the wait for the messages that event reports as lost, as after a restore.
+func (p *prober) handleGap(event deviceengine.Event) {
+	for key := range p.gaps.Range {
+		position := key.(logPosition)
+		if position.group != event.Group || position.sequence < event.Sequence || position.sequence > event.LastSequence {
+			continue
+		}
+		lost, isInFlight := p.gaps.LoadAndDelete(key)
+		if isInFlight {
+			close(lost.(chan struct{}))
+		}
 	}
 }
 
@@ -162,11 +171,17 @@ func (p *prober) measureMessage(ctx context.Context, group int, scheduled time.T
 	defer cancel()
 	scheduledTime, arrival := history.ConvertTime(scheduled), make(chan time.Time, 1)
 	p.deliveries.Store(scheduledTime, arrival)
-	if _, err := p.devices[group%len(p.devices)].Send(ctx, p.groups[group], observe.BuildPlaintext(messageBytes, scheduledTime)); err != nil {
+	position, err := p.devices[group%len(p.devices)].Send(ctx, p.groups[group], observe.BuildPlaintext(messageBytes, scheduledTime))
+	if err != nil {
 		return messageTimeout, messageTimeout
 	}
 	acknowledgement = time.Since(scheduled)
+	key, lost := logPosition{p.groups[group], position.Sequence}, make(chan struct{})
+	p.gaps.Store(key, lost)
+	defer p.gaps.Delete(key)
 	select {
+	case <-lost:
+		return acknowledgement, messageTimeout
 	case arrivalTime := <-arrival:
 		return acknowledgement, arrivalTime.Sub(scheduled)
 	case <-ctx.Done():

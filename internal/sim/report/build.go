@@ -16,7 +16,7 @@ const (
 )
 
 const sharingDescription = "Background devices of one worker share connections, unless devices_per_connection is 1, " +
-	"public tree nodes and signature verification results, but no secrets or decryption. Siblings of revoked users share nothing. " +
+	"public tree nodes, parsed commits and signature verification results, but no secrets or decryption. Siblings of revoked users share nothing. " +
 	"On Linux a worker has a lower CPU priority than the nodes, siblings and probe that it starts; with the privilege to undo that, so has a sibling outside its own revocation."
 
 // Build returns the report of h, which has at least one summary, and of the result of its check.
@@ -68,18 +68,25 @@ func (r *Report) addTotals(summaries []*history.Summary) {
 	r.Population.UserCount, r.Population.DeviceCount = int(counters[CounterUsers]), int(counters[CounterDevices])
 	r.Population.OnlineDeviceCount, r.Population.MembershipCount = int(counters[CounterOnlineDevices]), int(counters[CounterMemberships])
 	r.Population.ConnectionCount = int(counters[CounterConnections])
+	r.Population.ReplacedLeafCount = int(counters[CounterReplacedLeaves])
 	r.Traffic.MessagesPerSecond = counters[CounterMessages] / seconds
 	r.Traffic.CommitsPerSecond = counters[CounterCommits] / seconds
 	r.Traffic.DeliveriesPerSecond = counters[CounterDeliveries] / seconds
 	r.Traffic.SupersededCount = int(counters[CounterSuperseded])
+	r.Traffic.InterruptedCount = int(counters[CounterInterrupted])
 	r.Probe.FailureCount = int(counters[CounterProbeFailures])
-	r.Server = Server{
-		CPUCores: counters[CounterServerCores], SentBytesPerSecond: counters[CounterServerSendRate],
-		PeakRSSBytes: int64(counters[CounterServerRSS]), DiskBytes: int64(counters[CounterServerDisk]),
-	}
+	r.Server = Server{buildUsage(counters, ""), buildUsage(counters, DataNodePrefix), buildUsage(counters, GatewayPrefix)}
 	r.LoadGenerator = LoadGenerator{
 		WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription,
 		SkippedCount: int(counters[CounterSkipped]), SaturatedWorkers: []SaturatedWorker{},
+	}
+}
+
+func buildUsage(counters map[string]float64, prefix string) Usage {
+	return Usage{
+		NodeCount: int(counters[prefix+CounterServerNodes]),
+		CPUCores:  counters[prefix+CounterServerCores], SentBytesPerSecond: counters[prefix+CounterServerSendRate],
+		PeakRSSBytes: int64(counters[prefix+CounterServerRSS]), DiskBytes: int64(counters[prefix+CounterServerDisk]),
 	}
 }
 
@@ -114,6 +121,7 @@ func buildRevocation(revocation *history.Revocation, result check.RevocationResu
 		EvictedGroupCount: result.EvictedGroupCount, DelegatedGroupCount: result.DelegatedGroupCount,
 		ExposedMessageCount: result.ExposedMessageCount, AcknowledgedMs: convertToMs(revocation.Acknowledged),
 		SealedMs: convertToMs(revocation.Sealed), DoneMs: convertToMs(revocation.Done),
+		ReplacedGroupCount: result.ReplacedGroupCount, UsableMs: convertToMs(revocation.Usable),
 	}
 	for _, p := range revocation.Progress {
 		r.Progress = append(r.Progress, Progress{float64(p.Time-revocation.Reported) / 1e3, int(p.FinishedCount), int(p.PendingCount)})

@@ -13,6 +13,8 @@ const (
 	faultLeadSeconds, faultSettleSeconds = 1, 5
 	// A second is normal if each p99 is within its limit here or twice the baseline p99.
 	normalAckMs, normalDeliveryMs = 50, 250
+	// maxNormalMs caps those thresholds, so that a slow start does not make a slow cluster count as normal.
+	maxNormalMs = 1000
 )
 
 // mergeSeconds returns the sum of the timelines that getSeconds selects from summaries.
@@ -30,14 +32,21 @@ func mergeSeconds(summaries []*history.Summary, getSeconds func(*history.Summary
 
 // addLatencies needs r.Faults and r.Revocations.
 func (r *Report) addLatencies(summaries []*history.Summary) {
-	r.Traffic.LatencySummary, r.Timeline = r.summarizeLatency(mergeSeconds(summaries, (*history.Summary).GetSeconds))
+	trafficSeconds := mergeSeconds(summaries, (*history.Summary).GetSeconds)
+	r.Traffic.LatencySummary, r.Timeline = r.summarizeLatency(trafficSeconds)
+	r.extendRecoveries(r.Timeline, r.computeBaseline(trafficSeconds))
 	probeSeconds := mergeSeconds(summaries, (*history.Summary).GetProbeSeconds)
 	r.Probe.LatencySummary, r.Probe.Timeline = r.summarizeLatency(probeSeconds)
-	baseline := r.computeBaseline(probeSeconds)
+	r.extendRecoveries(r.Probe.Timeline, r.computeBaseline(probeSeconds))
+}
+
+// extendRecoveries raises the recovery times of each fault to those of timeline.
+func (r *Report) extendRecoveries(timeline []Latencies, baseline Latencies) {
 	for index := range r.Faults {
-		fault := &r.Faults[index]
-		fault.RecoverySeconds = r.Probe.computeRecoverySeconds(baseline, fault.StartSeconds, fault.EndSeconds)
-		fault.HealRecoverySeconds = r.Probe.computeRecoverySeconds(baseline, fault.EndSeconds, fault.EndSeconds+faultSettleSeconds)
+		f := &r.Faults[index]
+		f.RecoverySeconds = max(f.RecoverySeconds, computeRecoverySeconds(timeline, baseline, f.StartSeconds, f.EndSeconds))
+		f.HealRecoverySeconds = max(f.HealRecoverySeconds,
+			computeRecoverySeconds(timeline, baseline, f.EndSeconds, f.EndSeconds+faultSettleSeconds))
 	}
 }
 
@@ -79,11 +88,12 @@ func (r *Revocation) getDoneSeconds() float64 {
 
 // computeRecoverySeconds returns the time from start to the end of the last abnormal second that
 // ends by end, or of the abnormal seconds that directly follow it.
-func (p *Probe) computeRecoverySeconds(baseline Latencies, start, end float64) (recoverySeconds float64) {
-	maxAckMs, maxDeliveryMs := max(normalAckMs, 2*baseline.AckMs.P99), max(normalDeliveryMs, 2*baseline.DeliveryMs.P99)
+func computeRecoverySeconds(timeline []Latencies, baseline Latencies, start, end float64) (recoverySeconds float64) {
+	maxAckMs := min(max(normalAckMs, 2*baseline.AckMs.P99), maxNormalMs)
+	maxDeliveryMs := min(max(normalDeliveryMs, 2*baseline.DeliveryMs.P99), maxNormalMs)
 	isAbnormal := true
-	for index := max(int(start), 0); index < len(p.Timeline) && (float64(index+1) <= end || isAbnormal); index++ {
-		second := p.Timeline[index]
+	for index := max(int(start), 0); index < len(timeline) && (float64(index+1) <= end || isAbnormal); index++ {
+		second := timeline[index]
 		if isAbnormal = second.AckMs.P99 > maxAckMs || second.DeliveryMs.P99 > maxDeliveryMs; isAbnormal {
 			recoverySeconds = float64(index+1) - start
 		}

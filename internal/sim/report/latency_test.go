@@ -48,3 +48,25 @@ func TestOverloadThatOutlastsItsFaultIsNotNormal(t *testing.T) {
 		t.Errorf("fault = %+v, expected no recovery before second 40", f)
 	}
 }
+
+func TestRecoveryIsTheLaterOfTwoTimelinesWithACappedThreshold(t *testing.T) {
+	// buildSeconds returns a timeline that is slow from its start, and so in its baseline, until endIndex.
+	buildSeconds := func(endIndex int) []*history.Second {
+		seconds := history.NewSeconds(40 * time.Second)
+		for _, second := range seconds[:endIndex] {
+			second.Deliveries.Add(2 * time.Second)
+		}
+		return seconds
+	}
+	for _, summary := range []*history.Summary{
+		{Seconds: buildSeconds(30), ProbeSeconds: buildSeconds(15)}, {Seconds: buildSeconds(15), ProbeSeconds: buildSeconds(30)},
+	} {
+		r := Build(&history.History{
+			Summaries: []*history.Summary{summary},
+			Faults:    []*history.Fault{{Interval: &history.Interval{Start: 10e6, End: 12e6}}},
+		}, &check.Result{})
+		if f := r.Faults[0]; f.RecoverySeconds != 20 || f.HealRecoverySeconds != 18 {
+			t.Errorf("fault = %+v, expected recovery at second 30", f)
+		}
+	}
+}

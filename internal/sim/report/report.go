@@ -10,17 +10,23 @@ const (
 	CounterOnlineDevices  = "online_devices"
 	CounterMemberships    = "memberships"
 	CounterConnections    = "connections"
+	CounterReplacedLeaves = "replaced_leaves"
 	CounterSkipped        = "skipped"
 	CounterMessages       = "messages"
 	CounterCommits        = "commits"
 	CounterDeliveries     = "deliveries"
+	CounterInterrupted    = "interrupted"
 	CounterSuperseded     = "superseded"
 	CounterProbeFailures  = "probe_failures"
 	CounterWorkerCores    = "worker_cores"
+	CounterServerNodes    = "server_nodes"
 	CounterServerCores    = "server_cores"
 	CounterServerRSS      = "server_peak_rss_bytes"
 	CounterServerDisk     = "server_disk_bytes"
 	CounterServerSendRate = "server_sent_bytes_per_second"
+	// With these prefixes, a CounterServer counter covers the nodes of one role.
+	DataNodePrefix = "data_"
+	GatewayPrefix  = "gateway_"
 )
 
 // Report is the result of one run.
@@ -51,6 +57,7 @@ type Population struct {
 	OnlineDeviceCount int     `json:"online_devices"`
 	MembershipCount   int     `json:"memberships"`
 	ConnectionCount   int     `json:"connections"`
+	ReplacedLeafCount int     `json:"replaced_leaves"`
 	SetupSeconds      float64 `json:"setup_seconds"`
 }
 
@@ -64,10 +71,12 @@ type Revocation struct {
 	VerifiedGroupCount  int        `json:"verified_groups"`
 	EvictedGroupCount   int        `json:"evicted_groups"`
 	DelegatedGroupCount int        `json:"delegated_groups"`
+	ReplacedGroupCount  int        `json:"replaced_groups"`
 	ExposedMessageCount int        `json:"exposed_messages"`
 	AcknowledgedMs      *float64   `json:"acknowledged_ms"`
 	SealedMs            *float64   `json:"sealed_ms"`
 	DoneMs              *float64   `json:"done_ms"`
+	UsableMs            *float64   `json:"usable_ms"`
 	MaxAttemptCount     int        `json:"max_attempts"`
 	Progress            []Progress `json:"progress"`
 }
@@ -110,6 +119,8 @@ type Traffic struct {
 	Failures            map[string]uint64 `json:"failures"`
 	RequestCounts       map[string]uint64 `json:"requests"`
 	SupersededCount     int               `json:"superseded_requests"`
+	// InterruptedCount is the number of calls that a reconnect aborted, and that were repeated.
+	InterruptedCount int `json:"interrupted_requests"`
 	// SealedSendMs runs from a message that a sealed group refused until its acknowledgement.
 	SealedSendMs Quantiles `json:"sealed_send_ms"`
 	LatencySummary
@@ -124,6 +135,14 @@ type Probe struct {
 
 // Server describes the node processes.
 type Server struct {
+	Usage
+	DataNodes Usage `json:"data_nodes"`
+	Gateways  Usage `json:"gateways"`
+}
+
+// Usage holds sums over nodes.
+type Usage struct {
+	NodeCount          int     `json:"nodes"`
 	CPUCores           float64 `json:"cpu_cores"`
 	PeakRSSBytes       int64   `json:"peak_rss_bytes"`
 	DiskBytes          int64   `json:"disk_bytes"`
@@ -160,7 +179,7 @@ type Fault struct {
 	StartSeconds float64  `json:"start_seconds"`
 	EndSeconds   float64  `json:"end_seconds"`
 	// RecoverySeconds runs from the fault's start, and HealRecoverySeconds from its end, until the
-	// probe's latency is normal.
+	// latencies of the probe and of the background devices are normal.
 	RecoverySeconds     float64 `json:"recovery_seconds"`
 	HealRecoverySeconds float64 `json:"heal_recovery_seconds"`
 }

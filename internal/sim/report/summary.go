@@ -25,8 +25,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "fault %q of nodes %v from %.1f to %.1f s: latency normal %.1f s after its start and %.1f s after its end\n",
 			f.Kind, f.Nodes, f.StartSeconds, f.EndSeconds, f.RecoverySeconds, f.HealRecoverySeconds)
 	}
-	fmt.Fprintf(output, "server: %.2f cores, %d MB peak memory, %d MB on disk, %.1f MB/s sent\n",
-		r.Server.CPUCores, r.Server.PeakRSSBytes/1e6, r.Server.DiskBytes/1e6, r.Server.SentBytesPerSecond/1e6)
+	r.Server.writeLine(output, "server")
+	if r.Server.Gateways.NodeCount > 0 {
+		r.Server.DataNodes.writeLine(output, "data nodes")
+		r.Server.Gateways.writeLine(output, "gateways")
+	}
 	fmt.Fprintf(output, "load generator: %.2f cores, machine %.0f%% busy, start lag p99 %.1f ms, %d skipped, saturated: %t\n",
 		g.CPUCores, 100*g.MachineCPUFraction, g.ScheduleLagMs.P99, g.SkippedCount, g.IsSaturated)
 	for _, worker := range g.SaturatedWorkers[:min(len(g.SaturatedWorkers), maxListedWorkers)] {
@@ -51,6 +54,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 }
 
+func (u Usage) writeLine(output io.Writer, role string) {
+	fmt.Fprintf(output, "%s: %.2f cores, %d MB peak memory, %d MB on disk, %.1f MB/s sent, %d nodes\n",
+		role, u.CPUCores, u.PeakRSSBytes/1e6, u.DiskBytes/1e6, u.SentBytesPerSecond/1e6, u.NodeCount)
+}
+
 // writeLines omits a part of the measured phase that has no samples or all of them.
 func (s *LatencySummary) writeLines(output io.Writer, source string) {
 	for index, l := range []Latencies{s.Latencies, s.OutsideFaults, s.DuringRevocations} {
@@ -63,23 +71,25 @@ func (s *LatencySummary) writeLines(output io.Writer, source string) {
 }
 
 func writeBlock(output io.Writer, revocations []Revocation) {
-	var acknowledged, sealed, done []float64
+	var acknowledged, sealed, done, usable []float64
 	var total Revocation
 	for _, r := range revocations {
 		total.GroupCount += r.GroupCount
 		total.VerifiedGroupCount += r.VerifiedGroupCount
 		total.EvictedGroupCount += r.EvictedGroupCount
 		total.DelegatedGroupCount += r.DelegatedGroupCount
+		total.ReplacedGroupCount += r.ReplacedGroupCount
 		total.ExposedMessageCount += r.ExposedMessageCount
 		total.MaxAttemptCount = max(total.MaxAttemptCount, r.MaxAttemptCount)
 		acknowledged, sealed = appendIfSet(acknowledged, r.AcknowledgedMs), appendIfSet(sealed, r.SealedMs)
-		done = appendIfSet(done, r.DoneMs)
+		done, usable = appendIfSet(done, r.DoneMs), appendIfSet(usable, r.UsableMs)
 	}
-	fmt.Fprintf(output, "block %d: %d of %d done, median/max: acknowledged %s, sealed %s, done %s; ", revocations[0].Block,
-		len(done), len(revocations), formatMedianAndMax(acknowledged), formatMedianAndMax(sealed), formatMedianAndMax(done))
-	fmt.Fprintf(output, "%d of %d groups verified, %d evicted, %d delegated, at most %d attempts, %d exposed messages\n",
+	fmt.Fprintf(output, "block %d: %d of %d done, median/max: acknowledged %s, sealed %s, done %s, usable %s; ", revocations[0].Block,
+		len(done), len(revocations), formatMedianAndMax(acknowledged), formatMedianAndMax(sealed), formatMedianAndMax(done),
+		formatMedianAndMax(usable))
+	fmt.Fprintf(output, "%d of %d groups verified, %d evicted, %d delegated, %d replaced, at most %d attempts, %d exposed messages\n",
 		total.VerifiedGroupCount, total.GroupCount, total.EvictedGroupCount, total.DelegatedGroupCount,
-		total.MaxAttemptCount, total.ExposedMessageCount)
+		total.ReplacedGroupCount, total.MaxAttemptCount, total.ExposedMessageCount)
 }
 
 func appendIfSet(values []float64, value *float64) []float64 {

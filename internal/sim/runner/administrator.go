@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
-	"korvel.example/korvel/internal/sim/sibling"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
@@ -28,8 +28,10 @@ const (
 
 // administrator is a help desk client that moves to the next node after a failure.
 type administrator struct {
-	worker     *worker
-	nodeIndex  int
+	worker    *worker
+	nodeIndex int
+	// address, if set, replaces the addresses of the profile.
+	address    string
 	connection *grpc.ClientConn
 	token      string
 }
@@ -47,11 +49,13 @@ func attemptAsAdministrator[T any](ctx context.Context, a *administrator, call a
 	ctx, cancel := context.WithTimeout(ctx, administratorCallTimeout)
 	defer cancel()
 	if w := a.worker; a.connection == nil {
-		if a.token, err = sibling.BuildSignIn(w.profile, signin.DevelopmentAdministrator)(ctx, rand.Text()); err != nil {
+		if a.token, err = w.buildSignIn("", signin.DevelopmentAdministrator)(ctx, rand.Text()); err != nil {
 			return nil, err
 		}
-		address := w.profile.Addresses[a.nodeIndex%len(w.profile.Addresses)]
-		if a.connection, err = grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(w.tlsConfig)), grpc.WithNoProxy()); err != nil {
+		address := cmp.Or(a.address, w.profile.Addresses[a.nodeIndex%len(w.profile.Addresses)])
+		a.connection, err = grpc.NewClient("passthrough:///"+address, grpc.WithContextDialer(w.dialNode),
+			grpc.WithTransportCredentials(credentials.NewTLS(w.tlsConfig)))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -70,6 +74,14 @@ func callAsAdministrator[T any](ctx context.Context, a *administrator, call admi
 			return nil, err
 		}
 	}
+}
+
+func (w *worker) fetchHealth(ctx context.Context) (*korvelv1.ClusterHealth, error) {
+	a := &administrator{worker: w}
+	defer a.close()
+	return callAsAdministrator(ctx, a, func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.ClusterHealth, error) {
+		return client.GetClusterHealth(ctx, &korvelv1.GetClusterHealthRequest{})
+	})
 }
 
 func computePollInterval(reported time.Time) time.Duration {

@@ -11,7 +11,6 @@ import (
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/history"
-	"korvel.example/korvel/internal/sim/sibling"
 )
 
 const (
@@ -94,7 +93,7 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 	}
 	name := w.formatWorkerName(w.WorkerIndex)
 	config := deviceengine.Config{
-		User: name, Name: "barrier", Client: w.dialClients(1, false)[0], SignIn: sibling.BuildSignIn(w.profile, name),
+		User: name, Name: "barrier", Client: w.dialClients(1, false)[0], SignIn: w.buildSignIn("", name),
 		SelfUpdateInterval: -1, DeliverOwnMessages: true, HandleEvent: b.handleEvent,
 	}
 	err = w.retryCall(ctx, func() (err error) {

@@ -13,6 +13,7 @@ import (
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/rawsocket"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/report"
 )
@@ -61,16 +62,18 @@ func (s countingSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (w *worker) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+func (w *worker) dialSocket(ctx context.Context, _, address string) (net.Conn, error) {
+	socket, err := w.dialNode(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return countingSocket{socket, &w.receivedBytes}, nil
+	return countingSocket{rawsocket.WrapConn(socket), &w.receivedBytes}, nil
 }
 
 func (w *worker) observeAttempt(attempt transport.Attempt) {
-	w.recordDeposit(attempt.Request)
+	if len(w.revocations) > 0 {
+		w.depositLog.recordRequest(attempt.Request)
+	}
 	if len(attempt.DeviceKey) != len(deviceengine.ID{}) {
 		return
 	}
@@ -83,7 +86,7 @@ func (w *worker) dialSetupClients() {
 	connected := w.listDevices(func(d *simulatedDevice) bool { return d.isOnline || d == w.getFirstDevice(d.user) })
 	w.setupClients = w.dialClients(1+len(connected)/devicesPerSetupConnection, true)
 	if len(w.revocations) > 0 {
-		for _, address := range w.profile.Addresses {
+		for _, address := range w.nodeAddresses {
 			w.nodeClients = append(w.nodeClients, w.dialClient([]string{address}, 0))
 		}
 	}
@@ -115,6 +118,10 @@ func (w *worker) spreadDevices(ctx context.Context) error {
 	devices := w.listOnlineDevices()
 	clients := make([]*transport.Client, min(w.countConnections(len(devices)), len(devices)))
 	w.metrics.addToCounter(report.CounterConnections, float64(len(clients)))
+	homes, err := w.findHomes(ctx, devices)
+	if err != nil {
+		return err
+	}
 	// Dialling on first use bounds the concurrent handshakes.
 	getClients := map[*simulatedDevice]func() *transport.Client{}
 	for index, d := range devices {
@@ -123,11 +130,15 @@ func (w *worker) spreadDevices(ctx context.Context) error {
 			continue
 		}
 		getClients[d] = sync.OnceValue(func() *transport.Client {
-			clients[index] = w.dialClient(w.profile.Addresses, w.WorkerIndex*len(clients)+index)
+			preferredIndex := w.WorkerIndex*len(clients) + index
+			if own := homes[d.user]; len(own) > 0 {
+				preferredIndex = own[preferredIndex%len(own)]
+			}
+			clients[index] = w.dialClient(w.profile.Addresses, preferredIndex)
 			return clients[index]
 		})
 	}
-	err := runStep(ctx, w, "reconnect and sync devices", syncTasksPerCore, devices, func(ctx context.Context, d *simulatedDevice) error {
+	err = runStep(ctx, w, "reconnect and sync devices", syncTasksPerCore, devices, func(ctx context.Context, d *simulatedDevice) error {
 		d.Disconnect()
 		if err := d.SetClient(getClients[d]()); err != nil {
 			return err

@@ -12,36 +12,34 @@ import (
 
 // depositLog keeps the message keys that local senders deposit for evicted users, which no fetch returns.
 type depositLog struct {
-	mutex    sync.Mutex
-	deposits map[deviceengine.GroupID]map[uint64]*korvelv1.DepositEscrowRequest // by group and epoch
+	mutex sync.Mutex
+	// deposits holds a set for each group. The transmissions of one request share its address.
+	deposits map[deviceengine.GroupID]map[*korvelv1.DepositEscrowRequest]bool
 }
 
-// recordDeposit keeps, for each epoch, the deposit for the newest recipients, since the service discards
-// an outdated one. That needs all deposits of a group, so it does nothing if workers share the groups.
-func (w *worker) recordDeposit(request *korvelv1.Request) {
-	deposit, log := request.GetDepositEscrow(), &w.depositLog
-	if deposit == nil || len(w.peerWorkers) > 1 {
+// recordRequest keeps every deposit that was sent, because the service could leak one that it refuses or replaces.
+func (l *depositLog) recordRequest(request *korvelv1.Request) {
+	deposit := request.GetDepositEscrow()
+	if deposit == nil {
 		return
 	}
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	id := deviceengine.GroupID(request.GroupId)
-	if log.deposits == nil {
-		log.deposits = map[deviceengine.GroupID]map[uint64]*korvelv1.DepositEscrowRequest{}
+	if l.deposits == nil {
+		l.deposits = map[deviceengine.GroupID]map[*korvelv1.DepositEscrowRequest]bool{}
 	}
-	if log.deposits[id] == nil {
-		log.deposits[id] = map[uint64]*korvelv1.DepositEscrowRequest{}
+	if l.deposits[id] == nil {
+		l.deposits[id] = map[*korvelv1.DepositEscrowRequest]bool{}
 	}
-	if deposit.RecipientsVersion >= log.deposits[id][deposit.Epoch].GetRecipientsVersion() {
-		log.deposits[id][deposit.Epoch] = deposit
-	}
+	l.deposits[id][deposit] = true
 }
 
 // listDeposits returns the deposits of a group, the latest epoch first.
 func (l *depositLog) listDeposits(id deviceengine.GroupID) []*korvelv1.DepositEscrowRequest {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(l.deposits[id]), func(a, b *korvelv1.DepositEscrowRequest) int {
+	return slices.SortedFunc(maps.Keys(l.deposits[id]), func(a, b *korvelv1.DepositEscrowRequest) int {
 		return cmp.Compare(b.Epoch, a.Epoch)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/sim/plan"
@@ -18,8 +19,8 @@ const (
 )
 
 // populateNode writes the shards of a node of the local cluster.
-func (w *worker) populateNode(ctx context.Context, configPath string) error {
-	config, err := node.LoadConfig(configPath)
+func (w *worker) populateNode(ctx context.Context, n *localcluster.Node) error {
+	config, err := node.LoadConfig(n.ConfigPath)
 	if err != nil {
 		return err
 	}
@@ -29,7 +30,7 @@ func (w *worker) populateNode(ctx context.Context, configPath string) error {
 		}
 	}
 	defer w.printProgress("populated node %d", config.NodeID)
-	return w.derived.PopulateNode(ctx, config, func(shard.ID, int) {})
+	return w.derived.PopulateNode(ctx, config, n.GetFS(), func(shard.ID, int) {})
 }
 
 // derivePopulation replaces buildPopulation. It sends no request, so the cluster may start meanwhile.

@@ -11,7 +11,6 @@ import (
 
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
@@ -88,9 +87,12 @@ type simulatedDevice struct {
 	isReturning bool
 	// sendsProbes marks a derived device that connects in verification even if it is offline.
 	sendsProbes bool
-	// connectionMutex is read-locked by operations, so that a reconnect does not abort them.
-	connectionMutex sync.RWMutex
-	commitCount     atomic.Int64
+	// reconnectMutex is held from Disconnect until reconnectCount has been incremented.
+	reconnectMutex sync.Mutex
+	reconnectCount atomic.Uint32
+	// sendCount supplies the idempotency keys.
+	sendCount   atomic.Uint64
+	commitCount atomic.Int64
 
 	streamMutex sync.Mutex
 	streams     map[uint64]*stream
@@ -109,7 +111,7 @@ func (d *simulatedDevice) buildConfig() deviceengine.Config {
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
 		HandleEvent: func(event deviceengine.Event) { observe.RecordEvent(d, event) },
 	}
-	config.Hooks.DelayInvitedRequest = chargeCommitterLink
+	config.Hooks.DelayInvitedRequest = w.chargeCommitterLink
 	// A later stolen device takes no part in the refresh for an earlier revocation, which would then bypass
 	// the siblings' cores and links.
 	config.Hooks.DisableRefresh = d.isStolen && d != w.getFirstDevice(d.user)
@@ -120,14 +122,15 @@ func (d *simulatedDevice) buildConfig() deviceengine.Config {
 func (d *simulatedDevice) signIn(ctx context.Context, nonce string) (string, error) {
 	w := d.worker
 	organization := w.plan.GetOrganization(d.user).FormatName()
-	return signin.FetchOrganizationToken(ctx, w.profile.IssuerURL, organization, w.formatUserName(d.user), nonce)
+	return w.buildSignIn(organization, w.formatUserName(d.user))(ctx, nonce)
 }
 
 // chargeCommitterLink gives a background device, which has no emulated link, a round trip of 50 ms and
 // 50 Mbit/s while it commits for another user.
-func chargeCommitterLink(ctx context.Context, byteCount int) {
+func (w *worker) chargeCommitterLink(ctx context.Context, byteCount int) {
 	const roundTrip, timePerByte = 50 * time.Millisecond, 8 * time.Second / 50_000_000
-	_ = backoff.Sleep(ctx, roundTrip+time.Duration(byteCount)*timePerByte) // The request fails if ctx has ended.
+	delay := roundTrip + w.CommitterDelay + time.Duration(byteCount)*timePerByte
+	_ = backoff.Sleep(ctx, delay) // The request fails if ctx has ended.
 }
 
 func (d *simulatedDevice) setDevice(opened *deviceengine.Device) {

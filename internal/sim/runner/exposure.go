@@ -85,13 +85,22 @@ func addSearchHints(_ context.Context, r *revocation) error {
 	return nil
 }
 
-// leakLog hands records, the deposits, and the joins of a restored group or one outside the plan,
-// to the stolen states of r.
-func (v *verifier) leakLog(ctx context.Context, r *revocation, id deviceengine.GroupID, records []*korvelv1.Record) error {
+// hasLaterJoin reports whether log was restored, or adds user after that user's first leaf.
+func hasLaterJoin(log *history.GroupLog, user int) bool {
+	isOwn := func(leaf *history.LeafChange) bool { return int(leaf.User) == user }
+	laterLeaves := log.Leaves[slices.IndexFunc(log.Leaves, isOwn)+1:]
+	return len(log.Jumps) > 0 || slices.ContainsFunc(laterLeaves, func(leaf *history.LeafChange) bool {
+		return isOwn(leaf) && leaf.Cause == history.LeafChange_ADD
+	})
+}
+
+// leakLog hands records, the deposits, and any joins after set-up to the stolen states of r.
+func (v *verifier) leakLog(
+	ctx context.Context, r *revocation, id deviceengine.GroupID, records []*korvelv1.Record, log *history.GroupLog,
+) error {
 	key, deposits := observe.GetGroupKey(id[:]), v.depositLog.listDeposits(id)
 	var joins []*korvelv1.GetJoinResponse
-	isRestored := slices.ContainsFunc(records, func(record *korvelv1.Record) bool { return record.Kind == korvelv1.Record_RESTORE })
-	if v.plan.FindGroup(key) == nil || isRestored && len(r.siblings) > 0 {
+	if v.plan.FindGroup(key) == nil || len(r.siblings) > 0 && hasLaterJoin(log, r.User) {
 		var err error
 		if joins, err = audit.FetchJoins(ctx, v.getSession(r.User), id[:]); err != nil {
 			return err
@@ -110,7 +119,7 @@ func (v *verifier) leakLog(ctx context.Context, r *revocation, id deviceengine.G
 		r.mutex.Lock()
 		t.record.Exposures = append(t.record.Exposures, &history.Exposure{
 			Group: key, HasEpoch: exposure.HasEpoch, HighestEpoch: exposure.HighestEpoch,
-			DecryptedSequences: exposure.DecryptedSequences, ControlSequence: r.controlSequences[key],
+			DecryptedSequences: exposure.DecryptedSequences, ControlSequence: r.controls.getSequence(key),
 		})
 		r.mutex.Unlock()
 	}

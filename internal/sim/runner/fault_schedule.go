@@ -12,7 +12,6 @@ import (
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/sim/workload"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
-	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 // faultNoticeTime is how long before a fault its target is printed again, since leaders move.
@@ -60,16 +59,14 @@ func (w *worker) describeTarget(ctx context.Context, target string) (string, err
 	switch target {
 	case workload.TargetAny:
 		return "any node", nil
+	case workload.TargetGateway:
+		return "any gateway-only node", nil
 	case workload.TargetZone:
 		return "every node of one zone", nil
 	case workload.TargetAll:
 		return "every node", nil
 	}
-	a := &administrator{worker: w}
-	defer a.close()
-	health, err := callAsAdministrator(ctx, a, func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.ClusterHealth, error) {
-		return client.GetClusterHealth(ctx, &korvelv1.GetClusterHealthRequest{})
-	})
+	health, err := w.fetchHealth(ctx)
 	if err != nil {
 		return "", err
 	}

@@ -8,14 +8,23 @@ import (
 	"korvel.example/korvel/internal/sim/workload"
 )
 
-// faultSlot is what one fault occupies. A node has one bandwidth limit and one other fault at a time.
+// faultSlot is what one fault occupies. A node has one bandwidth limit, one jitter and one other fault at a time.
 type faultSlot struct {
-	node             *localcluster.Node
-	isBandwidthLimit bool
+	node *localcluster.Node
+	// kind is empty unless the fault only degrades the link.
+	kind string
 }
 
 func newFaultSlot(node *localcluster.Node, fault workload.Fault) faultSlot {
-	return faultSlot{node, fault.Kind == workload.FaultLimitBandwidth}
+	if fault.DegradesLink() {
+		return faultSlot{node, fault.Kind}
+	}
+	return faultSlot{node: node}
+}
+
+// listNodes returns either the gateway-only nodes or the data nodes.
+func (i *injector) listNodes(isGatewayOnly bool) []*localcluster.Node {
+	return slices.DeleteFunc(i.cluster.Nodes(), func(node *localcluster.Node) bool { return node.IsGatewayOnly() != isGatewayOnly })
 }
 
 // listCandidates returns the nodes that target may name, in order of preference, and how many it needs.
@@ -29,6 +38,8 @@ func (i *injector) listCandidates(ctx context.Context, faultIndex int, target st
 	switch target {
 	case workload.TargetAny:
 		return shuffleNodes(i.cluster.Nodes()), 1
+	case workload.TargetGateway:
+		return shuffleNodes(i.listNodes(true)), 1
 	case workload.TargetAll:
 		return i.cluster.Nodes(), len(i.cluster.Nodes())
 	case workload.TargetZone:
@@ -56,6 +67,9 @@ func (i *injector) listCandidates(ctx context.Context, faultIndex int, target st
 // acquireTargets occupies the slots of the fault's target. It returns nil if too few are free.
 func (i *injector) acquireTargets(ctx context.Context, faultIndex int, fault workload.Fault) []*localcluster.Node {
 	nodes, count := i.listCandidates(ctx, faultIndex, fault.Target)
+	if fault.LosesDisk() && fault.Target == workload.TargetAny {
+		nodes = slices.DeleteFunc(nodes, (*localcluster.Node).IsGatewayOnly)
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	nodes = slices.DeleteFunc(nodes, func(node *localcluster.Node) bool { return i.isOccupied[newFaultSlot(node, fault)] })

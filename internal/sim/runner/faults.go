@@ -20,7 +20,7 @@ type injector struct {
 	*worker
 	start time.Time
 	// initialSentBytes is the result of countSentBytes at start.
-	initialSentBytes int64
+	initialSentBytes map[*localcluster.Node]int64
 
 	mutex      sync.Mutex
 	isOccupied map[faultSlot]bool
@@ -33,7 +33,7 @@ func (w *worker) hasFault(kinds ...string) bool {
 
 func (w *worker) saveDisks() (err error) {
 	if w.hasFault(workload.FaultOldDisk) {
-		for _, node := range w.cluster.Nodes() {
+		for _, node := range w.cluster.ListDataNodes() {
 			err = errors.Join(err, node.SaveDisk())
 		}
 	}
@@ -104,7 +104,7 @@ func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault
 		return
 	}
 	record := &history.Fault{Kind: fault.Kind, Target: fault.Target}
-	if fault.Target == workload.TargetHotGroupQuorum && fault.Kind != workload.FaultLimitBandwidth {
+	if (fault.Target == workload.TargetHotGroupQuorum || fault.Target == workload.TargetAll) && !fault.DegradesLink() {
 		record.GroupsWithoutQuorum = []uint64{0}
 	}
 	i.reportError(name, i.injectFault(nodes, fault))
@@ -120,16 +120,15 @@ func (i *injector) runFault(ctx context.Context, index int, fault workload.Fault
 	i.recorder.Record(&history.History{Faults: []*history.Fault{record}})
 }
 
-func applyToNodes(nodes []*localcluster.Node, actions ...func(*localcluster.Node) error) (err error) {
-	for _, action := range actions {
-		for _, node := range nodes {
-			err = errors.Join(err, action(node))
-		}
+func applyToNodes(nodes []*localcluster.Node, action func(*localcluster.Node) error) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, action(node))
 	}
 	return err
 }
 
 func (i *injector) injectFault(nodes []*localcluster.Node, fault workload.Fault) error {
+	dataNodes := slices.DeleteFunc(slices.Clone(nodes), (*localcluster.Node).IsGatewayOnly)
 	switch fault.Kind {
 	case workload.FaultPause:
 		return applyToNodes(nodes, (*localcluster.Node).Pause)
@@ -139,18 +138,17 @@ func (i *injector) injectFault(nodes []*localcluster.Node, fault workload.Fault)
 		}
 		return applyToNodes(nodes, func(node *localcluster.Node) error { return i.cluster.Isolate(node) })
 	case workload.FaultPartialPartition:
-		all := i.cluster.Nodes()
-		peer := all[(slices.Index(all, nodes[0])+1)%len(all)]
+		peers := i.cluster.ListDataNodes()
+		peer := peers[int(nodes[0].ID)%len(peers)]
 		return errors.Join(i.cluster.Block(nodes[0], peer), i.cluster.Block(peer, nodes[0]))
 	case workload.FaultLimitBandwidth:
-		meanRate := float64(i.countSentBytes()-i.initialSentBytes) / time.Since(i.start).Seconds()
-		limit := max(fault.Factor*meanRate/float64(len(i.cluster.Nodes())), 1)
-		i.printProgress("limiting bandwidth to %.1f Mbit/s", limit*8/1e6)
-		return applyToNodes(nodes, func(node *localcluster.Node) error { return node.LimitBandwidth(limit) })
+		return i.limitBandwidth(nodes, fault.Factor)
+	case workload.FaultJitter:
+		return applyToNodes(nodes, func(node *localcluster.Node) error { return node.SetJitter(fault.MaxDelay.Duration) })
 	case workload.FaultEmptyDisk:
-		return applyToNodes(nodes, (*localcluster.Node).Kill, (*localcluster.Node).EraseDisk)
+		return errors.Join(applyToNodes(nodes, (*localcluster.Node).Kill), applyToNodes(dataNodes, (*localcluster.Node).EraseDisk))
 	case workload.FaultOldDisk:
-		return applyToNodes(nodes, (*localcluster.Node).Kill, (*localcluster.Node).RestoreDisk)
+		return errors.Join(applyToNodes(nodes, (*localcluster.Node).Kill), applyToNodes(dataNodes, (*localcluster.Node).RestoreDisk))
 	default:
 		return applyToNodes(nodes, (*localcluster.Node).Kill)
 	}
@@ -164,17 +162,33 @@ func (i *injector) healFault(nodes []*localcluster.Node, kind string) error {
 		return i.cluster.Reconnect(nodes...)
 	case workload.FaultLimitBandwidth:
 		return applyToNodes(nodes, func(node *localcluster.Node) error { return node.LimitBandwidth(0) })
+	case workload.FaultJitter:
+		return applyToNodes(nodes, func(node *localcluster.Node) error { return node.SetJitter(0) })
 	default:
 		return applyToNodes(nodes, (*localcluster.Node).Restart)
 	}
 }
 
-// countSentBytes returns the sum over all nodes.
-func (i *injector) countSentBytes() (total int64) {
-	i.reportError("count sent bytes", applyToNodes(i.cluster.Nodes(), func(node *localcluster.Node) error {
-		byteCount, err := node.CountSentBytes()
-		total += byteCount
+// limitBandwidth caps each of nodes at factor times the mean rate at which the nodes of its role have sent.
+func (i *injector) limitBandwidth(nodes []*localcluster.Node, factor float64) error {
+	sentBytes, seconds := i.countSentBytes(), time.Since(i.start).Seconds()
+	return applyToNodes(nodes, func(node *localcluster.Node) error {
+		var totalBytes int64
+		peers := i.listNodes(node.IsGatewayOnly())
+		for _, peer := range peers {
+			totalBytes += sentBytes[peer] - i.initialSentBytes[peer]
+		}
+		limit := max(factor*float64(totalBytes)/seconds/float64(len(peers)), 1)
+		i.printProgress("limiting node %d to %.1f Mbit/s", node.ID, limit*8/1e6)
+		return node.LimitBandwidth(limit)
+	})
+}
+
+func (i *injector) countSentBytes() map[*localcluster.Node]int64 {
+	byteCounts := map[*localcluster.Node]int64{}
+	i.reportError("count sent bytes", applyToNodes(i.cluster.Nodes(), func(node *localcluster.Node) (err error) {
+		byteCounts[node], err = node.CountSentBytes()
 		return err
 	}))
-	return total
+	return byteCounts
 }

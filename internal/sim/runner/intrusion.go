@@ -12,7 +12,6 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/admin"
 	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/stolen"
@@ -26,6 +25,7 @@ const (
 	firstIntrusionGroup = 1 << 42
 	// The accomplice is added to one in groupsPerIntrusion of the user's planned groups.
 	groupsPerIntrusion = 50
+	intrusionUserCount = 3
 )
 
 // intrusion is the stolen device action change_members and its undo. Removals and the leave happen in an
@@ -48,7 +48,7 @@ func (t *theft) prepareIntrusion(ctx context.Context) (err error) {
 	}
 	i := &intrusion{theft: t, extraGroup: firstIntrusionGroup + t.User}
 	t.intrusion, i.extraGroupID = i, t.worker.buildGroupID(i.extraGroup)
-	devices := []**deviceengine.Device{&i.accomplice, &i.invitee, &i.removed}
+	devices := [intrusionUserCount]**deviceengine.Device{&i.accomplice, &i.invitee, &i.removed}
 	for offset, device := range devices {
 		if *device, err = t.enrolUnplannedUser(ctx, len(t.worker.plan.Users)+len(devices)*t.User+offset); err != nil {
 			return err
@@ -81,7 +81,7 @@ func (t *theft) enrolUnplannedUser(ctx context.Context, user int) (*deviceengine
 		Shared: w.shared, Logger: w.logger.With("user", user), KeyPackageCount: 1, SelfUpdateInterval: -1,
 		HandleEvent: func(deviceengine.Event) {},
 		SignIn: func(ctx context.Context, nonce string) (string, error) {
-			return signin.FetchOrganizationToken(ctx, w.profile.IssuerURL, organization, name, nonce)
+			return w.buildSignIn(organization, name)(ctx, nonce)
 		},
 	})
 }
@@ -107,25 +107,47 @@ func (i *intrusion) changeMembers(ctx context.Context) error {
 func (i *intrusion) undoChanges(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, i.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()
+	for group := range i.members { // A repair may just have replaced the accomplice's leaf.
+		if err := i.accomplice.SyncGroup(ctx, group); err != nil {
+			return err
+		}
+	}
 	secrets, err := i.accomplice.ExportSecrets()
 	if err != nil {
 		return err
 	}
-	helpDesk := i.newAdministrator()
-	defer helpDesk.close()
-	changes, err := callAsAdministrator(ctx, helpDesk,
-		func(ctx context.Context, client korvelgrpc.AdminClient) (*[]*korvelv1.MembershipChange, error) {
-			changes, err := admin.NewUndoClient(client, i.getUserName(), i.device.id[:], i.startTime).UndoAllChanges(ctx)
-			return &changes, err
+	changes, err := i.undoAsAdministrator(ctx, i.startTime,
+		func(ctx context.Context, client undo.Client) ([]*korvelv1.MembershipChange, error) {
+			return client.UndoAllChanges(ctx)
 		})
 	if err != nil {
 		return err
 	}
-	err = errors.Join(i.checkChanges(*changes), i.addMissingUsers(ctx, *changes))
+	changes = slices.DeleteFunc(changes, func(change *korvelv1.MembershipChange) bool {
+		return i.emptiedGroups != nil && slices.Contains(i.emptiedGroups.ids, deviceengine.GroupID(change.GroupId))
+	})
+	err = errors.Join(i.checkChanges(changes), i.addMissingUsers(ctx, changes))
 	for group, member := range i.members {
 		err = errors.Join(err, i.checkExclusion(ctx, secrets, group, member))
 	}
 	return errors.Join(err, i.accomplice.Close(), i.invitee.Close(), i.removed.Close())
+}
+
+// undoAsAdministrator calls undoChanges with a client for the device's changes from since on.
+func (t *theft) undoAsAdministrator(
+	ctx context.Context, since time.Time, undoChanges func(context.Context, undo.Client) ([]*korvelv1.MembershipChange, error),
+) ([]*korvelv1.MembershipChange, error) {
+	helpDesk := t.newAdministrator()
+	defer helpDesk.close()
+	changes, err := callAsAdministrator(ctx, helpDesk,
+		func(ctx context.Context, client korvelgrpc.AdminClient) (*[]*korvelv1.MembershipChange, error) {
+			changes, err := undoChanges(ctx, admin.NewUndoClient(client, t.getUserName(), t.device.id[:], since))
+			return &changes, err
+		})
+	if err != nil {
+		return nil, err
+	}
+	return *changes, nil
 }
 
 func (i *intrusion) checkChanges(changes []*korvelv1.MembershipChange) error {
@@ -147,8 +169,6 @@ func (i *intrusion) checkChanges(changes []*korvelv1.MembershipChange) error {
 // addMissingUsers skips a revoked user who has no device that could supply a KeyPackage.
 func (i *intrusion) addMissingUsers(ctx context.Context, changes []*korvelv1.MembershipChange) (err error) {
 	colleague := i.members[i.extraGroupID]
-	colleague.connectionMutex.RLock()
-	defer colleague.connectionMutex.RUnlock()
 	colleague.Connect()
 	for _, change := range undo.SelectByState(changes, korvelv1.MembershipChange_NEEDS_ADD) {
 		if change.User != i.getUserName() || i.findLiveSibling() != nil {
@@ -161,7 +181,7 @@ func (i *intrusion) addMissingUsers(ctx context.Context, changes []*korvelv1.Mem
 // addWithNewKeyPackage waits for the KeyPackage that a sibling uploads after its refresh.
 func (i *intrusion) addWithNewKeyPackage(ctx context.Context, adder *simulatedDevice, user string) error {
 	for {
-		_, err := adder.AddMembers(ctx, i.extraGroupID, user)
+		err := adder.repeatAddition(func() (deviceengine.Position, error) { return adder.AddMembers(ctx, i.extraGroupID, user) })
 		if !errors.Is(err, deviceengine.ErrNoKeyPackage) || !sleepFor(ctx, maxPollInterval) {
 			return err
 		}
@@ -175,9 +195,7 @@ func (i *intrusion) checkExclusion(
 	if _, err := i.accomplice.RemoveMembers(ctx, group, member.User()); !errors.Is(err, deviceengine.ErrNotMember) {
 		return errors.Join(fmt.Errorf("group %s did not refuse the accomplice as a non-member", group), err)
 	}
-	member.connectionMutex.RLock()
-	defer member.connectionMutex.RUnlock()
-	sequence, err := member.sendMessage(ctx, member.Device, group, observe.BuildPlaintext(probeBytes, 0))
+	sequence, err := member.sendMessage(ctx, repeatingSender{member}, group, observe.BuildPlaintext(probeBytes, 0))
 	if err != nil {
 		return err
 	}

@@ -89,9 +89,8 @@ func (t *theft) runStaleAdd(ctx, pending context.Context, index int) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()
-	add.adder.connectionMutex.RLock()
-	defer add.adder.connectionMutex.RUnlock()
-	_, err := add.adder.Commit(ctx, t.worker.buildGroupID(add.group), deviceengine.Change{Add: []*deviceengine.KeyPackage{add.keyPackage}})
+	group, change := t.worker.buildGroupID(add.group), deviceengine.Change{Add: []*deviceengine.KeyPackage{add.keyPackage}}
+	err := add.adder.repeatAddition(func() (deviceengine.Position, error) { return add.adder.Commit(ctx, group, change) })
 	if !errors.Is(err, deviceengine.ErrKeyPackageRejected) {
 		t.reportError("stale add", err)
 	}

@@ -16,12 +16,12 @@ const placementPollInterval = time.Second
 // recordPlacements records the replicas of the local cluster's shards, and their changes until ctx ends.
 // The checker needs them to tell which shards a fault leaves without a quorum.
 func (w *worker) recordPlacements(ctx context.Context) {
-	if w.cluster == nil || len(w.plan.ListFaults()) == 0 {
+	if w.cluster == nil || len(w.plan.ListFaults()) == 0 && w.Simulation == nil {
 		return
 	}
 	isEqual := func(a, b *history.Placement_Replicas) bool { return slices.Equal(a.Nodes, b.Nodes) }
 	var previous *history.Placement
-	for nodes, index := w.cluster.Nodes(), 0; ctx.Err() == nil; index++ {
+	for nodes, index := w.cluster.ListDataNodes(), 0; ctx.Err() == nil; index++ {
 		polling, cancel := context.WithTimeout(ctx, placementPollInterval)
 		status, _ := nodes[index%len(nodes)].GetStatus(polling) // A faulty node lists no shards.
 		placement := &history.Placement{

@@ -16,12 +16,9 @@ const (
 
 // startLatencyProbe does nothing except in the last worker.
 func (w *worker) startLatencyProbe(ctx context.Context) (err error) {
-	if w.WorkerIndex == w.Workers.Count-1 {
+	if w.WorkerIndex == w.Workers.Count-1 && w.Simulation == nil {
 		rate := min(max(int(w.Workload.Traffic.MessagesPerSecond/probeRateDivisor), minProbeRate), maxProbeRate)
 		config := probe.Config{Profile: w.profile, GroupCount: rate, Duration: w.Workload.Duration.Duration}
-		if w.cluster == nil { // The stores would slow a local cluster's log writes. See journal/one-machine.md.
-			config.Directory = w.Directory
-		}
 		w.latencyProbe, err = probe.Start(ctx, config, w.logFile)
 	}
 	return err

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// stallTimeout is how long no device of the worker must advance before the missing messages count as
-	// undelivered. It exceeds the SDK's ping interval plus its longest retry delay.
+	// stallTimeout is how long no device of the worker must advance before the missing records count as
+	// undelivered. It exceeds the SDK's ping interval plus its longest retry delay, and a gateway's hold of a commit.
 	stallTimeout       = 30 * time.Second
 	cursorPollInterval = 100 * time.Millisecond
 )
@@ -23,25 +23,28 @@ const (
 // follower is a connected device, in this process or in its own.
 type follower struct {
 	*simulatedDevice
-	// readCursors is observe.ReadCursors for the device, but may omit groups in which it has every message.
+	// readCursors is observe.ReadCursors for the device, but may omit groups in which it has every record.
 	// It causes no request to the service.
 	readCursors func(context.Context, []deviceengine.GroupID) (observe.Cursors, error)
-	// cursors holds the groups in which the device may lack a message.
+	// cursors holds the groups in which the device may lack a record.
 	cursors observe.Cursors
 }
 
 // logTail describes the records of a group after the lowest cursor of the local followers.
 type logTail struct {
-	id                          deviceengine.GroupID
-	reader                      int
-	cursor, lastMessageSequence uint64
+	id                   deviceengine.GroupID
+	reader               int
+	cursor, lastSequence uint64
 }
 
-func (w *worker) listFollowers() (followers []*follower) {
+// groupFilter selects groups of a background device. Siblings are checked in all their groups.
+type groupFilter func(d *simulatedDevice, group uint64) bool
+
+func (w *worker) listFollowers(isSelected groupFilter) (followers []*follower) {
 	for _, d := range w.listOnlineDevices() {
 		readCursors := func(_ context.Context, groups []deviceengine.GroupID) (observe.Cursors, error) {
 			if len(groups) == 0 {
-				groups = d.listGroups(d.mayLackMessage)
+				groups = d.listGroups(func(group uint64) bool { return isSelected(d, group) })
 			}
 			if len(groups) == 0 {
 				return nil, nil
@@ -60,10 +63,10 @@ func (w *worker) listFollowers() (followers []*follower) {
 	return followers
 }
 
-// waitForPushes waits until every connected device has reached the last message of each group by itself,
-// and records where one has not (P7). It must precede the syncs, which would hide a lost push.
-func (v *verifier) waitForPushes(ctx context.Context) error {
-	followers := v.listFollowers()
+// waitForPushes waits until every connected device has reached the last message or commit of each selected group
+// by itself, and records where one has not (P7). It must precede the syncs, which would hide a lost push.
+func (v *verifier) waitForPushes(ctx context.Context, isSelected groupFilter) error {
+	followers := v.listFollowers(isSelected)
 	err := newReportingStep(v.worker, "read cursors", followers, func(ctx context.Context, f *follower) (err error) {
 		f.cursors, err = f.readCursors(ctx, nil)
 		return err
@@ -92,8 +95,8 @@ func (v *verifier) waitForPushes(ctx context.Context) error {
 func (v *verifier) readTail(ctx context.Context, tail *logTail) error {
 	records, err := audit.FetchGroupLog(ctx, v.getSession(tail.reader), tail.id[:], tail.cursor)
 	for _, record := range records {
-		if record.Kind == korvelv1.Record_MESSAGE {
-			tail.lastMessageSequence = record.Sequence
+		if record.Kind == korvelv1.Record_MESSAGE || record.Kind == korvelv1.Record_COMMIT {
+			tail.lastSequence = record.Sequence
 		}
 	}
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_MEMBER {
@@ -124,7 +127,7 @@ func waitForFollowers(ctx context.Context, followers []*follower, tails map[devi
 	for _, f := range followers {
 		f.streamMutex.Lock()
 		for id := range f.cursors {
-			f.getStream(observe.GetGroupKey(id[:])).endRun().StalledSequence = tails[id].lastMessageSequence
+			f.getStream(observe.GetGroupKey(id[:])).endRun().StalledSequence = tails[id].lastSequence
 		}
 		f.streamMutex.Unlock()
 	}
@@ -133,7 +136,7 @@ func waitForFollowers(ctx context.Context, followers []*follower, tails map[devi
 
 // pollCursors drops the groups that are complete, and reads the cursors of the others again.
 func (f *follower) pollCursors(ctx context.Context, tails map[deviceengine.GroupID]*logTail) (hasAdvanced bool, err error) {
-	maps.DeleteFunc(f.cursors, func(id deviceengine.GroupID, cursor uint64) bool { return cursor >= tails[id].lastMessageSequence })
+	maps.DeleteFunc(f.cursors, func(id deviceengine.GroupID, cursor uint64) bool { return cursor >= tails[id].lastSequence })
 	if len(f.cursors) == 0 {
 		return false, nil
 	}

@@ -12,7 +12,7 @@ import (
 
 func TestOnlyAFollowerThatStopsAdvancingIsStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const lastMessageSequence = 10
+		const lastSequence = 10
 		var group deviceengine.GroupID
 		start := time.Now()
 		// The cursor advances once in two thirds of stallTimeout, up to maxCursor.
@@ -22,13 +22,13 @@ func TestOnlyAFollowerThatStopsAdvancingIsStalled(t *testing.T) {
 			}
 			return &follower{simulatedDevice: &simulatedDevice{}, readCursors: readCursors, cursors: observe.Cursors{group: 0}}
 		}
-		slow, stalled := newFollower(lastMessageSequence), newFollower(lastMessageSequence-1)
-		tails := map[deviceengine.GroupID]*logTail{group: {lastMessageSequence: lastMessageSequence}}
+		slow, stalled := newFollower(lastSequence), newFollower(lastSequence-1)
+		tails := map[deviceengine.GroupID]*logTail{group: {lastSequence: lastSequence}}
 		if err := waitForFollowers(t.Context(), []*follower{slow, stalled}, tails); err != nil {
 			t.Fatal(err)
 		}
-		if first, second := slow.getStream(0).endRun().StalledSequence, stalled.getStream(0).endRun().StalledSequence; first != 0 || second != lastMessageSequence {
-			t.Errorf("stalled sequences are %d and %d, expected 0 and %d", first, second, lastMessageSequence)
+		if first, second := slow.getStream(0).endRun().StalledSequence, stalled.getStream(0).endRun().StalledSequence; first != 0 || second != lastSequence {
+			t.Errorf("stalled sequences are %d and %d, expected 0 and %d", first, second, lastSequence)
 		}
 	})
 }

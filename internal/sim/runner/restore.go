@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/localcluster"
@@ -27,6 +28,7 @@ func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fau
 		return
 	}
 	record := &history.Fault{Kind: fault.Kind, Target: fault.Target, BackupTime: history.GetTime()}
+	record.Scheduled = history.ConvertTime(i.start.Add(fault.At.Duration))
 	// A restore that has begun is completed, even after the measured phase.
 	timeout := i.Workload.Duration.Duration + operationTimeout + doneTimeout
 	completing, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
@@ -34,9 +36,10 @@ func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fau
 	if i.reportError(name, i.cluster.CreateBackup(completing, directory)) {
 		return
 	}
-	nodes := i.waitForTargets(ctx, index, fault)
+	i.waitForEarlierReports(completing, fault.At.Duration)
+	nodes := i.waitForTargets(completing, index, fault)
 	if nodes == nil {
-		i.printProgress("%s: not injected before the measured phase ended", name)
+		i.reportError(name+" was not injected", completing.Err())
 		return
 	}
 	for _, node := range nodes {
@@ -47,6 +50,7 @@ func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fau
 	i.printProgress("%s: all nodes are down for %v", name, fault.Duration)
 	sleepFor(ctx, fault.Duration.Duration)
 	i.reportError(name, i.cluster.RestoreBackup(completing, directory))
+	i.reportError(name, applyToNodes(i.listNodes(true), (*localcluster.Node).Restart))
 	incarnation, err := i.cluster.ResumeShards(completing, restore.Options{})
 	record.Interval.End = history.GetTime()
 	i.releaseTargets(nodes, fault)
@@ -54,6 +58,18 @@ func (i *injector) runRestore(ctx context.Context, index int, fault workload.Fau
 	if !i.reportError(name, err) {
 		i.printProgress("%s: serving in incarnation %d", name, incarnation)
 		i.followReopenedRevocations(completing)
+	}
+}
+
+// waitForEarlierReports keeps the planned time between each report and a restore at restoreOffset. A report waits
+// for its control probes and the stolen device's actions, and could otherwise miss the restore that it is to precede.
+func (i *injector) waitForEarlierReports(ctx context.Context, restoreOffset time.Duration) {
+	for _, r := range i.revocations {
+		for _, t := range r.thefts {
+			if leadTime := restoreOffset - t.getReportOffset(); leadTime > 0 && waitForClose(ctx, t.reported) {
+				sleepUntil(ctx, t.reportTime.Add(leadTime))
+			}
+		}
 	}
 }
 
@@ -99,7 +115,7 @@ func (t *theft) repeatCopyAfterRestore(ctx context.Context) error {
 			return err
 		} else if err := t.stolenState.AddState(copied); err != nil {
 			return err
-		} else if err := t.sendControlProbe(ctx, t.Groups[len(t.Groups)-1]); err != nil {
+		} else if err := t.sendControlProbe(ctx, t.Groups[len(t.Groups)-1], t.controls.sequences); err != nil {
 			return err
 		}
 	}
@@ -109,6 +125,7 @@ func (t *theft) repeatCopyAfterRestore(ctx context.Context) error {
 // removeMember records an acknowledged removal, which must outlast a restore (P9).
 func (d *simulatedDevice) removeMember(ctx context.Context, group deviceengine.GroupID, user int) error {
 	position, err := d.RemoveMembers(ctx, group, d.worker.formatUserName(user))
+	d.recordMemberChange(group, position, user, true)
 	if err == nil && d.worker.hasRestore() {
 		d.worker.recorder.Record(&history.History{Attempts: []*history.Attempt{{
 			Device: uint32(d.index), Operation: history.Attempt_REMOVAL, Group: observe.GetGroupKey(group[:]),

@@ -18,8 +18,6 @@ import (
 const (
 	// theftLeadTime is how long before the report the stolen device's state is copied and used.
 	theftLeadTime = 3 * time.Second
-	// reportInterval separates the reports of one user's stolen devices.
-	reportInterval = 3 * time.Second
 	// doneTimeout is long enough for the checker to see that P3's bound was exceeded.
 	doneTimeout = check.RefreshBound + 5*time.Second
 )
@@ -37,9 +35,8 @@ type revocation struct {
 	siblingsStarted chan struct{}
 
 	// mutex also guards the record and triggers of each theft.
-	mutex sync.Mutex
-	// controlSequences holds the probes from before the first report, by group.
-	controlSequences map[uint64]uint64
+	mutex    sync.Mutex
+	controls controlProbes
 	// creationCounts holds the revocation count with which a stolen device created each group.
 	creationCounts map[deviceengine.GroupID]uint64
 }
@@ -53,7 +50,7 @@ type progressTrigger struct {
 func (w *worker) newRevocation(planned *plan.Revocation) *revocation {
 	r := &revocation{
 		Revocation: planned, worker: w, firstDevice: w.getFirstDevice(planned.User), siblingsStarted: make(chan struct{}),
-		controlSequences: map[uint64]uint64{}, creationCounts: map[deviceengine.GroupID]uint64{},
+		controls: controlProbes{map[uint64]uint64{}, map[uint64]uint64{}}, creationCounts: map[deviceengine.GroupID]uint64{},
 	}
 	devices := w.devices[r.firstDevice.index:]
 	for _, d := range devices[:r.StolenDeviceCount] {
@@ -104,6 +101,7 @@ func (r *revocation) routeStatus(status sibling.Status) {
 // done or has timed out. The timeout starts once healed is closed and every sibling has started.
 func (r *revocation) runScenario(ctx context.Context, reportTime time.Time, healed <-chan struct{}) {
 	r.setIdleResources(ctx)
+	r.reportError("send the initial control probe", r.sendInitialControlProbe(ctx))
 	if !sleepUntil(ctx, reportTime.Add(-theftLeadTime)) {
 		return
 	}
@@ -116,6 +114,9 @@ func (r *revocation) runScenario(ctx context.Context, reportTime time.Time, heal
 		}
 	}
 	for _, t := range r.thefts {
+		if t.emptiedGroups != nil {
+			r.reportError("empty groups", t.emptiedGroups.removeAllMembers(ctx))
+		}
 		if t.intrusion != nil {
 			r.reportError("change members", t.intrusion.changeMembers(ctx))
 		}
@@ -132,11 +133,11 @@ func (r *revocation) runScenario(ctx context.Context, reportTime time.Time, heal
 			listReader.close()
 			return
 		}
-		reported := time.Now()
-		reportTime = reported.Add(reportInterval)
+		t.recordReport()
+		reportTime = t.reportTime.Add(r.StolenDeviceInterval.Duration)
 		tasks.Go(func() {
 			defer listReader.close()
-			t.runRevocation(ctx, reported, listReader, healed)
+			t.runRevocation(ctx, listReader, healed)
 		})
 	}
 }

@@ -64,6 +64,12 @@ type Options struct {
 	// populated, and SecretsDirectory must hold its service keys.
 	DerivesPopulation bool
 	SecretsDirectory  string
+	// Simulation, if set, replaces the processes and sockets of a local cluster.
+	Simulation Simulation
+	// ConnectsToDataNodes spreads the devices over all nodes of a local cluster, even if it has gateway-only ones.
+	ConnectsToDataNodes bool
+	// CommitterDelay is added to each request by which a background device refreshes another user's leaf.
+	CommitterDelay time.Duration
 	// Progress receives one line for each step.
 	Progress io.Writer
 }
@@ -83,7 +89,9 @@ type worker struct {
 	shardLayout *shard.Layout
 	profile     profile.Profile
 	tlsConfig   *tls.Config
-	// nodeClients[i] stays on node i. The others fail over.
+	// nodeAddresses also has the local data nodes that profile omits, because a stolen device tries those too.
+	nodeAddresses []string
+	// nodeClients[i] stays on nodeAddresses[i]. The others fail over.
 	setupClients, nodeClients, sharedClients []*transport.Client
 	receivedBytes                            atomic.Int64
 	shared                                   *deviceengine.Shared
@@ -152,7 +160,7 @@ func (w *worker) selectPhases() (phases []func(context.Context) error, err error
 	phases = append(phases, w.connectCluster, w.selectShare)
 	finalPhases := []func(context.Context) error{w.prepareRevocations, w.runMeasuredPhase, w.saveMeasurements, w.verifyRun}
 	if w.DerivesPopulation {
-		phases = append(phases, w.derivePopulation, w.reserveHeap, w.joinBarrier, w.verifySample, w.waitForWorkers)
+		phases = append(phases, w.derivePopulation, w.joinBarrier, w.verifyFirstAccount, w.verifySample, w.settleHomes)
 		return append(phases, finalPhases...), nil
 	}
 	phases = append(phases, w.joinWorkers)
@@ -177,33 +185,39 @@ func (w *worker) selectPhases() (phases []func(context.Context) error, err error
 
 func (w *worker) connectCluster(ctx context.Context) (err error) {
 	if w.External != nil {
-		w.profile = *w.External
+		w.profile, w.nodeAddresses = *w.External, w.External.Addresses
 	} else {
 		options := localcluster.Options{
 			NodeCount: w.Workload.Cluster.NodeCount, ZoneCount: w.Workload.Cluster.ZoneCount,
-			Directory:        filepath.Join(cmp.Or(w.SavePopulation, w.Directory), clusterDirectoryName),
-			EnablePartitions: w.hasFault(workload.FaultPartition, workload.FaultPartialPartition, workload.FaultLimitBandwidth),
+			GatewayCount: w.Workload.Cluster.GatewayCount, Simulation: w.Simulation,
+			Directory: filepath.Join(cmp.Or(w.SavePopulation, w.Directory), clusterDirectoryName),
+			EnablePartitions: w.hasFault(
+				workload.FaultPartition, workload.FaultPartialPartition, workload.FaultLimitBandwidth, workload.FaultJitter),
 		}
 		if w.DerivesPopulation {
-			options.PrepareNode = func(configPath string) error { return w.populateNode(ctx, configPath) }
+			options.PrepareNode = func(n *localcluster.Node) error { return w.populateNode(ctx, n) }
 		}
 		if w.cluster, err = localcluster.Start(ctx, options); err != nil {
 			return fmt.Errorf("start cluster: %w", err)
 		}
-		w.profile = w.cluster.Profile()
+		w.profile, w.nodeAddresses = w.cluster.Profile(), w.cluster.ClientAddresses()
+		if options.GatewayCount > 0 && !w.ConnectsToDataNodes {
+			w.profile.Addresses = w.nodeAddresses[options.NodeCount:]
+		}
 		go func() {
 			if waitForClose(ctx, w.cluster.Failed()) {
 				w.printProgress("a node exited by itself, which fails the run when it ends")
 			}
 		}()
-		w.printProgress("started %d nodes in %s", w.Workload.Cluster.NodeCount, w.Directory)
+		w.printProgress("started %d nodes in %s", len(w.nodeAddresses), w.Directory)
 	}
 	w.tlsConfig, err = w.profile.LoadTLSConfig()
 	return err
 }
 
 func (w *worker) runMeasuredPhase(ctx context.Context) error {
-	if err := w.saveDisks(); err != nil {
+	measuredNodes, err := w.listMeasuredNodes(ctx)
+	if err = errors.Join(err, w.saveDisks()); err != nil {
 		return err
 	}
 	w.shared.SetSharedCommitCount(0)
@@ -232,7 +246,8 @@ func (w *worker) runMeasuredPhase(ctx context.Context) error {
 	}
 	tasks.Go(func() { w.runLatencyProbe(start) })
 	tasks.Go(func() { w.recordPlacements(measured) })
-	tasks.Go(func() { w.measureUsage(measured, start) })
+	tasks.Go(func() { w.runSimulation(measured, start) })
+	tasks.Go(func() { w.measureUsage(measured, start, measuredNodes) })
 	tasks.Go(func() {
 		w.runFaults(measured, start)
 		close(healed)

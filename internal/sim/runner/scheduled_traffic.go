@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/sim/plan"
 )
 
 // One in untouchedSampleStride of a derived population's groups without traffic is audited.
@@ -16,21 +17,36 @@ const untouchedSampleStride = 16
 type scheduledTraffic struct {
 	// mutex guards the writes, which end with the measured phase.
 	mutex sync.Mutex
-	// maxMessageCounts bounds the messages of each group in which the plan has an operation or a revoked user.
-	maxMessageCounts map[uint64]uint64
+	// groups holds each group in which the plan has an operation or a revoked user.
+	groups map[uint64]groupTraffic
 }
 
-func (s *scheduledTraffic) addGroups(maxMessageCounts map[uint64]uint64) {
+// groupTraffic describes the records that the plan leads to in one group.
+type groupTraffic struct {
+	messageCount                   uint32
+	hasCommit, hasUnplannedRecords bool
+}
+
+func (t groupTraffic) addOperation(kind plan.OperationKind) groupTraffic {
+	if kind == plan.OperationSend {
+		t.messageCount++
+	} else {
+		t.hasCommit = true
+	}
+	return t
+}
+
+func (s *scheduledTraffic) addGroups(groups map[uint64]groupTraffic) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.Copy(maxMessageCounts, s.maxMessageCounts)
-	s.maxMessageCounts = maxMessageCounts
+	maps.Copy(groups, s.groups)
+	s.groups = groups
 }
 
 // isAudited reports whether the checker gets the log of group and the members' final states. All workers of an
 // organization decide alike. A record that a device sees in any other group is a violation, since no log has it.
 func (w *worker) isAudited(group uint64) bool {
-	_, isTouched := w.scheduled.maxMessageCounts[group]
+	_, isTouched := w.scheduled.groups[group]
 	isSampled := group/uint64(len(w.plan.Organizations))%untouchedSampleStride == 0
 	return isTouched || isSampled || !w.DerivesPopulation || w.plan.FindGroup(group) == nil
 }
@@ -42,10 +58,15 @@ func (d *simulatedDevice) listGroups(isSelected func(group uint64) bool) []devic
 	})
 }
 
-// mayLackMessage is false if d has received as many messages of group as the plan has.
-func (d *simulatedDevice) mayLackMessage(group uint64) bool {
+// hasUnplannedRecords reports whether group can get records that are not in the plan, also during verification.
+func (w *worker) hasUnplannedRecords(group uint64) bool {
+	return w.scheduled.groups[group].hasUnplannedRecords || w.plan.FindGroup(group) == nil
+}
+
+// mayLackRecord is false if group has only messages, and d has received as many as the plan has.
+func (d *simulatedDevice) mayLackRecord(group uint64) bool {
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
-	receivedCount := d.streams[group].countDeliveries()
-	return receivedCount < d.worker.scheduled.maxMessageCounts[group] || d.worker.plan.FindGroup(group) == nil
+	planned := d.worker.scheduled.groups[group]
+	return d.streams[group].countDeliveries() < uint64(planned.messageCount) || planned.hasCommit || d.worker.hasUnplannedRecords(group)
 }

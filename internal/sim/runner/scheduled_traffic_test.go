@@ -9,7 +9,7 @@ import (
 	"korvel.example/korvel/internal/sim/workload"
 )
 
-func TestVerificationSkipsOnlyGroupsThatCannotLackAMessage(t *testing.T) {
+func TestVerificationSkipsOnlyGroupsThatCannotLackARecord(t *testing.T) {
 	loaded, err := workload.Load("../../../workloads/smoke.toml")
 	if err != nil {
 		t.Fatal(err)
@@ -21,14 +21,15 @@ func TestVerificationSkipsOnlyGroupsThatCannotLackAMessage(t *testing.T) {
 	w.plan.BuildGroups(organization)
 	w.runTraffic(t.Context(), organization, w.startedAt)
 
-	isTouched, sequence := map[int]bool{}, uint64(0)
+	isTouched, hasCommit, sequence := map[int]bool{}, map[int]bool{}, uint64(0)
 	for operation := range w.plan.GenerateTraffic(organization) {
 		group := uint64(operation.Group)
 		isTouched[operation.Group] = true
 		if operation.Kind != plan.OperationSend {
+			hasCommit[operation.Group] = hasCommit[operation.Group] || operation.Kind != plan.OperationReconnect
 			continue
 		}
-		if !d.mayLackMessage(group) {
+		if !d.mayLackRecord(group) {
 			t.Fatalf("group %d counts as complete before its last message", group)
 		}
 		sequence++
@@ -37,8 +38,8 @@ func TestVerificationSkipsOnlyGroupsThatCannotLackAMessage(t *testing.T) {
 	untouchedCounts := map[bool]int{}
 	for _, group := range organization.Groups {
 		isAudited, hasRevokedMember := w.isAudited(uint64(group.ID)), w.hasRevokedMember(&group)
-		if actual := d.mayLackMessage(uint64(group.ID)); actual != hasRevokedMember {
-			t.Errorf("mayLackMessage(%d) = %t after all planned messages, expected %t", group.ID, actual, hasRevokedMember)
+		if actual, expected := d.mayLackRecord(uint64(group.ID)), hasRevokedMember || hasCommit[group.ID]; actual != expected {
+			t.Errorf("mayLackRecord(%d) = %t after all planned messages, expected %t", group.ID, actual, expected)
 		}
 		if !isTouched[group.ID] && !hasRevokedMember {
 			untouchedCounts[isAudited]++
@@ -49,7 +50,7 @@ func TestVerificationSkipsOnlyGroupsThatCannotLackAMessage(t *testing.T) {
 	if untouchedCounts[true] == 0 || untouchedCounts[true] > untouchedCounts[false] {
 		t.Errorf("untouched groups by whether they are audited = %v, expected a small sample", untouchedCounts)
 	}
-	if !w.isAudited(firstStaleAddGroup) || !d.mayLackMessage(firstStaleAddGroup) {
+	if !w.isAudited(firstStaleAddGroup) || !d.mayLackRecord(firstStaleAddGroup) {
 		t.Error("a group outside the plan is skipped")
 	}
 }

@@ -29,7 +29,7 @@ const (
 	idleNiceIncrement = 15
 	// idleCoreCount saves waking further threads for each record. See journal/one-machine.md.
 	idleCoreCount = 1
-	// idleInboxDelay keeps the siblings from saturating the disk that they share with a local cluster.
+	// idleInboxDelay keeps the siblings from saturating the disk that they share with each other and a local cluster.
 	idleInboxDelay = time.Second
 )
 
@@ -135,11 +135,11 @@ func (r *revocation) prepareDevices(ctx context.Context) error {
 			}
 		}
 	}
-	err := r.makeMissedCommits(ctx)
+	err := runPhases(ctx, r.makeMissedCommits, r.replaceLeaves)
 	for _, t := range r.thefts {
 		err = errors.Join(err, t.prepareStaleAdds(ctx))
 	}
-	return errors.Join(err, r.getLastTheft().prepareIntrusion(ctx))
+	return errors.Join(err, r.getLastTheft().prepareIntrusion(ctx), r.getLastTheft().prepareEmptiedGroups(ctx))
 }
 
 // commitAndRestore backs up the store of s, lets s commit, and puts the backup back.
@@ -216,17 +216,13 @@ func (r *revocation) startCurrentSiblings(ctx context.Context) error {
 }
 
 func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {
-	process, err := sibling.Start(ctx, s.config, r.worker.logFile, s, r.routeStatus)
+	process, err := r.startSiblingProcess(ctx, s)
 	s.process.Store(process)
 	return err
 }
 
 func (r *revocation) setIdleResources(ctx context.Context) {
-	resources := sibling.Resources{CoreCount: idleCoreCount}
-	if r.worker.cluster != nil {
-		resources.InboxDelay = idleInboxDelay
-	}
-	r.setSiblingResources(ctx, resources, idleNiceIncrement)
+	r.setSiblingResources(ctx, sibling.Resources{CoreCount: idleCoreCount, InboxDelay: idleInboxDelay}, idleNiceIncrement)
 }
 
 func (r *revocation) setFullResources(ctx context.Context) {
@@ -238,7 +234,7 @@ func (r *revocation) setFullResources(ctx context.Context) {
 func (r *revocation) setSiblingResources(ctx context.Context, resources sibling.Resources, niceIncrement int) {
 	for _, s := range r.siblings {
 		process := s.getLiveProcess()
-		if process == nil {
+		if process == nil || r.worker.Simulation != nil {
 			continue
 		}
 		var err error

@@ -2,25 +2,20 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/stolen"
-	"korvel.example/korvel/internal/sim/workload"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
 	probeBytes         = 64
-	controlProbeCount  = 3
 	stolenCallTimeout  = 3 * time.Second
 	stolenGroupCount   = 64
 	firstProbeInterval = 5 * time.Millisecond
@@ -99,7 +94,7 @@ func (t *theft) copyStolenState() (err error) {
 	config := stolen.Config{
 		OlderSecrets: t.initialSecrets, SearchTrialCount: searchTrialsPerWorker / int64(len(t.worker.revocations)*len(t.thefts)),
 		Caller: t.sessions, Seed: t.worker.plan.NewRandom("stolen device", t.User).Uint64() + t.record.PreviousCount,
-		ObserveCommit: t.recordStolenCommit, ObserveCreation: t.recordCreation,
+		ObserveCommit: t.recordStolenCommit, ObserveCreation: t.recordCreation, GroupPercent: t.StolenActionPercent,
 	}
 	for _, s := range t.siblings {
 		config.SiblingKeys = append(config.SiblingKeys, s.id[:])
@@ -109,39 +104,6 @@ func (t *theft) copyStolenState() (err error) {
 	}
 	t.stolenState, err = stolen.Load(config)
 	return err
-}
-
-// awaitControlProbes returns once all control probes are acknowledged or, after reportTime, once one is.
-// The check needs one, and the slowest would delay a report until an overload has ended.
-func (r *revocation) awaitControlProbes(ctx context.Context, reportTime time.Time, tasks *sync.WaitGroup) {
-	sending, finishSending := context.WithCancel(ctx)
-	awaitingFirst, finishFirst := context.WithCancel(sending)
-	tasks.Go(func() {
-		defer finishSending()
-		// Only the report, which follows the first probe, can revoke the sender of the others.
-		if err := r.sendControlProbes(ctx, finishFirst); !errors.Is(err, deviceengine.ErrRevoked) {
-			r.reportError("send control probes", err)
-		}
-	})
-	if r.worker.hasRestore() { // It may lose the first probe, and one that follows the report is no control.
-		<-sending.Done()
-	}
-	sleepUntil(sending, reportTime)
-	<-awaitingFirst.Done()
-}
-
-// sendControlProbes sends the messages that the copies of the stolen devices must decrypt.
-func (r *revocation) sendControlProbes(ctx context.Context, handleAcknowledgement func()) error {
-	ctx, cancel := context.WithTimeout(ctx, r.worker.Workload.Duration.Duration+operationTimeout)
-	defer cancel()
-	var probes errgroup.Group
-	for _, group := range r.Groups[max(len(r.Groups)-controlProbeCount, 0):] {
-		probes.Go(func() error {
-			defer handleAcknowledgement()
-			return r.sendControlProbe(ctx, group)
-		})
-	}
-	return probes.Wait()
 }
 
 func (r *revocation) recordCreation(id deviceengine.GroupID, revocationCount uint64) {
@@ -157,28 +119,16 @@ func (t *theft) recordStolenCommit(actionName string, commit []byte) {
 	switch actionName {
 	case stolen.ActionMalformedCommit:
 		t.record.MalformedCommits = append(t.record.MalformedCommits, history.ComputeDigest(commit))
+	case stolen.ActionSelectiveCommit:
+		t.record.SelectiveCommits = append(t.record.SelectiveCommits, history.ComputeDigest(commit))
 	case stolen.ActionHijackLeaf:
 		t.record.HijackingCommits = append(t.record.HijackingCommits, history.ComputeDigest(commit))
 	}
 }
 
-func (r *revocation) sendControlProbe(ctx context.Context, group int) error {
-	sender := r.findConnectedMember(group)
-	sender.connectionMutex.RLock()
-	defer sender.connectionMutex.RUnlock()
-	sequence, err := sender.sendMessage(ctx, sender.Device, r.worker.buildGroupID(group), observe.BuildPlaintext(probeBytes, 0))
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.controlSequences[uint64(group)] = sequence
-	if sender.isStolen && errors.Is(err, deviceengine.ErrRevoked) {
-		return nil // The report waits for only one probe.
-	}
-	return err
-}
-
 func (t *theft) performStolenActions(ctx context.Context) {
 	for _, action := range t.StolenDeviceActions {
-		if t.stolenState != nil && ctx.Err() == nil && action != workload.ActionChangeMembers {
+		if t.stolenState != nil && ctx.Err() == nil && stolen.HasAction(action) {
 			outcome, err := t.stolenState.Perform(ctx, action)
 			t.reportError("stolen device action "+action, err)
 			t.worker.logger.Info("stolen device action", "user", t.User, "action", action, "attempts", outcome.AttemptCount, "accepted", outcome.AcceptedCount)

@@ -24,6 +24,11 @@ type theft struct {
 	staleAdds      []staleAdd
 	// intrusion is nil unless the device changes members.
 	intrusion *intrusion
+	// emptiedGroups is nil unless the device empties groups.
+	emptiedGroups *emptiedGroups
+	// reported is closed once reportTime is set.
+	reported   chan struct{}
+	reportTime time.Time
 	// recorded, acknowledged, sealed and done are closed when a client first hears that result.
 	recorded, acknowledged, sealed, done chan struct{}
 
@@ -35,16 +40,29 @@ type theft struct {
 func (r *revocation) newTheft(d *simulatedDevice) *theft {
 	return &theft{
 		revocation: r, device: d, recorded: make(chan struct{}), acknowledged: make(chan struct{}),
-		sealed: make(chan struct{}), done: make(chan struct{}),
+		sealed: make(chan struct{}), done: make(chan struct{}), reported: make(chan struct{}),
 		record: &history.Revocation{
 			Block: uint32(r.Block), User: uint32(r.User), StolenDevice: uint32(d.index), PreviousCount: uint64(len(r.thefts)),
 		},
 	}
 }
 
+// getReportOffset returns the planned time from the start of the measured phase to the report.
+func (t *theft) getReportOffset() time.Duration {
+	return t.ReportAt + time.Duration(t.record.PreviousCount)*t.StolenDeviceInterval.Duration
+}
+
+func (t *theft) recordReport() {
+	t.reportTime = time.Now()
+	t.record.Reported = history.ConvertTime(t.reportTime)
+	t.record.Scheduled = t.worker.metrics.startTime.Load() + t.getReportOffset().Microseconds()
+	close(t.reported)
+}
+
 // prepareReport uses the stolen device, connects listReader, and waits until reportTime and until the
 // previous revocation is recorded. It returns false if the report cannot be made.
 func (t *theft) prepareReport(ctx context.Context, reportTime time.Time, listReader *administrator) bool {
+	sleepUntil(ctx, reportTime.Add(-theftLeadTime))
 	t.reportError("repeat the copy", t.repeatCopyAfterRestore(ctx))
 	t.performStolenActions(ctx)
 	connecting, cancel := context.WithDeadline(ctx, reportTime)
@@ -63,10 +81,11 @@ func (t *theft) prepareReport(ctx context.Context, reportTime time.Time, listRea
 }
 
 // runRevocation reports the device, and returns when its revocation is done or has timed out.
-func (t *theft) runRevocation(ctx context.Context, reported time.Time, listReader *administrator, healed <-chan struct{}) {
+func (t *theft) runRevocation(ctx context.Context, listReader *administrator, healed <-chan struct{}) {
 	var tasks sync.WaitGroup
 	pending, cancel := context.WithCancel(ctx)
-	t.record.Reported = history.ConvertTime(reported)
+	var usability sync.WaitGroup
+	startUsabilityWait := func() { usability.Go(func() { t.recordUsableTime(pending) }) }
 	startReport := sync.OnceFunc(func() { tasks.Go(func() { t.reportDevice(ctx, pending) }) })
 	isFirst := t.record.PreviousCount == 0
 	if !isFirst || t.ReportedBy == workload.ReportedByAdmin {
@@ -88,14 +107,51 @@ func (t *theft) runRevocation(ctx context.Context, reported time.Time, listReade
 		tasks.Go(func() { t.runStaleAdd(ctx, pending, index) })
 	}
 	if isFirst {
-		t.startSiblings(ctx, reported, startReport)
+		t.startSiblings(ctx, t.reportTime, func() {
+			startReport()
+			startUsabilityWait()
+		})
+	} else {
+		startUsabilityWait()
 	}
 	waitForClose(ctx, t.siblingsStarted)
 	t.waitForDone(ctx, healed)
+	if !isClosed(t.done) {
+		cancel()
+	}
+	timeout := time.AfterFunc(doneTimeout, cancel)
+	usability.Wait()
+	timeout.Stop()
 	cancel()
 	tasks.Wait()
+	if t.emptiedGroups != nil {
+		t.reportError("restore emptied groups", t.emptiedGroups.restoreGroups(ctx))
+	}
 	if t.intrusion != nil {
 		t.reportError("undo membership changes", t.intrusion.undoChanges(ctx))
+	}
+}
+
+// recordUsableTime waits until the first running sibling can read and send in every group. It records nothing if
+// ctx ends first or no sibling remains.
+func (t *theft) recordUsableTime(ctx context.Context) {
+	for ctx.Err() == nil {
+		haveAllStarted, s := isClosed(t.siblingsStarted), t.findLiveSibling()
+		if s == nil && haveAllStarted {
+			return
+		} else if s == nil {
+			sleepFor(ctx, minPollInterval)
+			continue
+		}
+		process := s.process.Load()
+		usableTime, err := process.WaitUntilUsable(ctx, t.record.PreviousCount+1)
+		if err == nil || ctx.Err() == nil && !process.IsKilled() {
+			t.reportError("wait until the groups are usable", err)
+			t.mutex.Lock()
+			t.record.Usable = usableTime
+			t.mutex.Unlock()
+			return
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -15,16 +16,27 @@ import (
 // nodeSampleInterval bounds the usage that is not counted when a node is killed.
 const nodeSampleInterval = time.Second
 
-// measureUsage records the resource use from start until ctx ends, and prints progress meanwhile. The
-// last worker also measures the nodes.
-func (w *worker) measureUsage(ctx context.Context, start time.Time) {
+// listMeasuredNodes returns all nodes of the cluster in the last worker, and none in the others.
+func (w *worker) listMeasuredNodes(ctx context.Context) ([]*korvelv1.ClusterHealth_Node, error) {
+	if w.WorkerIndex < w.Workers.Count-1 || w.Simulation != nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	health, err := w.fetchHealth(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the cluster's nodes: %w", err)
+	}
+	return health.Nodes, nil
+}
+
+// measureUsage records the resource use of this worker and of nodes from start until ctx ends, and prints progress.
+func (w *worker) measureUsage(ctx context.Context, start time.Time, nodes []*korvelv1.ClusterHealth_Node) {
 	sleepUntil(ctx, start)
 	var samplers sync.WaitGroup
 	defer samplers.Wait()
-	if w.WorkerIndex == w.Workers.Count-1 {
-		for index := range w.profile.Addresses {
-			samplers.Go(func() { w.measureNode(ctx, index) })
-		}
+	for _, node := range nodes {
+		samplers.Go(func() { w.measureNode(ctx, node) })
 	}
 	before, m := resourceusage.ReadSample(), w.metrics
 	for sleepFor(ctx, progressInterval) {
@@ -62,9 +74,16 @@ func (u *nodeUsage) addSample(sample map[string]float64) {
 }
 
 // measureNode adds the usage of one node until ctx ends to the counters.
-func (w *worker) measureNode(ctx context.Context, nodeIndex int) {
+func (w *worker) measureNode(ctx context.Context, node *korvelv1.ClusterHealth_Node) {
+	nodeIndex := int(node.Id) - 1
 	a, start := &administrator{worker: w, nodeIndex: nodeIndex}, time.Now()
 	defer a.close()
+	if w.cluster != nil { // No other node can relay the metrics of a partitioned one.
+		a.address = w.nodeAddresses[nodeIndex]
+	}
+	getNodeMetrics := func(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.NodeMetrics, error) {
+		return client.GetNodeMetrics(ctx, &korvelv1.GetNodeMetricsRequest{NodeId: node.Id})
+	}
 	var usage nodeUsage
 	sampleNode := func() {
 		if w.cluster != nil {
@@ -87,12 +106,19 @@ func (w *worker) measureNode(ctx context.Context, nodeIndex int) {
 		diskBytes, _ := w.cluster.Nodes()[nodeIndex].MeasureDiskBytes() // This includes the write-ahead log.
 		usage.diskBytes = float64(diskBytes)
 	}
-	w.metrics.addToCounter(report.CounterServerCores, usage.cpuSeconds/seconds)
-	w.metrics.addToCounter(report.CounterServerSendRate, usage.sentBytes/seconds)
-	w.metrics.addToCounter(report.CounterServerRSS, usage.peakRSSBytes)
-	w.metrics.addToCounter(report.CounterServerDisk, usage.diskBytes)
-}
-
-func getNodeMetrics(ctx context.Context, client korvelgrpc.AdminClient) (*korvelv1.NodeMetrics, error) {
-	return client.GetNodeMetrics(ctx, &korvelv1.GetNodeMetricsRequest{})
+	if usage.latest == nil {
+		w.printProgress("node %d answered no request for its metrics, and is not counted", node.Id)
+		return
+	}
+	rolePrefix := report.DataNodePrefix
+	if node.GatewayOnly {
+		rolePrefix = report.GatewayPrefix
+	}
+	for _, prefix := range []string{"", rolePrefix} {
+		w.metrics.addToCounter(prefix+report.CounterServerNodes, 1)
+		w.metrics.addToCounter(prefix+report.CounterServerCores, usage.cpuSeconds/seconds)
+		w.metrics.addToCounter(prefix+report.CounterServerSendRate, usage.sentBytes/seconds)
+		w.metrics.addToCounter(prefix+report.CounterServerRSS, usage.peakRSSBytes)
+		w.metrics.addToCounter(prefix+report.CounterServerDisk, usage.diskBytes)
+	}
 }

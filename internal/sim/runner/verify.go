@@ -45,6 +45,8 @@ func (w *worker) verifyRun(ctx context.Context) error {
 	online := w.listOnlineDevices()
 	err := runPhases(ctx,
 		w.waitForWorkers,
+		// A probe would release the commits that a gateway holds back.
+		func(ctx context.Context) error { return v.waitForPushes(ctx, (*simulatedDevice).mayLackRecord) },
 		func(ctx context.Context) error {
 			return runStep(ctx, w, "resync siblings", tasksPerCore, w.revocations, resyncSiblings)
 		},
@@ -53,7 +55,9 @@ func (w *worker) verifyRun(ctx context.Context) error {
 		w.waitForWorkers,
 		v.sendProbes,
 		w.waitForWorkers,
-		v.waitForPushes,
+		func(ctx context.Context) error {
+			return v.waitForPushes(ctx, func(_ *simulatedDevice, group uint64) bool { return w.hasUnplannedRecords(group) })
+		},
 		newReportingStep(w, "drain devices", online, drainDevice),
 		w.drainReturningDevices,
 		func(ctx context.Context) error {
@@ -258,12 +262,15 @@ func drainSiblings(ctx context.Context, r *revocation) (err error) {
 func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 	key := observe.GetGroupKey(g.id[:])
 	records, err := audit.FetchGroupLog(ctx, v.getSession(g.reader), g.id[:], 0)
+	for _, r := range g.revocations {
+		records = r.getLastTheft().emptiedGroups.completeLog(g.id, records)
+	}
+	var creatorCount uint64
+	for _, r := range g.revocations {
+		creatorCount = max(creatorCount, r.creationCounts[g.id])
+	}
+	log := audit.BuildGroupLog(key, creatorCount, records, parseUserName, v.listDerivedMembers(key)...)
 	if g.isOwned {
-		var creatorCount uint64
-		for _, r := range g.revocations {
-			creatorCount = max(creatorCount, r.creationCounts[g.id])
-		}
-		log := audit.BuildGroupLog(key, creatorCount, records, parseUserName, v.listDerivedMembers(key)...)
 		if log.ProbeSequence = g.probeSequence; err != nil {
 			log.Error = err.Error()
 		}
@@ -272,7 +279,7 @@ func (v *verifier) auditGroup(ctx context.Context, g *auditedGroup) error {
 	// Stolen states that read a log together share the validation of its commits.
 	var readers errgroup.Group
 	for _, r := range g.revocations {
-		readers.Go(func() error { return v.leakLog(ctx, r, g.id, records) })
+		readers.Go(func() error { return v.leakLog(ctx, r, g.id, records, log) })
 	}
 	if err = errors.Join(err, readers.Wait()); err != nil {
 		return fmt.Errorf("group %d: %w", key, err)

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"net/rpc"
 	"os"
 	"os/exec"
@@ -27,9 +28,11 @@ const (
 
 // Process is a running sibling. Its methods are safe for concurrent use.
 type Process struct {
-	command  *exec.Cmd
-	client   *rpc.Client
-	isKilled atomic.Bool
+	// processID is zero after StartInProcess.
+	processID                int
+	killProcess, waitForExit func() error
+	client                   *rpc.Client
+	isKilled                 atomic.Bool
 	// exited is closed after the process has ended and all its entries have been passed on.
 	exited  chan struct{}
 	exitErr error
@@ -53,7 +56,7 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 		command.Env = append(command.Env, buildPortableEnvironment()...)
 	}
 	command.Stderr, command.ExtraFiles = logFile, []*os.File{entryWriter}
-	p := &Process{command: command, exited: make(chan struct{}), uptime: &history.Interval{Start: history.GetTime()}}
+	p := newProcess()
 	p.client, err = piperpc.StartServer(command, func(command *exec.Cmd) error {
 		return priority.StartCommandWithTimerSlack(command, timerSlack)
 	})
@@ -61,6 +64,17 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 	if err != nil {
 		return nil, errors.Join(err, entryReader.Close())
 	}
+	p.processID, p.killProcess, p.waitForExit = command.Process.Pid, command.Process.Kill, command.Wait
+	return p.openDevice(ctx, config, entryReader, sink, handleStatus)
+}
+
+func newProcess() *Process {
+	return &Process{exited: make(chan struct{}), uptime: &history.Interval{Start: history.GetTime()}}
+}
+
+func (p *Process) openDevice(
+	ctx context.Context, config Config, entryReader io.ReadCloser, sink observe.Sink, handleStatus func(Status),
+) (*Process, error) {
 	go p.readEntries(entryReader, sink, handleStatus)
 	if _, err := callService[bool](ctx, p, "OpenDevice", config); err != nil {
 		return nil, errors.Join(err, p.Kill())
@@ -68,13 +82,13 @@ func Start(ctx context.Context, config Config, logFile *os.File, sink observe.Si
 	return p, nil
 }
 
-func (p *Process) readEntries(reader *os.File, sink observe.Sink, handleStatus func(Status)) {
+func (p *Process) readEntries(reader io.ReadCloser, sink observe.Sink, handleStatus func(Status)) {
 	defer close(p.exited)
 	for decoder := gob.NewDecoder(reader); ; {
 		var e entry
 		switch err := decoder.Decode(&e); {
 		case err != nil:
-			p.exitErr = errors.Join(reader.Close(), p.command.Wait())
+			p.exitErr = errors.Join(reader.Close(), p.waitForExit())
 			p.uptime.End = history.GetTime()
 			return
 		case e.Attempt != nil:
@@ -111,6 +125,11 @@ func (p *Process) RevokeDevice(ctx context.Context, id deviceengine.ID) error {
 	return err
 }
 
+// WaitUntilUsable is Service.WaitUntilUsable.
+func (p *Process) WaitUntilUsable(ctx context.Context, revocationCount uint64) (usableTime int64, _ error) {
+	return callService[int64](ctx, p, "WaitUntilUsable", revocationCount)
+}
+
 // ResyncGroups catches up and performs the resyncs of groups that the device has postponed.
 func (p *Process) ResyncGroups(ctx context.Context, groups []deviceengine.GroupID) error {
 	_, err := callService[bool](ctx, p, "ResyncGroups", groups)
@@ -140,13 +159,13 @@ func (p *Process) SetResources(ctx context.Context, resources Resources) error {
 
 // SetNiceIncrement is priority.SetNiceIncrement.
 func (p *Process) SetNiceIncrement(increment int) error {
-	return priority.SetNiceIncrement(p.command.Process.Pid, increment)
+	return priority.SetNiceIncrement(p.processID, increment)
 }
 
 // Kill sends SIGKILL and does not wait.
 func (p *Process) Kill() error {
 	p.isKilled.Store(true)
-	return p.command.Process.Kill()
+	return p.killProcess()
 }
 
 // IsKilled reports whether Kill was called.
@@ -155,7 +174,7 @@ func (p *Process) IsKilled() bool { return p.isKilled.Load() }
 // Stop closes the device, waits for the process to end, and returns when it ran.
 func (p *Process) Stop() (*history.Interval, error) {
 	p.client.Close()
-	timer := time.AfterFunc(stopTimeout, func() { _ = p.command.Process.Kill() })
+	timer := time.AfterFunc(stopTimeout, func() { _ = p.killProcess() })
 	defer timer.Stop()
 	if <-p.exited; p.IsKilled() {
 		return p.uptime, nil

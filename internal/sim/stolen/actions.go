@@ -30,6 +30,7 @@ const (
 const (
 	ActionHijackLeaf      = "hijack_leaf"
 	ActionMalformedCommit = "malformed_commit"
+	ActionSelectiveCommit = "selective_commit"
 )
 
 // Outcome counts the write requests of an action.
@@ -52,12 +53,16 @@ var actions = map[string]action{
 	"commit":              applyToSampledGroups((*actionRun).commitDerivedLeaf),
 	ActionHijackLeaf:      applyToSampledGroups((*actionRun).commitRandomLeaf),
 	ActionMalformedCommit: applyToSampledGroups((*actionRun).commitWrongConfirmationTag),
+	ActionSelectiveCommit: applyToSampledGroups((*actionRun).commitWrongPathSecret),
 	"rejoin":              applyToSampledGroups((*actionRun).commitExternally),
 	"create_groups":       applyToSampledGroups((*actionRun).createGroup),
 	"upload_key_packages": (*actionRun).uploadKeyPackages,
 	"race_inner_commits":  (*actionRun).commitInner,
 	"revoke_owner":        (*actionRun).revokeSiblings,
 }
+
+// HasAction reports whether Perform accepts actionName.
+func HasAction(actionName string) bool { return actions[actionName] != nil }
 
 // Perform runs one value of stolen_device_actions. The device catches up if the
 // service still answers its reads, and sends the writes in either case. A

@@ -28,8 +28,8 @@ type Caller interface {
 
 // Config describes a stolen device.
 type Config struct {
-	// PaddingBytes is added to the leaf and to the GroupInfo of each commit that locks devices out.
-	PaddingBytes int
+	// LeafPaddingBytes and InfoPaddingBytes enlarge the leaf and the GroupInfo of each commit that locks devices out.
+	LeafPaddingBytes, InfoPaddingBytes int
 	// GroupPercent, if not zero, replaces the percentage of the groups to which a per-group action applies.
 	GroupPercent int
 	// Secrets is the copy of the device's state. The Device takes ownership of it.
@@ -69,6 +69,9 @@ type Device struct {
 
 	groupsMutex sync.Mutex
 	groups      map[deviceengine.GroupID]*heldGroup
+
+	// replacementSearches maps the reference of a Replacement to a function that returns the result of its search.
+	replacementSearches sync.Map
 
 	unreservedGenerationCount atomic.Uint32
 	depositTrialCount         atomic.Int64

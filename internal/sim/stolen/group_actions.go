@@ -128,12 +128,12 @@ func generatePadding(extensionType mls.ExtensionType, byteCount int) mls.Extensi
 
 func (r *actionRun) commitFromState(ctx context.Context, group *heldGroup, state *mls.Group) error {
 	var options mls.CommitOptions
-	if r.config.PaddingBytes > 0 {
-		options.Leaf.Extensions = generatePadding(mls.ExtensionApplicationID, r.config.PaddingBytes)
+	if r.config.LeafPaddingBytes > 0 {
+		options.Leaf.Extensions = generatePadding(mls.ExtensionApplicationID, r.config.LeafPaddingBytes)
 	}
 	result, err := state.Commit(options)
-	if err == nil && r.config.PaddingBytes > 0 {
-		padding := generatePadding(privateExtensionType, r.config.PaddingBytes)
+	if err == nil && r.config.InfoPaddingBytes > 0 {
+		padding := generatePadding(privateExtensionType, r.config.InfoPaddingBytes)
 		result.GroupInfo, err = result.Group.SignGroupInfo(mls.GroupInfoOptions{Extensions: padding})
 	}
 	if err == nil {

@@ -62,6 +62,55 @@ func TestUpdateLeafFromHeldOperationSecretIsExposed(t *testing.T) {
 	}
 }
 
+// appendReplacement logs the peer's commit of keyPackage in place of the user's leaf.
+func (f *fixture) appendReplacement(keyPackage *mls.KeyPackage) {
+	proposals := []*mls.Proposal{mls.NewRemoveProposal(f.shared.OwnIndex()), mls.NewAddProposal(keyPackage)}
+	commit := mustSucceed(f.peer.Commit(mls.CommitOptions{Proposals: proposals}))
+	sequence := f.appendRecord(korvelv1.Record_COMMIT, f.peer.Epoch(), commit.Message.Marshal())
+	f.groupLog[sequence-1].Welcome, f.peer = (&mls.Message{Welcome: commit.Welcome}).Marshal(), commit.Group
+}
+
+func TestReplacementWithAKeyOfAHeldEpochIsExposed(t *testing.T) {
+	for _, heldKey := range []string{"none", "init key", "leaf key", "retained init key"} {
+		f := newFixture()
+		operation := &virtualclient.Operation{EpochID: f.phone.Current().ID(), Type: virtualclient.OperationKeyPackage, Leaf: 1, Generation: 700}
+		f.stolen.config.SearchTrialCount = 4096
+		f.stolen.searchTrialCount.Store(4097) // The sibling's own commits have used up their budget.
+		f.commitRevocation(true)
+		options := mls.KeyPackageOptions{
+			Leaf:       mls.LeafOptions{Credential: mls.NewBasicCredential(f.phone.Current().Credential()), SignatureKey: f.phone.Current().ExportSigningKey()},
+			Extensions: mls.Extensions{}.WithComponent(virtualclient.ReplacementComponent, nil),
+		}
+		switch heldKey {
+		case "retained init key":
+			operation.Leaf, operation.Generation = 0, 0
+			options.InitKey = f.phone.DeriveKeyPackageKeys(operation)[0]
+		case "init key":
+			options.InitKey = f.phone.DeriveKeyPackageKeys(operation)[0]
+		case "leaf key":
+			options.Leaf.EncryptionKey = f.phone.DeriveKeyPackageKeys(operation)[1]
+		}
+		keyPackage, _ := mustSucceedPair(mls.NewKeyPackage(f.shared.Context().Suite, options))
+		f.appendReplacement(keyPackage)
+		if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil)); (exposure.HighestEpoch == 2) != (heldKey != "none") {
+			t.Errorf("the device holds %s of the Replacement, but the highest exposed epoch is %d", heldKey, exposure.HighestEpoch)
+		}
+	}
+}
+
+// The second of two stolen devices knows the first theft's Replacement.
+func TestMessagesAfterAReplacementOfAHeldEpochAreDecrypted(t *testing.T) {
+	f := newFixture()
+	generation := virtualclient.Generation{EpochID: f.phone.Current().ID()}
+	batch := mustSucceed(f.phone.CreateReplacement(generation, mls.Lifetime{}))
+	mustSucceed(f.stolen.ReadAccountLog([]*korvelv1.AccountRecord{{Sequence: 1, Kind: korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD, Body: batch.Upload}}))
+	f.appendReplacement(batch.KeyPackages[0])
+	f.appendProbe()
+	if exposure := mustSucceed(f.stolen.ReadGroupLog(f.groupID[:], f.groupLog, nil)); !slices.Equal(exposure.DecryptedSequences, f.probes) {
+		t.Errorf("exposure = %+v, expected sequences %v", exposure, f.probes)
+	}
+}
+
 func TestRefreshThatReusesDeletedKeyIsExposed(t *testing.T) {
 	f := newFixture()
 	deletedKey := mls.KeyPair{Private: f.shared.ExportSecrets().EncryptionKey, Public: mustSucceed(f.shared.OwnLeaf()).EncryptionKey}

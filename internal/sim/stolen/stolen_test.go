@@ -169,7 +169,7 @@ func TestEveryActionWritesAfterLockoutAndKeepsItsSecrets(t *testing.T) {
 			continue
 		}
 		_, summary, err := f.peer.ProcessCommit(mustSucceed(mls.ParseMessage(body)), mls.ProcessOptions{})
-		if summary == nil || (err != nil) != (name == "malformed_commit") {
+		if summary == nil || (err != nil) != (name == ActionMalformedCommit || name == ActionSelectiveCommit) {
 			t.Errorf("%s: the peer gets summary %v and error %v", name, summary, err)
 		}
 		f.appendRecord(korvelv1.Record_COMMIT, 1, body)

@@ -81,6 +81,7 @@ func (v *validator) checkWorkload(w *Workload) {
 	v.require(w.Duration.Duration > 0, "duration is 0, expected a positive duration")
 	checkBounds(v, "cluster.nodes", w.Cluster.NodeCount, 1, maxNodes)
 	checkBounds(v, "cluster.zones", w.Cluster.ZoneCount, 0, w.Cluster.NodeCount)
+	checkBounds(v, "cluster.gateways", w.Cluster.GatewayCount, 0, maxNodes)
 	v.checkPopulation(&w.Population)
 	if w.Traffic == (Traffic{}) {
 		w.Traffic.MessageBytes = Range{Min: 40, Max: 2000}
@@ -163,12 +164,14 @@ func (v *validator) checkRevocation(path string, r *Revocation, duration time.Du
 	checkBounds(v, path+"devices", r.DeviceCount, 1, korvelv1.MaxDevices)
 	r.StolenDeviceCount = *cmp.Or(r.RawStolenDeviceCount, new(1))
 	checkBounds(v, path+"stolen_devices", r.StolenDeviceCount, 1, max(r.DeviceCount, 1))
+	r.StolenDeviceInterval = cmp.Or(r.StolenDeviceInterval, &Duration{defaultStolenDeviceInterval})
 	r.SiblingCryptography = cmp.Or(r.SiblingCryptography, CryptographyNative)
 	v.checkChoice(path+"sibling_cryptography", r.SiblingCryptography, CryptographyNative, CryptographyPortable)
 	checkBounds(v, path+"sibling_cores", r.SiblingCores, 1, 1024)
 	checkBounds(v, path+"sibling_mbit_per_second", r.SiblingMbitPerSecond, 0.01, 1e6)
 	checkBounds(v, path+"missed_commits", r.MissedCommits, 0, maxCount)
 	checkBounds(v, path+"crash_at_progress", r.CrashAtProgress, 0, 1)
+	checkBounds(v, path+"stolen_action_percent", r.StolenActionPercent, 0, 100)
 	checkBounds(v, path+"stale_key_package_adds", r.StaleKeyPackageAdds, 0, 10_000)
 	v.checkChoice(path+"reported_by", r.ReportedBy, ReportedBySibling, ReportedByAdmin)
 	for _, action := range r.StolenDeviceActions {
@@ -179,6 +182,8 @@ func (v *validator) checkRevocation(path string, r *Revocation, duration time.Du
 	v.expandSiblingStates(path, r)
 	v.require(r.ReportedBy != ReportedBySibling || len(r.SiblingStates) > 0 && r.SiblingStates[0] != SiblingOffline,
 		"%sreported_by is \"sibling\", which needs a first sibling that is not offline", path)
+	v.require(len(r.SiblingStates) > 0 || !slices.Contains(r.StolenDeviceActions, ActionEmptyGroups),
+		"%sstolen_device_actions has %q, which needs a sibling", path, ActionEmptyGroups)
 	canMissCommits := slices.ContainsFunc(r.SiblingStates, MissesCommits)
 	v.require(r.MissedCommits == 0 || canMissCommits, "%smissed_commits needs a stale, restored or offline sibling", path)
 	v.require(r.SiblingReturnsAfter.Duration == 0 || slices.Contains(r.SiblingStates, SiblingOffline),
@@ -220,9 +225,9 @@ func (v *validator) checkFault(path string, f Fault, w *Workload) {
 		v.require(f.At == nil || f.At.Duration > 0, "%sat is 0, before any traffic from which to compute the limit", path)
 	} else {
 		v.require(f.Factor == 0, "%sfactor needs kind %q", path, FaultLimitBandwidth)
-		v.require(f.Target != TargetAll || f.Kind == FaultRestore,
-			"%starget %q needs kind %q or %q", path, f.Target, FaultLimitBandwidth, FaultRestore)
 	}
+	v.require((f.Kind == FaultJitter) == (f.MaxDelay.Duration > 0),
+		"%smax_delay is %v, expected a positive value exactly with kind %q", path, f.MaxDelay, FaultJitter)
 	if f.Kind == FaultRestore {
 		v.require(f.Target == TargetAll && f.At != nil, "%skind %q needs target %q and at", path, f.Kind, TargetAll)
 		v.require(f.At == nil || f.BackupAge.Duration > 0 && f.BackupAge.Duration <= f.At.Duration,
@@ -230,15 +235,20 @@ func (v *validator) checkFault(path string, f Fault, w *Workload) {
 		for _, r := range w.Revocations {
 			v.require(!slices.Contains(r.StolenDeviceActions, ActionChangeMembers),
 				"%skind %q can lose the additions that %q checks", path, f.Kind, ActionChangeMembers)
+			v.require(!slices.Contains(r.StolenDeviceActions, ActionEmptyGroups),
+				"%skind %q can lose the rejoins that %q checks", path, f.Kind, ActionEmptyGroups)
 		}
 	} else {
 		v.require(f.BackupAge.Duration == 0, "%sbackup_age needs kind %q", path, FaultRestore)
 	}
 	v.require(f.Target != TargetZone || w.Cluster.ZoneCount >= 3, "%starget %q needs cluster.zones of at least 3", path, f.Target)
-	hasOneTarget := f.Target != TargetHotGroupQuorum && f.Target != TargetZone
+	v.require(f.Target != TargetGateway || w.Cluster.GatewayCount > 0, "%starget %q needs cluster.gateways", path, f.Target)
+	hasQuorum := f.Target == TargetHotGroupQuorum || f.Target == TargetAll
+	hasOneTarget := !hasQuorum && f.Target != TargetZone
 	v.require(f.Kind != FaultPartialPartition || hasOneTarget, "%skind %q needs a target of one node", path, f.Kind)
-	losesDisk := f.Kind == FaultEmptyDisk || f.Kind == FaultOldDisk
-	v.require(!losesDisk || f.Target != TargetHotGroupQuorum, "%skind %q on a quorum stops the shard until an operator recovers it (I8)", path, f.Kind)
+	losesDisk := f.LosesDisk()
+	v.require(!losesDisk || f.Target != TargetGateway, "%skind %q needs a data node, not target %q", path, f.Kind, f.Target)
+	v.require(!losesDisk || !hasQuorum, "%skind %q on a quorum stops the shard until an operator recovers it (I8)", path, f.Kind)
 	needsReplicas := losesDisk || f.Kind == FaultPartialPartition || f.Target == TargetAccountFollower
 	v.require(!needsReplicas || w.Cluster.NodeCount >= 3, "%skind %q on target %q needs cluster.nodes of at least 3", path, f.Kind, f.Target)
 }

@@ -51,6 +51,8 @@ const (
 	FaultPartialPartition = "partial_partition"
 	// FaultLimitBandwidth caps all traffic of a node. It may overlap the other kinds.
 	FaultLimitBandwidth = "limit_bandwidth"
+	// FaultJitter delays all traffic of a node by a random time, in order. It may overlap the other kinds.
+	FaultJitter = "jitter"
 	// FaultRestore stops the cluster and returns it to a backup.
 	FaultRestore = "restore"
 )
@@ -62,6 +64,7 @@ const (
 	TargetAccountFollower = "account_follower"
 	TargetHotGroupLeader  = "hot_group_leader"
 	TargetHotGroupQuorum  = "hot_group_quorum"
+	TargetGateway         = "gateway"
 	TargetZone            = "zone"
 	TargetAll             = "all"
 )
@@ -70,20 +73,29 @@ var (
 	siblingStates = []string{SiblingOnline, SiblingCold, SiblingStale, SiblingRestored, SiblingOffline}
 	faultTargets  = []string{
 		TargetAny, TargetAccountLeader, TargetAccountFollower, TargetHotGroupLeader, TargetHotGroupQuorum,
-		TargetZone, TargetAll,
+		TargetGateway, TargetZone, TargetAll,
 	}
 	faultKinds = []string{
 		FaultKill, FaultPause, FaultPartition, FaultPartialPartition, FaultEmptyDisk, FaultOldDisk, FaultLimitBandwidth,
-		FaultRestore,
+		FaultJitter, FaultRestore,
 	}
 	stolenActions = []string{
 		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
-		"race_inner_commits", "rejoin", "malformed_commit", "revoke_owner", ActionChangeMembers,
+		"race_inner_commits", "rejoin", "malformed_commit", "selective_commit", "revoke_owner",
+		ActionChangeMembers, ActionReplaceLeaves, ActionEmptyGroups,
 	}
 )
 
 // ActionChangeMembers is the stolen device action that the help desk undoes.
 const ActionChangeMembers = "change_members"
+
+// ActionEmptyGroups is the stolen device action that removes every member of some groups and leaves.
+const ActionEmptyGroups = "empty_groups"
+
+// ActionReplaceLeaves is the stolen device action that spends a day's quota on replacing other members' leaves.
+const ActionReplaceLeaves = "replace_leaves"
+
+const defaultStolenDeviceInterval = 3 * time.Second
 
 // Duration is a time.Duration that is written as a string with a unit, such as "50ms".
 type Duration struct{ time.Duration }
@@ -117,6 +129,8 @@ type Workload struct {
 type Cluster struct {
 	NodeCount int `toml:"nodes"`
 	ZoneCount int `toml:"zones"`
+	// GatewayCount is the number of gateway-only nodes, in addition to NodeCount data nodes.
+	GatewayCount int `toml:"gateways"`
 }
 
 // Population is the [population] table.
@@ -186,6 +200,8 @@ type Revocation struct {
 	// RawStolenDeviceCount is nil without the key. Parse resolves it into StolenDeviceCount.
 	RawStolenDeviceCount *int `toml:"stolen_devices"`
 	StolenDeviceCount    int  `toml:"-"`
+	// StolenDeviceInterval separates the reports of one user's stolen devices. Parse sets its default.
+	StolenDeviceInterval *Duration `toml:"stolen_device_interval"`
 	// RawSiblingState is a string or a list of strings. Parse expands it into SiblingStates.
 	RawSiblingState any `toml:"sibling_state"`
 	// SiblingStates has one value for each sibling, the reporter first.
@@ -198,6 +214,7 @@ type Revocation struct {
 	SiblingReturnsAfter  Duration `toml:"sibling_returns_after"`
 	CrashAtProgress      float64  `toml:"crash_at_progress"`
 	StolenDeviceActions  []string `toml:"stolen_device_actions"`
+	StolenActionPercent  int      `toml:"stolen_action_percent"`
 	StaleKeyPackageAdds  int      `toml:"stale_key_package_adds"`
 }
 
@@ -212,7 +229,15 @@ type Fault struct {
 	Factor float64 `toml:"factor"`
 	// BackupAge is how long before At the backup of FaultRestore starts.
 	BackupAge Duration `toml:"backup_age"`
+	// MaxDelay bounds the delay of FaultJitter in each direction.
+	MaxDelay Duration `toml:"max_delay"`
 }
+
+// DegradesLink reports whether f only slows the traffic of its nodes.
+func (f Fault) DegradesLink() bool { return f.Kind == FaultLimitBandwidth || f.Kind == FaultJitter }
+
+// LosesDisk reports whether f replaces the data directories of its nodes.
+func (f Fault) LosesDisk() bool { return f.Kind == FaultEmptyDisk || f.Kind == FaultOldDisk }
 
 // RandomFaults is the [random_faults] table: further faults, drawn from the seed.
 type RandomFaults struct {

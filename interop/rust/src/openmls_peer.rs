@@ -85,6 +85,7 @@ impl Peer {
             }
             "create_group" => create_group(provider, request)?,
             "join_group" => join_group(provider, request)?,
+            "follow_replacement" => follow_replacement(provider, request)?,
             "join_externally" => join_externally(provider, request, &mut response)?,
             _ => {
                 let group = self.groups.get_mut(&request.group).context("unknown Group")?;
@@ -134,10 +135,21 @@ fn create_group(provider: &Provider, request: &Request) -> Result<MlsGroup> {
 fn join_group(provider: &Provider, request: &Request) -> Result<MlsGroup> {
     let (config, tree) = (build_join_config(), Some(decode_exact(&request.tree)?));
     if let MlsMessageBodyIn::Welcome(welcome) = request.decode_body()? {
-        return Ok(StagedWelcome::new_from_welcome(provider, &config, welcome, tree)?.into_group(provider)?);
+        let builder = StagedWelcome::build_from_welcome(provider, &config, welcome)?.replace_old_group();
+        return Ok(builder.with_ratchet_tree(decode_exact(&request.tree)?).build()?.into_group(provider)?);
     }
     let epoch_id = request.decode_epoch_id()?.context("DerivationEpoch is empty")?;
     Ok(MlsGroup::vc_join_at_creation(provider, &config, request.decode_group_info()?, tree, epoch_id)?)
+}
+
+/// Joins by a Welcome and keeps the KeyPackage's seed for the other groups. OpenMLS deletes it on its first use.
+fn follow_replacement(provider: &Provider, request: &Request) -> Result<MlsGroup> {
+    let values = &provider.storage().values;
+    let mut retained = values.read().expect("no thread panics with the lock").clone();
+    retained.retain(|key, _| key.starts_with(b"RetainedKeyPackage"));
+    let group = join_group(provider, request)?;
+    values.write().expect("no thread panics with the lock").extend(retained);
+    Ok(group)
 }
 
 /// OpenMLS removes a leaf that has the same signature key, so this also resyncs.

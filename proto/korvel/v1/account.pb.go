@@ -29,6 +29,8 @@ const (
 	SignIn_LINK        SignIn_Action = 2
 	SignIn_REVOKE      SignIn_Action = 3
 	SignIn_RECOVER     SignIn_Action = 4
+	// The nonce has the key_fingerprint of ApproveRecoveryRequest in the position of the key.
+	SignIn_APPROVE_RECOVERY SignIn_Action = 5
 )
 
 // Enum value maps for SignIn_Action.
@@ -39,13 +41,15 @@ var (
 		2: "LINK",
 		3: "REVOKE",
 		4: "RECOVER",
+		5: "APPROVE_RECOVERY",
 	}
 	SignIn_Action_value = map[string]int32{
-		"UNSPECIFIED": 0,
-		"ENROL":       1,
-		"LINK":        2,
-		"REVOKE":      3,
-		"RECOVER":     4,
+		"UNSPECIFIED":      0,
+		"ENROL":            1,
+		"LINK":             2,
+		"REVOKE":           3,
+		"RECOVER":          4,
+		"APPROVE_RECOVERY": 5,
 	}
 )
 
@@ -199,7 +203,7 @@ const (
 	Membership_UNSPECIFIED Membership_State = 0
 	Membership_MEMBER      Membership_State = 1
 	Membership_REMOVED     Membership_State = 2
-	// The service had the stale leaf removed. The user may rejoin by external commit.
+	// The service had the stale leaf removed, or an undo has reversed a removal. The user may rejoin by external commit.
 	Membership_EVICTED Membership_State = 3
 )
 
@@ -383,8 +387,10 @@ type Device struct {
 	Connected      bool  `protobuf:"varint,8,opt,name=connected,proto3" json:"connected,omitempty"`
 	// The device has authenticated with handles_deposits.
 	HandlesDeposits bool `protobuf:"varint,9,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With REVOKED: the device revoked itself, and nobody has reported it as stolen since.
+	IsSelfRevoked bool `protobuf:"varint,80,opt,name=is_self_revoked,json=isSelfRevoked,proto3" json:"is_self_revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -476,6 +482,13 @@ func (x *Device) GetConnected() bool {
 func (x *Device) GetHandlesDeposits() bool {
 	if x != nil {
 		return x.HandlesDeposits
+	}
+	return false
+}
+
+func (x *Device) GetIsSelfRevoked() bool {
+	if x != nil {
+		return x.IsSelfRevoked
 	}
 	return false
 }
@@ -588,7 +601,7 @@ type Membership struct {
 	// The group's log sequences of the latest change and the latest join.
 	Sequence     uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	JoinSequence uint64 `protobuf:"varint,5,opt,name=join_sequence,json=joinSequence,proto3" json:"join_sequence,omitempty"`
-	// Another member's commit made the latest change, by covering the user's Update proposal.
+	// Another member's commit made the latest change, by carrying the user's Replacement or Update proposal.
 	Delegated bool `protobuf:"varint,6,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	// If one of the user's devices created the group: ComputeDeviceTag of its key.
 	CreatorTag uint32 `protobuf:"fixed32,10,opt,name=creator_tag,json=creatorTag,proto3" json:"creator_tag,omitempty"`
@@ -928,11 +941,12 @@ type AccountUpdate struct {
 	IsLastResortShortLived bool `protobuf:"varint,15,opt,name=is_last_resort_short_lived,json=isLastResortShortLived,proto3" json:"is_last_resort_short_lived,omitempty"`
 	// In a push: sealed groups in which a member is waiting. Refresh these first.
 	UrgentGroupIds [][]byte `protobuf:"bytes,20,rep,name=urgent_group_ids,json=urgentGroupIds,proto3" json:"urgent_group_ids,omitempty"`
-	// Nonzero while many users of the organization refresh. Their commits would conflict in groups with
-	// at least this many members, so delegate those.
-	ContendedMemberCount uint32 `protobuf:"varint,22,opt,name=contended_member_count,json=contendedMemberCount,proto3" json:"contended_member_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In a push: groups in which no other member commits the Replacement.
+	UnattendedGroupIds [][]byte `protobuf:"bytes,21,rep,name=unattended_group_ids,json=unattendedGroupIds,proto3" json:"unattended_group_ids,omitempty"`
+	// Set in a push. A reply has Response.history_receipt instead.
+	HistoryReceipt *HistoryReceipt `protobuf:"bytes,50,opt,name=history_receipt,json=historyReceipt,proto3" json:"history_receipt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccountUpdate) Reset() {
@@ -1056,11 +1070,18 @@ func (x *AccountUpdate) GetUrgentGroupIds() [][]byte {
 	return nil
 }
 
-func (x *AccountUpdate) GetContendedMemberCount() uint32 {
+func (x *AccountUpdate) GetUnattendedGroupIds() [][]byte {
 	if x != nil {
-		return x.ContendedMemberCount
+		return x.UnattendedGroupIds
 	}
-	return 0
+	return nil
+}
+
+func (x *AccountUpdate) GetHistoryReceipt() *HistoryReceipt {
+	if x != nil {
+		return x.HistoryReceipt
+	}
+	return nil
 }
 
 type SyncAccountRequest struct {
@@ -1117,9 +1138,12 @@ func (x *SyncAccountRequest) GetAfterMembershipVersion() uint64 {
 
 // CredentialRequest names the public values of a new derivation epoch.
 type CredentialRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EpochId       []byte                 `protobuf:"bytes,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
-	SigningKey    []byte                 `protobuf:"bytes,2,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EpochId    []byte                 `protobuf:"bytes,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	SigningKey []byte                 `protobuf:"bytes,2,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	// Optional: the escrow key of the device's latest credential, or signing_key if it has none. The device has its
+	// private key. Once all devices have named the same key, each credential has it, whatever the request says.
+	EscrowKey     []byte `protobuf:"bytes,3,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1188,13 @@ func (x *CredentialRequest) GetEpochId() []byte {
 func (x *CredentialRequest) GetSigningKey() []byte {
 	if x != nil {
 		return x.SigningKey
+	}
+	return nil
+}
+
+func (x *CredentialRequest) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
 	}
 	return nil
 }
@@ -1256,12 +1287,14 @@ func (x *EnrolRequest) GetRecover() bool {
 
 // RequestLinkRequest registers the session's device as LINKING. A sibling then adds it.
 type RequestLinkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SignIn        *SignIn                `protobuf:"bytes,1,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
-	DeviceName    string                 `protobuf:"bytes,2,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
-	KeyPackage    []byte                 `protobuf:"bytes,3,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SignIn     *SignIn                `protobuf:"bytes,1,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	DeviceName string                 `protobuf:"bytes,2,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	KeyPackage []byte                 `protobuf:"bytes,3,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
+	// The device accepts credentials with an escrow key, and keeps the private key that its sibling transfers.
+	AcceptsEscrowKey bool `protobuf:"varint,10,opt,name=accepts_escrow_key,json=acceptsEscrowKey,proto3" json:"accepts_escrow_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RequestLinkRequest) Reset() {
@@ -1315,6 +1348,13 @@ func (x *RequestLinkRequest) GetKeyPackage() []byte {
 	return nil
 }
 
+func (x *RequestLinkRequest) GetAcceptsEscrowKey() bool {
+	if x != nil {
+		return x.AcceptsEscrowKey
+	}
+	return false
+}
+
 // GetLinkRequest waits a few seconds for the device's Welcome; NOT_FOUND means not yet.
 type GetLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1357,10 +1397,12 @@ type GetLinkResponse struct {
 	Welcome []byte                 `protobuf:"bytes,1,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	Tree    []byte                 `protobuf:"bytes,2,opt,name=tree,proto3" json:"tree,omitempty"`
 	// The inner commit that added the device.
-	Record        *AccountRecord `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
-	LinkData      []byte         `protobuf:"bytes,4,opt,name=link_data,json=linkData,proto3" json:"link_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Record   *AccountRecord `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	LinkData []byte         `protobuf:"bytes,4,opt,name=link_data,json=linkData,proto3" json:"link_data,omitempty"`
+	// Instead of the other fields: the device's recovery of the account is approved.
+	IsRecoveryApproved bool `protobuf:"varint,80,opt,name=is_recovery_approved,json=isRecoveryApproved,proto3" json:"is_recovery_approved,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetLinkResponse) Reset() {
@@ -1421,6 +1463,67 @@ func (x *GetLinkResponse) GetLinkData() []byte {
 	return nil
 }
 
+func (x *GetLinkResponse) GetIsRecoveryApproved() bool {
+	if x != nil {
+		return x.IsRecoveryApproved
+	}
+	return false
+}
+
+// ApproveRecoveryRequest lets one new device recover the account within an hour, despite a reported theft.
+type ApproveRecoveryRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	SignIn *SignIn                `protobuf:"bytes,1,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	// ComputeKeyFingerprint of that device, which ParseRecoveryCode returns.
+	KeyFingerprint []byte `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ApproveRecoveryRequest) Reset() {
+	*x = ApproveRecoveryRequest{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveRecoveryRequest) ProtoMessage() {}
+
+func (x *ApproveRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*ApproveRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ApproveRecoveryRequest) GetSignIn() *SignIn {
+	if x != nil {
+		return x.SignIn
+	}
+	return nil
+}
+
+func (x *ApproveRecoveryRequest) GetKeyFingerprint() []byte {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return nil
+}
+
 // InnerCommitRequest submits a commit of the inner group that starts a derivation epoch.
 // The reply is an AccountUpdate with its record; a lost race is WRONG_EPOCH.
 type InnerCommitRequest struct {
@@ -1437,7 +1540,7 @@ type InnerCommitRequest struct {
 
 func (x *InnerCommitRequest) Reset() {
 	*x = InnerCommitRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1552,7 @@ func (x *InnerCommitRequest) String() string {
 func (*InnerCommitRequest) ProtoMessage() {}
 
 func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1565,7 @@ func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerCommitRequest.ProtoReflect.Descriptor instead.
 func (*InnerCommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InnerCommitRequest) GetCommit() []byte {
@@ -1509,7 +1612,7 @@ type InnerMessageRequest struct {
 
 func (x *InnerMessageRequest) Reset() {
 	*x = InnerMessageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1624,7 @@ func (x *InnerMessageRequest) String() string {
 func (*InnerMessageRequest) ProtoMessage() {}
 
 func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1637,7 @@ func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerMessageRequest.ProtoReflect.Descriptor instead.
 func (*InnerMessageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InnerMessageRequest) GetMessage() []byte {
@@ -1553,7 +1656,7 @@ type GetInnerGroupRequest struct {
 
 func (x *GetInnerGroupRequest) Reset() {
 	*x = GetInnerGroupRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1668,7 @@ func (x *GetInnerGroupRequest) String() string {
 func (*GetInnerGroupRequest) ProtoMessage() {}
 
 func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1681,7 @@ func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInnerGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetInnerGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
 }
 
 // RevokeRequest records a revocation. The reply does not wait for the acknowledgement.
@@ -1597,7 +1700,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1712,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1725,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeRequest) GetSignIn() *SignIn {
@@ -1664,7 +1767,7 @@ type GetRevocationRequest struct {
 
 func (x *GetRevocationRequest) Reset() {
 	*x = GetRevocationRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1779,7 @@ func (x *GetRevocationRequest) String() string {
 func (*GetRevocationRequest) ProtoMessage() {}
 
 func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1792,7 @@ func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRevocationRequest) GetDeviceKey() []byte {
@@ -1721,7 +1824,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1836,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1849,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
 }
 
 type ListDevicesResponse struct {
@@ -1760,7 +1863,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1875,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1888,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -1816,13 +1919,15 @@ type ReserveGenerationsRequest struct {
 	EpochId       []byte                 `protobuf:"bytes,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
 	OperationType uint32                 `protobuf:"varint,2,opt,name=operation_type,json=operationType,proto3" json:"operation_type,omitempty"`
 	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// As in CredentialRequest.
+	EscrowKey     []byte `protobuf:"bytes,4,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReserveGenerationsRequest) Reset() {
 	*x = ReserveGenerationsRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1939,7 @@ func (x *ReserveGenerationsRequest) String() string {
 func (*ReserveGenerationsRequest) ProtoMessage() {}
 
 func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1952,7 @@ func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ReserveGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReserveGenerationsRequest) GetEpochId() []byte {
@@ -1871,6 +1976,13 @@ func (x *ReserveGenerationsRequest) GetCount() uint32 {
 	return 0
 }
 
+func (x *ReserveGenerationsRequest) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
+}
+
 type GenerationRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EpochId       []byte                 `protobuf:"bytes,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
@@ -1883,7 +1995,7 @@ type GenerationRange struct {
 
 func (x *GenerationRange) Reset() {
 	*x = GenerationRange{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2007,7 @@ func (x *GenerationRange) String() string {
 func (*GenerationRange) ProtoMessage() {}
 
 func (x *GenerationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2020,7 @@ func (x *GenerationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRange.ProtoReflect.Descriptor instead.
 func (*GenerationRange) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GenerationRange) GetEpochId() []byte {
@@ -1944,14 +2056,16 @@ type UploadKeyPackagesRequest struct {
 	// The KeyPackageUpload for the siblings.
 	Upload []byte `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
 	// Encoded KeyPackages. At most one is marked as last resort.
-	KeyPackages   [][]byte `protobuf:"bytes,2,rep,name=key_packages,json=keyPackages,proto3" json:"key_packages,omitempty"`
+	KeyPackages [][]byte `protobuf:"bytes,2,rep,name=key_packages,json=keyPackages,proto3" json:"key_packages,omitempty"`
+	// Instead of key_packages. Only the first after each revocation takes effect, and nobody can claim it.
+	Replacement   *Replacement `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadKeyPackagesRequest) Reset() {
 	*x = UploadKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2077,7 @@ func (x *UploadKeyPackagesRequest) String() string {
 func (*UploadKeyPackagesRequest) ProtoMessage() {}
 
 func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2090,7 @@ func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*UploadKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UploadKeyPackagesRequest) GetUpload() []byte {
@@ -1989,6 +2103,13 @@ func (x *UploadKeyPackagesRequest) GetUpload() []byte {
 func (x *UploadKeyPackagesRequest) GetKeyPackages() [][]byte {
 	if x != nil {
 		return x.KeyPackages
+	}
+	return nil
+}
+
+func (x *UploadKeyPackagesRequest) GetReplacement() *Replacement {
+	if x != nil {
+		return x.Replacement
 	}
 	return nil
 }
@@ -2008,7 +2129,7 @@ type ClaimKeyPackageRequest struct {
 
 func (x *ClaimKeyPackageRequest) Reset() {
 	*x = ClaimKeyPackageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2141,7 @@ func (x *ClaimKeyPackageRequest) String() string {
 func (*ClaimKeyPackageRequest) ProtoMessage() {}
 
 func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2154,7 @@ func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageRequest.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClaimKeyPackageRequest) GetUser() string {
@@ -2069,7 +2190,7 @@ type ClaimKeyPackageResponse struct {
 
 func (x *ClaimKeyPackageResponse) Reset() {
 	*x = ClaimKeyPackageResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2202,7 @@ func (x *ClaimKeyPackageResponse) String() string {
 func (*ClaimKeyPackageResponse) ProtoMessage() {}
 
 func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2215,7 @@ func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageResponse.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimKeyPackageResponse) GetKeyPackage() []byte {
@@ -2126,7 +2247,7 @@ type CountKeyPackagesRequest struct {
 
 func (x *CountKeyPackagesRequest) Reset() {
 	*x = CountKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2259,7 @@ func (x *CountKeyPackagesRequest) String() string {
 func (*CountKeyPackagesRequest) ProtoMessage() {}
 
 func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2272,7 @@ func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
 }
 
 type CountKeyPackagesResponse struct {
@@ -2166,7 +2287,7 @@ type CountKeyPackagesResponse struct {
 
 func (x *CountKeyPackagesResponse) Reset() {
 	*x = CountKeyPackagesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2299,7 @@ func (x *CountKeyPackagesResponse) String() string {
 func (*CountKeyPackagesResponse) ProtoMessage() {}
 
 func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2312,7 @@ func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesResponse.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CountKeyPackagesResponse) GetAvailableCount() uint32 {
@@ -2215,22 +2336,104 @@ func (x *CountKeyPackagesResponse) GetIsLastResortShortLived() bool {
 	return false
 }
 
+// HistoryReceipt is the service's statement that a shard's history has reached a position. A cluster that is shown
+// one from a history that it has lost stops serving.
+type HistoryReceipt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// When the shard's data was created. It tells clusters with the same keys apart.
+	OriginUnixMs int64 `protobuf:"varint,2,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
+	// A later receipt of the same shard has a higher position. Its high bits are the incarnation.
+	Position    uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	HistoryHash uint64 `protobuf:"fixed64,4,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
+	// Authenticates the other fields. Only the service can verify it.
+	Mac           []byte `protobuf:"bytes,5,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryReceipt) Reset() {
+	*x = HistoryReceipt{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryReceipt) ProtoMessage() {}
+
+func (x *HistoryReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryReceipt.ProtoReflect.Descriptor instead.
+func (*HistoryReceipt) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *HistoryReceipt) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *HistoryReceipt) GetOriginUnixMs() int64 {
+	if x != nil {
+		return x.OriginUnixMs
+	}
+	return 0
+}
+
+func (x *HistoryReceipt) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *HistoryReceipt) GetHistoryHash() uint64 {
+	if x != nil {
+		return x.HistoryHash
+	}
+	return 0
+}
+
+func (x *HistoryReceipt) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
 var File_proto_korvel_v1_account_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\"\xab\x01\n" +
+	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a!proto/korvel/v1/replacement.proto\"\xc1\x01\n" +
 	"\x06SignIn\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\fR\x04salt\"G\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\"]\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ENROL\x10\x01\x12\b\n" +
 	"\x04LINK\x10\x02\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
-	"\aRECOVER\x10\x04\"\x85\x03\n" +
+	"\aRECOVER\x10\x04\x12\x14\n" +
+	"\x10APPROVE_RECOVERY\x10\x05\"\xad\x03\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -2241,7 +2444,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12)\n" +
 	"\x11last_seen_unix_ms\x18\a \x01(\x03R\x0elastSeenUnixMs\x12\x1c\n" +
 	"\tconnected\x18\b \x01(\bR\tconnected\x12)\n" +
-	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\">\n" +
+	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\x12&\n" +
+	"\x0fis_self_revoked\x18P \x01(\bR\risSelfRevoked\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aLINKING\x10\x01\x12\n" +
@@ -2315,7 +2519,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\x121\n" +
 	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\x12;\n" +
 	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01B\x1a\n" +
-	"\x18_membership_change_count\"\xa0\x05\n" +
+	"\x18_membership_change_count\"\xe6\x05\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -2330,15 +2534,18 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x11key_package_count\x18\r \x01(\rR\x0fkeyPackageCount\x12&\n" +
 	"\x0fhas_last_resort\x18\x0e \x01(\bR\rhasLastResort\x12:\n" +
 	"\x1ais_last_resort_short_lived\x18\x0f \x01(\bR\x16isLastResortShortLived\x12(\n" +
-	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\x124\n" +
-	"\x16contended_member_count\x18\x16 \x01(\rR\x14contendedMemberCount\"u\n" +
+	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\x120\n" +
+	"\x14unattended_group_ids\x18\x15 \x03(\fR\x12unattendedGroupIds\x12B\n" +
+	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceiptJ\x04\b\x16\x10\x17\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x128\n" +
-	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"O\n" +
+	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"n\n" +
 	"\x11CredentialRequest\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12\x1f\n" +
 	"\vsigning_key\x18\x02 \x01(\fR\n" +
-	"signingKey\"\xe6\x01\n" +
+	"signingKey\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x03 \x01(\fR\tescrowKey\"\xe6\x01\n" +
 	"\fEnrolRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
@@ -2349,19 +2556,25 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x05 \x01(\v2\x1c.korvel.v1.CredentialRequestR\n" +
 	"credential\x12\x18\n" +
-	"\arecover\x18\x06 \x01(\bR\arecover\"\x82\x01\n" +
+	"\arecover\x18\x06 \x01(\bR\arecover\"\xb0\x01\n" +
 	"\x12RequestLinkRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
 	"deviceName\x12\x1f\n" +
 	"\vkey_package\x18\x03 \x01(\fR\n" +
-	"keyPackage\"\x10\n" +
-	"\x0eGetLinkRequest\"\x8e\x01\n" +
+	"keyPackage\x12,\n" +
+	"\x12accepts_escrow_key\x18\n" +
+	" \x01(\bR\x10acceptsEscrowKey\"\x10\n" +
+	"\x0eGetLinkRequest\"\xc0\x01\n" +
 	"\x0fGetLinkResponse\x12\x18\n" +
 	"\awelcome\x18\x01 \x01(\fR\awelcome\x12\x12\n" +
 	"\x04tree\x18\x02 \x01(\fR\x04tree\x120\n" +
 	"\x06record\x18\x03 \x01(\v2\x18.korvel.v1.AccountRecordR\x06record\x12\x1b\n" +
-	"\tlink_data\x18\x04 \x01(\fR\blinkData\"\xc0\x01\n" +
+	"\tlink_data\x18\x04 \x01(\fR\blinkData\x120\n" +
+	"\x14is_recovery_approved\x18P \x01(\bR\x12isRecoveryApproved\"m\n" +
+	"\x16ApproveRecoveryRequest\x12*\n" +
+	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12'\n" +
+	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\"\xc0\x01\n" +
 	"\x12InnerCommitRequest\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
@@ -2389,19 +2602,22 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x13ListDevicesResponse\x12+\n" +
 	"\adevices\x18\x01 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
-	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"s\n" +
+	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\x92\x01\n" +
 	"\x19ReserveGenerationsRequest\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12%\n" +
 	"\x0eoperation_type\x18\x02 \x01(\rR\roperationType\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\x7f\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x04 \x01(\fR\tescrowKey\"\x7f\n" +
 	"\x0fGenerationRange\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12%\n" +
 	"\x0eoperation_type\x18\x02 \x01(\rR\roperationType\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\rR\x05first\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"U\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\x8f\x01\n" +
 	"\x18UploadKeyPackagesRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12!\n" +
-	"\fkey_packages\x18\x02 \x03(\fR\vkeyPackages\"y\n" +
+	"\fkey_packages\x18\x02 \x03(\fR\vkeyPackages\x128\n" +
+	"\vreplacement\x18\x03 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\"y\n" +
 	"\x16ClaimKeyPackageRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\fR\aclaimId\x120\n" +
@@ -2416,7 +2632,13 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x18CountKeyPackagesResponse\x12'\n" +
 	"\x0favailable_count\x18\x01 \x01(\rR\x0eavailableCount\x12&\n" +
 	"\x0fhas_last_resort\x18\x02 \x01(\bR\rhasLastResort\x12:\n" +
-	"\x1ais_last_resort_short_lived\x18\x03 \x01(\bR\x16isLastResortShortLivedB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x1ais_last_resort_short_lived\x18\x03 \x01(\bR\x16isLastResortShortLived\"\xa2\x01\n" +
+	"\x0eHistoryReceipt\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
+	"\x0eorigin_unix_ms\x18\x02 \x01(\x03R\foriginUnixMs\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
+	"\fhistory_hash\x18\x04 \x01(\x06R\vhistoryHash\x12\x10\n" +
+	"\x03mac\x18\x05 \x01(\fR\x03macB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_account_proto_rawDescOnce sync.Once
@@ -2431,7 +2653,7 @@ func file_proto_korvel_v1_account_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_account_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_proto_korvel_v1_account_proto_goTypes = []any{
 	(SignIn_Action)(0),                // 0: korvel.v1.SignIn.Action
 	(Device_State)(0),                 // 1: korvel.v1.Device.State
@@ -2451,20 +2673,23 @@ var file_proto_korvel_v1_account_proto_goTypes = []any{
 	(*RequestLinkRequest)(nil),        // 15: korvel.v1.RequestLinkRequest
 	(*GetLinkRequest)(nil),            // 16: korvel.v1.GetLinkRequest
 	(*GetLinkResponse)(nil),           // 17: korvel.v1.GetLinkResponse
-	(*InnerCommitRequest)(nil),        // 18: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 19: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 20: korvel.v1.GetInnerGroupRequest
-	(*RevokeRequest)(nil),             // 21: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 22: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 23: korvel.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),       // 24: korvel.v1.ListDevicesResponse
-	(*ReserveGenerationsRequest)(nil), // 25: korvel.v1.ReserveGenerationsRequest
-	(*GenerationRange)(nil),           // 26: korvel.v1.GenerationRange
-	(*UploadKeyPackagesRequest)(nil),  // 27: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 28: korvel.v1.ClaimKeyPackageRequest
-	(*ClaimKeyPackageResponse)(nil),   // 29: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesRequest)(nil),   // 30: korvel.v1.CountKeyPackagesRequest
-	(*CountKeyPackagesResponse)(nil),  // 31: korvel.v1.CountKeyPackagesResponse
+	(*ApproveRecoveryRequest)(nil),    // 18: korvel.v1.ApproveRecoveryRequest
+	(*InnerCommitRequest)(nil),        // 19: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),       // 20: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),      // 21: korvel.v1.GetInnerGroupRequest
+	(*RevokeRequest)(nil),             // 22: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),      // 23: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),        // 24: korvel.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),       // 25: korvel.v1.ListDevicesResponse
+	(*ReserveGenerationsRequest)(nil), // 26: korvel.v1.ReserveGenerationsRequest
+	(*GenerationRange)(nil),           // 27: korvel.v1.GenerationRange
+	(*UploadKeyPackagesRequest)(nil),  // 28: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),    // 29: korvel.v1.ClaimKeyPackageRequest
+	(*ClaimKeyPackageResponse)(nil),   // 30: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesRequest)(nil),   // 31: korvel.v1.CountKeyPackagesRequest
+	(*CountKeyPackagesResponse)(nil),  // 32: korvel.v1.CountKeyPackagesResponse
+	(*HistoryReceipt)(nil),            // 33: korvel.v1.HistoryReceipt
+	(*Replacement)(nil),               // 34: korvel.v1.Replacement
 }
 var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	1,  // 0: korvel.v1.Device.state:type_name -> korvel.v1.Device.State
@@ -2475,20 +2700,23 @@ var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	7,  // 5: korvel.v1.AccountUpdate.records:type_name -> korvel.v1.AccountRecord
 	8,  // 6: korvel.v1.AccountUpdate.memberships:type_name -> korvel.v1.Membership
 	10, // 7: korvel.v1.AccountUpdate.revocations:type_name -> korvel.v1.RevocationStatus
-	5,  // 8: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
-	13, // 9: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
-	5,  // 10: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
-	7,  // 11: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
-	13, // 12: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
-	5,  // 13: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
-	18, // 14: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	12, // 15: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
-	6,  // 16: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	33, // 8: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	5,  // 9: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
+	13, // 10: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
+	5,  // 11: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
+	7,  // 12: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
+	5,  // 13: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
+	13, // 14: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
+	5,  // 15: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
+	19, // 16: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	12, // 17: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
+	6,  // 18: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
+	34, // 19: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_account_proto_init() }
@@ -2496,6 +2724,7 @@ func file_proto_korvel_v1_account_proto_init() {
 	if File_proto_korvel_v1_account_proto != nil {
 		return
 	}
+	file_proto_korvel_v1_replacement_proto_init()
 	file_proto_korvel_v1_account_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2503,7 +2732,7 @@ func file_proto_korvel_v1_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_account_proto_rawDesc), len(file_proto_korvel_v1_account_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

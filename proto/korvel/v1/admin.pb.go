@@ -35,6 +35,10 @@ const (
 	AuditEntry_RECOVERED               AuditEntry_Action = 8
 	AuditEntry_DEACTIVATED             AuditEntry_Action = 9
 	AuditEntry_ADDITIONS_UNDONE        AuditEntry_Action = 12
+	AuditEntry_REMOVALS_UNDONE         AuditEntry_Action = 13
+	AuditEntry_RECOVERY_APPROVED       AuditEntry_Action = 80
+	// A device that had revoked itself was reported as stolen.
+	AuditEntry_THEFT_REPORTED AuditEntry_Action = 81
 )
 
 // Enum value maps for AuditEntry_Action.
@@ -51,6 +55,9 @@ var (
 		8:  "RECOVERED",
 		9:  "DEACTIVATED",
 		12: "ADDITIONS_UNDONE",
+		13: "REMOVALS_UNDONE",
+		80: "RECOVERY_APPROVED",
+		81: "THEFT_REPORTED",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"UNSPECIFIED":             0,
@@ -64,6 +71,9 @@ var (
 		"RECOVERED":               8,
 		"DEACTIVATED":             9,
 		"ADDITIONS_UNDONE":        12,
+		"REMOVALS_UNDONE":         13,
+		"RECOVERY_APPROVED":       80,
+		"THEFT_REPORTED":          81,
 	}
 )
 
@@ -91,17 +101,19 @@ func (x AuditEntry_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditEntry_Action.Descriptor instead.
 func (AuditEntry_Action) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type FindUsersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Matches a user ID or name from any of its words on, whatever the case, Unicode form and punctuation.
+	// Each word must start a word of the user ID or name, whatever the order, case, accents and punctuation.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Only users with a revocation that is not done.
 	PendingOnly bool `protobuf:"varint,2,opt,name=pending_only,json=pendingOnly,proto3" json:"pending_only,omitempty"`
 	// Default 100, at most 1000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The cursor of the previous page's last match.
+	AfterCursor   []byte `protobuf:"bytes,4,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,10 +169,19 @@ func (x *FindUsersRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *FindUsersRequest) GetAfterCursor() []byte {
+	if x != nil {
+		return x.AfterCursor
+	}
+	return nil
+}
+
 type FindUsersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In byte order.
-	Users         []string `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	// The user IDs of matches.
+	Users []string `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	// The current holder of the exact name comes first, then its former holders, then the other matches.
+	Matches       []*UserMatch `protobuf:"bytes,2,rep,name=matches,proto3" json:"matches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +223,83 @@ func (x *FindUsersResponse) GetUsers() []string {
 	return nil
 }
 
+func (x *FindUsersResponse) GetMatches() []*UserMatch {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+type UserMatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// As in AccountSummary.
+	Name             string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	IsNameReassigned bool   `protobuf:"varint,3,opt,name=is_name_reassigned,json=isNameReassigned,proto3" json:"is_name_reassigned,omitempty"`
+	// Orders the matches of all shards, by byte comparison.
+	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserMatch) Reset() {
+	*x = UserMatch{}
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserMatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserMatch) ProtoMessage() {}
+
+func (x *UserMatch) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserMatch.ProtoReflect.Descriptor instead.
+func (*UserMatch) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UserMatch) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UserMatch) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UserMatch) GetIsNameReassigned() bool {
+	if x != nil {
+		return x.IsNameReassigned
+	}
+	return false
+}
+
+func (x *UserMatch) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -211,7 +309,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +321,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +334,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetAccountRequest) GetUser() string {
@@ -255,14 +353,18 @@ type AccountSummary struct {
 	Revocations  []*RevocationStatus    `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	Organization string                 `protobuf:"bytes,6,opt,name=organization,proto3" json:"organization,omitempty"`
 	// The name at the user's latest sign-in. user is the account's ID, which never changes.
-	Name          string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
+	// Another person has signed in with name since.
+	IsNameReassigned bool `protobuf:"varint,21,opt,name=is_name_reassigned,json=isNameReassigned,proto3" json:"is_name_reassigned,omitempty"`
+	// The time until which a recovery needs approval, or zero if it needs none.
+	RecoveryHoldEndUnixMs int64 `protobuf:"varint,80,opt,name=recovery_hold_end_unix_ms,json=recoveryHoldEndUnixMs,proto3" json:"recovery_hold_end_unix_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AccountSummary) Reset() {
 	*x = AccountSummary{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +376,7 @@ func (x *AccountSummary) String() string {
 func (*AccountSummary) ProtoMessage() {}
 
 func (x *AccountSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +389,7 @@ func (x *AccountSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountSummary.ProtoReflect.Descriptor instead.
 func (*AccountSummary) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccountSummary) GetUser() string {
@@ -339,6 +441,73 @@ func (x *AccountSummary) GetName() string {
 	return ""
 }
 
+func (x *AccountSummary) GetIsNameReassigned() bool {
+	if x != nil {
+		return x.IsNameReassigned
+	}
+	return false
+}
+
+func (x *AccountSummary) GetRecoveryHoldEndUnixMs() int64 {
+	if x != nil {
+		return x.RecoveryHoldEndUnixMs
+	}
+	return 0
+}
+
+type ApproveAccountRecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// The code that the new device shows.
+	RecoveryCode  string `protobuf:"bytes,2,opt,name=recovery_code,json=recoveryCode,proto3" json:"recovery_code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveAccountRecoveryRequest) Reset() {
+	*x = ApproveAccountRecoveryRequest{}
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveAccountRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveAccountRecoveryRequest) ProtoMessage() {}
+
+func (x *ApproveAccountRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveAccountRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*ApproveAccountRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ApproveAccountRecoveryRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ApproveAccountRecoveryRequest) GetRecoveryCode() string {
+	if x != nil {
+		return x.RecoveryCode
+	}
+	return ""
+}
+
 type RevokeDeviceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -349,7 +518,7 @@ type RevokeDeviceRequest struct {
 
 func (x *RevokeDeviceRequest) Reset() {
 	*x = RevokeDeviceRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +530,7 @@ func (x *RevokeDeviceRequest) String() string {
 func (*RevokeDeviceRequest) ProtoMessage() {}
 
 func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +543,7 @@ func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeDeviceRequest.ProtoReflect.Descriptor instead.
 func (*RevokeDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeDeviceRequest) GetUser() string {
@@ -403,7 +572,7 @@ type GetDeviceRevocationRequest struct {
 
 func (x *GetDeviceRevocationRequest) Reset() {
 	*x = GetDeviceRevocationRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +584,7 @@ func (x *GetDeviceRevocationRequest) String() string {
 func (*GetDeviceRevocationRequest) ProtoMessage() {}
 
 func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +597,7 @@ func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDeviceRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetDeviceRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetDeviceRevocationRequest) GetUser() string {
@@ -468,7 +637,7 @@ type DeactivateAccountRequest struct {
 
 func (x *DeactivateAccountRequest) Reset() {
 	*x = DeactivateAccountRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +649,7 @@ func (x *DeactivateAccountRequest) String() string {
 func (*DeactivateAccountRequest) ProtoMessage() {}
 
 func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +662,7 @@ func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeactivateAccountRequest.ProtoReflect.Descriptor instead.
 func (*DeactivateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeactivateAccountRequest) GetUser() string {
@@ -515,16 +684,25 @@ type AuditEntry struct {
 	Administrator  string `protobuf:"bytes,6,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// Orders the entries of all shards, by byte comparison.
 	Cursor []byte `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// With ADDITIONS_UNDONE.
-	GroupId          []byte `protobuf:"bytes,10,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	RemovedUserCount uint32 `protobuf:"varint,11,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
+	// With ADDITIONS_UNDONE and REMOVALS_UNDONE.
+	GroupId             []byte `protobuf:"bytes,10,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	RemovedUserCount    uint32 `protobuf:"varint,11,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
+	ReinstatedUserCount uint32 `protobuf:"varint,12,opt,name=reinstated_user_count,json=reinstatedUserCount,proto3" json:"reinstated_user_count,omitempty"`
+	// The users whom those counts cover. A large undo has several entries. Empty in an entry of release 0.2.0.
+	AffectedUsers []string `protobuf:"bytes,13,rep,name=affected_users,json=affectedUsers,proto3" json:"affected_users,omitempty"`
+	// The present names of user, device_key and actor_device_key.
+	UserName        string `protobuf:"bytes,14,opt,name=user_name,json=userName,proto3" json:"user_name,omitempty"`
+	DeviceName      string `protobuf:"bytes,15,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	ActorDeviceName string `protobuf:"bytes,16,opt,name=actor_device_name,json=actorDeviceName,proto3" json:"actor_device_name,omitempty"`
+	// As in AccountSummary.
+	IsNameReassigned bool `protobuf:"varint,17,opt,name=is_name_reassigned,json=isNameReassigned,proto3" json:"is_name_reassigned,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +714,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +727,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditEntry) GetUnixMs() int64 {
@@ -615,6 +793,48 @@ func (x *AuditEntry) GetRemovedUserCount() uint32 {
 	return 0
 }
 
+func (x *AuditEntry) GetReinstatedUserCount() uint32 {
+	if x != nil {
+		return x.ReinstatedUserCount
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetAffectedUsers() []string {
+	if x != nil {
+		return x.AffectedUsers
+	}
+	return nil
+}
+
+func (x *AuditEntry) GetUserName() string {
+	if x != nil {
+		return x.UserName
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetDeviceName() string {
+	if x != nil {
+		return x.DeviceName
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetActorDeviceName() string {
+	if x != nil {
+		return x.ActorDeviceName
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetIsNameReassigned() bool {
+	if x != nil {
+		return x.IsNameReassigned
+	}
+	return false
+}
+
 type ReadAuditLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all users.
@@ -629,7 +849,7 @@ type ReadAuditLogRequest struct {
 
 func (x *ReadAuditLogRequest) Reset() {
 	*x = ReadAuditLogRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +861,7 @@ func (x *ReadAuditLogRequest) String() string {
 func (*ReadAuditLogRequest) ProtoMessage() {}
 
 func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +874,7 @@ func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadAuditLogRequest) GetUser() string {
@@ -688,7 +908,7 @@ type ReadAuditLogResponse struct {
 
 func (x *ReadAuditLogResponse) Reset() {
 	*x = ReadAuditLogResponse{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +920,7 @@ func (x *ReadAuditLogResponse) String() string {
 func (*ReadAuditLogResponse) ProtoMessage() {}
 
 func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +933,7 @@ func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadAuditLogResponse) GetEntries() []*AuditEntry {
@@ -724,14 +944,16 @@ func (x *ReadAuditLogResponse) GetEntries() []*AuditEntry {
 }
 
 type GetNodeMetricsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero names the node that serves the call.
+	NodeId        uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeMetricsRequest) Reset() {
 	*x = GetNodeMetricsRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +965,7 @@ func (x *GetNodeMetricsRequest) String() string {
 func (*GetNodeMetricsRequest) ProtoMessage() {}
 
 func (x *GetNodeMetricsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +978,14 @@ func (x *GetNodeMetricsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeMetricsRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeMetricsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetNodeMetricsRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type NodeMetrics struct {
@@ -770,7 +999,7 @@ type NodeMetrics struct {
 
 func (x *NodeMetrics) Reset() {
 	*x = NodeMetrics{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +1011,7 @@ func (x *NodeMetrics) String() string {
 func (*NodeMetrics) ProtoMessage() {}
 
 func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +1024,7 @@ func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetrics.ProtoReflect.Descriptor instead.
 func (*NodeMetrics) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeMetrics) GetNodeId() uint32 {
@@ -820,7 +1049,7 @@ type GetClusterHealthRequest struct {
 
 func (x *GetClusterHealthRequest) Reset() {
 	*x = GetClusterHealthRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1061,7 @@ func (x *GetClusterHealthRequest) String() string {
 func (*GetClusterHealthRequest) ProtoMessage() {}
 
 func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1074,7 @@ func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterHealthRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ClusterHealth struct {
@@ -859,7 +1088,7 @@ type ClusterHealth struct {
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1100,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1113,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterHealth) GetHealthy() bool {
@@ -909,22 +1138,24 @@ func (x *ClusterHealth) GetShards() []*ClusterHealth_Shard {
 }
 
 type ClusterHealth_Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
-	Liveness      string                 `protobuf:"bytes,5,opt,name=liveness,proto3" json:"liveness,omitempty"`
-	ReplicaCount  uint32                 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount   uint32                 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	GatewayOnly   bool                   `protobuf:"varint,8,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address      string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone         string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Draining     bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	Liveness     string                 `protobuf:"bytes,5,opt,name=liveness,proto3" json:"liveness,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount  uint32                 `protobuf:"varint,7,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	GatewayOnly  bool                   `protobuf:"varint,8,opt,name=gateway_only,json=gatewayOnly,proto3" json:"gateway_only,omitempty"`
+	// The release that the node runs, or empty if that is unknown.
+	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterHealth_Node) Reset() {
 	*x = ClusterHealth_Node{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1167,7 @@ func (x *ClusterHealth_Node) String() string {
 func (*ClusterHealth_Node) ProtoMessage() {}
 
 func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1180,7 @@ func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Node.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Node) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *ClusterHealth_Node) GetId() uint32 {
@@ -1008,6 +1239,13 @@ func (x *ClusterHealth_Node) GetGatewayOnly() bool {
 	return false
 }
 
+func (x *ClusterHealth_Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type ClusterHealth_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1021,7 +1259,7 @@ type ClusterHealth_Shard struct {
 
 func (x *ClusterHealth_Shard) Reset() {
 	*x = ClusterHealth_Shard{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1271,7 @@ func (x *ClusterHealth_Shard) String() string {
 func (*ClusterHealth_Shard) ProtoMessage() {}
 
 func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1284,7 @@ func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Shard.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Shard) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13, 1}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *ClusterHealth_Shard) GetId() string {
@@ -1081,15 +1319,22 @@ var File_proto_korvel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/admin.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"c\n" +
+	"\x1bproto/korvel/v1/admin.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"\x86\x01\n" +
 	"\x10FindUsersRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\")\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\fafter_cursor\x18\x04 \x01(\fR\vafterCursor\"Y\n" +
 	"\x11FindUsersResponse\x12\x14\n" +
-	"\x05users\x18\x01 \x03(\tR\x05users\"'\n" +
+	"\x05users\x18\x01 \x03(\tR\x05users\x12.\n" +
+	"\amatches\x18\x02 \x03(\v2\x14.korvel.v1.UserMatchR\amatches\"y\n" +
+	"\tUserMatch\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
+	"\x12is_name_reassigned\x18\x03 \x01(\bR\x10isNameReassigned\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"'\n" +
 	"\x11GetAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\x8b\x02\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\xf3\x02\n" +
 	"\x0eAccountSummary\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12 \n" +
 	"\vdeactivated\x18\x02 \x01(\bR\vdeactivated\x12\x1f\n" +
@@ -1098,7 +1343,12 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\adevices\x18\x04 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x12=\n" +
 	"\vrevocations\x18\x05 \x03(\v2\x1b.korvel.v1.RevocationStatusR\vrevocations\x12\"\n" +
 	"\forganization\x18\x06 \x01(\tR\forganization\x12\x12\n" +
-	"\x04name\x18\x14 \x01(\tR\x04name\"H\n" +
+	"\x04name\x18\x14 \x01(\tR\x04name\x12,\n" +
+	"\x12is_name_reassigned\x18\x15 \x01(\bR\x10isNameReassigned\x128\n" +
+	"\x19recovery_hold_end_unix_ms\x18P \x01(\x03R\x15recoveryHoldEndUnixMs\"X\n" +
+	"\x1dApproveAccountRecoveryRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
+	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"H\n" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1110,7 +1360,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\flist_pending\x18\x03 \x01(\bR\vlistPending\x12#\n" +
 	"\rcount_changes\x18\x04 \x01(\bR\fcountChanges\".\n" +
 	"\x18DeactivateAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\x95\x04\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\xc8\x06\n" +
 	"\n" +
 	"AuditEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x124\n" +
@@ -1123,7 +1373,14 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x06cursor\x18\a \x01(\fR\x06cursor\x12\x19\n" +
 	"\bgroup_id\x18\n" +
 	" \x01(\fR\agroupId\x12,\n" +
-	"\x12removed_user_count\x18\v \x01(\rR\x10removedUserCount\"\xd3\x01\n" +
+	"\x12removed_user_count\x18\v \x01(\rR\x10removedUserCount\x122\n" +
+	"\x15reinstated_user_count\x18\f \x01(\rR\x13reinstatedUserCount\x12%\n" +
+	"\x0eaffected_users\x18\r \x03(\tR\raffectedUsers\x12\x1b\n" +
+	"\tuser_name\x18\x0e \x01(\tR\buserName\x12\x1f\n" +
+	"\vdevice_name\x18\x0f \x01(\tR\n" +
+	"deviceName\x12*\n" +
+	"\x11actor_device_name\x18\x10 \x01(\tR\x0factorDeviceName\x12,\n" +
+	"\x12is_name_reassigned\x18\x11 \x01(\bR\x10isNameReassigned\"\x93\x02\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bENROLLED\x10\x01\x12\x12\n" +
@@ -1136,25 +1393,29 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x0fREVOCATION_DONE\x10\a\x12\r\n" +
 	"\tRECOVERED\x10\b\x12\x0f\n" +
 	"\vDEACTIVATED\x10\t\x12\x14\n" +
-	"\x10ADDITIONS_UNDONE\x10\f\"d\n" +
+	"\x10ADDITIONS_UNDONE\x10\f\x12\x13\n" +
+	"\x0fREMOVALS_UNDONE\x10\r\x12\x15\n" +
+	"\x11RECOVERY_APPROVED\x10P\x12\x12\n" +
+	"\x0eTHEFT_REPORTED\x10Q\"d\n" +
 	"\x13ReadAuditLogRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
 	"\rbefore_cursor\x18\x02 \x01(\fR\fbeforeCursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"G\n" +
 	"\x14ReadAuditLogResponse\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.korvel.v1.AuditEntryR\aentries\"\x17\n" +
-	"\x15GetNodeMetricsRequest\"\x9d\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.korvel.v1.AuditEntryR\aentries\"0\n" +
+	"\x15GetNodeMetricsRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x9d\x01\n" +
 	"\vNodeMetrics\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12:\n" +
 	"\x06values\x18\x02 \x03(\v2\".korvel.v1.NodeMetrics.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x19\n" +
-	"\x17GetClusterHealthRequest\"\xee\x03\n" +
+	"\x17GetClusterHealthRequest\"\x88\x04\n" +
 	"\rClusterHealth\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x123\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1d.korvel.v1.ClusterHealth.NodeR\x05nodes\x126\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1e.korvel.v1.ClusterHealth.ShardR\x06shards\x1a\xe7\x01\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1e.korvel.v1.ClusterHealth.ShardR\x06shards\x1a\x81\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1163,7 +1424,8 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\bliveness\x18\x05 \x01(\tR\bliveness\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\a \x01(\rR\vleaderCount\x12!\n" +
-	"\fgateway_only\x18\b \x01(\bR\vgatewayOnly\x1al\n" +
+	"\fgateway_only\x18\b \x01(\bR\vgatewayOnly\x12\x18\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x1al\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x1a\n" +
@@ -1184,42 +1446,45 @@ func file_proto_korvel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_proto_korvel_v1_admin_proto_goTypes = []any{
-	(AuditEntry_Action)(0),             // 0: korvel.v1.AuditEntry.Action
-	(*FindUsersRequest)(nil),           // 1: korvel.v1.FindUsersRequest
-	(*FindUsersResponse)(nil),          // 2: korvel.v1.FindUsersResponse
-	(*GetAccountRequest)(nil),          // 3: korvel.v1.GetAccountRequest
-	(*AccountSummary)(nil),             // 4: korvel.v1.AccountSummary
-	(*RevokeDeviceRequest)(nil),        // 5: korvel.v1.RevokeDeviceRequest
-	(*GetDeviceRevocationRequest)(nil), // 6: korvel.v1.GetDeviceRevocationRequest
-	(*DeactivateAccountRequest)(nil),   // 7: korvel.v1.DeactivateAccountRequest
-	(*AuditEntry)(nil),                 // 8: korvel.v1.AuditEntry
-	(*ReadAuditLogRequest)(nil),        // 9: korvel.v1.ReadAuditLogRequest
-	(*ReadAuditLogResponse)(nil),       // 10: korvel.v1.ReadAuditLogResponse
-	(*GetNodeMetricsRequest)(nil),      // 11: korvel.v1.GetNodeMetricsRequest
-	(*NodeMetrics)(nil),                // 12: korvel.v1.NodeMetrics
-	(*GetClusterHealthRequest)(nil),    // 13: korvel.v1.GetClusterHealthRequest
-	(*ClusterHealth)(nil),              // 14: korvel.v1.ClusterHealth
-	nil,                                // 15: korvel.v1.NodeMetrics.ValuesEntry
-	(*ClusterHealth_Node)(nil),         // 16: korvel.v1.ClusterHealth.Node
-	(*ClusterHealth_Shard)(nil),        // 17: korvel.v1.ClusterHealth.Shard
-	(*Device)(nil),                     // 18: korvel.v1.Device
-	(*RevocationStatus)(nil),           // 19: korvel.v1.RevocationStatus
+	(AuditEntry_Action)(0),                // 0: korvel.v1.AuditEntry.Action
+	(*FindUsersRequest)(nil),              // 1: korvel.v1.FindUsersRequest
+	(*FindUsersResponse)(nil),             // 2: korvel.v1.FindUsersResponse
+	(*UserMatch)(nil),                     // 3: korvel.v1.UserMatch
+	(*GetAccountRequest)(nil),             // 4: korvel.v1.GetAccountRequest
+	(*AccountSummary)(nil),                // 5: korvel.v1.AccountSummary
+	(*ApproveAccountRecoveryRequest)(nil), // 6: korvel.v1.ApproveAccountRecoveryRequest
+	(*RevokeDeviceRequest)(nil),           // 7: korvel.v1.RevokeDeviceRequest
+	(*GetDeviceRevocationRequest)(nil),    // 8: korvel.v1.GetDeviceRevocationRequest
+	(*DeactivateAccountRequest)(nil),      // 9: korvel.v1.DeactivateAccountRequest
+	(*AuditEntry)(nil),                    // 10: korvel.v1.AuditEntry
+	(*ReadAuditLogRequest)(nil),           // 11: korvel.v1.ReadAuditLogRequest
+	(*ReadAuditLogResponse)(nil),          // 12: korvel.v1.ReadAuditLogResponse
+	(*GetNodeMetricsRequest)(nil),         // 13: korvel.v1.GetNodeMetricsRequest
+	(*NodeMetrics)(nil),                   // 14: korvel.v1.NodeMetrics
+	(*GetClusterHealthRequest)(nil),       // 15: korvel.v1.GetClusterHealthRequest
+	(*ClusterHealth)(nil),                 // 16: korvel.v1.ClusterHealth
+	nil,                                   // 17: korvel.v1.NodeMetrics.ValuesEntry
+	(*ClusterHealth_Node)(nil),            // 18: korvel.v1.ClusterHealth.Node
+	(*ClusterHealth_Shard)(nil),           // 19: korvel.v1.ClusterHealth.Shard
+	(*Device)(nil),                        // 20: korvel.v1.Device
+	(*RevocationStatus)(nil),              // 21: korvel.v1.RevocationStatus
 }
 var file_proto_korvel_v1_admin_proto_depIdxs = []int32{
-	18, // 0: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
-	19, // 1: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
-	0,  // 2: korvel.v1.AuditEntry.action:type_name -> korvel.v1.AuditEntry.Action
-	8,  // 3: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
-	15, // 4: korvel.v1.NodeMetrics.values:type_name -> korvel.v1.NodeMetrics.ValuesEntry
-	16, // 5: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
-	17, // 6: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 0: korvel.v1.FindUsersResponse.matches:type_name -> korvel.v1.UserMatch
+	20, // 1: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
+	21, // 2: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
+	0,  // 3: korvel.v1.AuditEntry.action:type_name -> korvel.v1.AuditEntry.Action
+	10, // 4: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
+	17, // 5: korvel.v1.NodeMetrics.values:type_name -> korvel.v1.NodeMetrics.ValuesEntry
+	18, // 6: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
+	19, // 7: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_admin_proto_init() }
@@ -1234,7 +1499,7 @@ func file_proto_korvel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_admin_proto_rawDesc), len(file_proto_korvel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

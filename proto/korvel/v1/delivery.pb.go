@@ -31,8 +31,11 @@ type ClientFrame struct {
 	// The latest ServerFrame.probe_offset. By sending zero, a client undertakes to return each one at once and
 	// to join fragments. The node then limits its ordinary output to what the client's link carries.
 	AcknowledgedOffset *uint64 `protobuf:"varint,4,opt,name=acknowledged_offset,json=acknowledgedOffset,proto3,oneof" json:"acknowledged_offset,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whether nobody is looking at the connection's devices. While it is true, application messages are pushed up to
+	// 10 s late, and nothing else is delayed. By sending either value, a client asks for ServerFrame.ping_delay_ms.
+	IsBackground  *bool `protobuf:"varint,5,opt,name=is_background,json=isBackground,proto3,oneof" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -91,6 +94,13 @@ func (x *ClientFrame) GetAcknowledgedOffset() uint64 {
 		return *x.AcknowledgedOffset
 	}
 	return 0
+}
+
+func (x *ClientFrame) GetIsBackground() bool {
+	if x != nil && x.IsBackground != nil {
+		return *x.IsBackground
+	}
+	return false
 }
 
 // Fragment is the next part of one encoded message. Sending a large one in parts lets urgent ones pass it
@@ -166,6 +176,8 @@ type ServerFrame struct {
 	Isolation      *Isolation             `protobuf:"bytes,6,opt,name=isolation,proto3" json:"isolation,omitempty"`
 	// Replaces AuthenticateResponse.home_addresses, after gateways or organizations have changed.
 	HomeAddresses []string `protobuf:"bytes,7,rep,name=home_addresses,json=homeAddresses,proto3" json:"home_addresses,omitempty"`
+	// The node sends another frame within this time, if only with this field. A client need not ping earlier.
+	PingDelayMs uint32 `protobuf:"varint,8,opt,name=ping_delay_ms,json=pingDelayMs,proto3" json:"ping_delay_ms,omitempty"`
 	// A part of a ServerFrame.
 	Fragment       *Fragment       `protobuf:"bytes,13,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	ProbeOffset    uint64          `protobuf:"varint,14,opt,name=probe_offset,json=probeOffset,proto3" json:"probe_offset,omitempty"`
@@ -253,6 +265,13 @@ func (x *ServerFrame) GetHomeAddresses() []string {
 	return nil
 }
 
+func (x *ServerFrame) GetPingDelayMs() uint32 {
+	if x != nil {
+		return x.PingDelayMs
+	}
+	return 0
+}
+
 func (x *ServerFrame) GetFragment() *Fragment {
 	if x != nil {
 		return x.Fragment
@@ -277,7 +296,9 @@ func (x *ServerFrame) GetUploadProgress() *UploadProgress {
 // Isolation says that the node has not heard most of its peers for over a second, or is much slower
 // than they are. A client that knows another node should move to it.
 type Isolation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node is only slow. The client should stay until another node has authenticated it.
+	IsServing     bool `protobuf:"varint,1,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +331,13 @@ func (x *Isolation) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Isolation.ProtoReflect.Descriptor instead.
 func (*Isolation) Descriptor() ([]byte, []int) {
 	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Isolation) GetIsServing() bool {
+	if x != nil {
+		return x.IsServing
+	}
+	return false
 }
 
 // UploadProgress says that the node is receiving a frame, behind which pings wait.
@@ -498,6 +526,11 @@ type AuthenticateRequest struct {
 	// The client deposits message keys for evicted users, and reads them after its own user's eviction.
 	// Once set, it applies to every later session of the device.
 	HandlesDeposits bool `protobuf:"varint,13,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	// The latest receipt of the account, and those of the group shards of the latest commits. At most 4 are read.
+	HistoryReceipts []*HistoryReceipt `protobuf:"bytes,50,rep,name=history_receipts,json=historyReceipts,proto3" json:"history_receipts,omitempty"`
+	// A sequence of the account's log that the device has applied, or zero before its enrolment or link. With it, a key
+	// that is not active is refused: with DEVICE_REVOKED if a later restore has lost it, and otherwise with UNAVAILABLE.
+	AccountSequence uint64 `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -581,6 +614,20 @@ func (x *AuthenticateRequest) GetHandlesDeposits() bool {
 	return false
 }
 
+func (x *AuthenticateRequest) GetHistoryReceipts() []*HistoryReceipt {
+	if x != nil {
+		return x.HistoryReceipts
+	}
+	return nil
+}
+
+func (x *AuthenticateRequest) GetAccountSequence() uint64 {
+	if x != nil {
+		return x.AccountSequence
+	}
+	return 0
+}
+
 type AuthenticateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State Device_State           `protobuf:"varint,1,opt,name=state,proto3,enum=korvel.v1.Device_State" json:"state,omitempty"`
@@ -591,8 +638,13 @@ type AuthenticateResponse struct {
 	// With accepts_home_addresses: the nodes that follow the user's groups, nearest to this one first.
 	// The client should prefer those of them that it knows. Every other node serves it too.
 	HomeAddresses []string `protobuf:"bytes,12,rep,name=home_addresses,json=homeAddresses,proto3" json:"home_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The receipt of the account's shard, if state is ACTIVE.
+	HistoryReceipt *HistoryReceipt `protobuf:"bytes,50,opt,name=history_receipt,json=historyReceipt,proto3" json:"history_receipt,omitempty"`
+	// The clock by which to expire stored data, or zero. It starts at a Unix time, and advances only by time that the
+	// service has measured with monotonic clocks. It lags by a minute and by any downtime, and a restore sets it back.
+	RetentionClockMs int64 `protobuf:"varint,51,opt,name=retention_clock_ms,json=retentionClockMs,proto3" json:"retention_clock_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuthenticateResponse) Reset() {
@@ -651,6 +703,20 @@ func (x *AuthenticateResponse) GetHomeAddresses() []string {
 		return x.HomeAddresses
 	}
 	return nil
+}
+
+func (x *AuthenticateResponse) GetHistoryReceipt() *HistoryReceipt {
+	if x != nil {
+		return x.HistoryReceipt
+	}
+	return nil
+}
+
+func (x *AuthenticateResponse) GetRetentionClockMs() int64 {
+	if x != nil {
+		return x.RetentionClockMs
+	}
+	return 0
 }
 
 type CloseSessionRequest struct {
@@ -761,8 +827,10 @@ type Request struct {
 	//	*Request_UploadKeyPackages
 	//	*Request_ClaimKeyPackage
 	//	*Request_CountKeyPackages
+	//	*Request_ApproveRecovery
 	//	*Request_ListMembershipChanges
 	//	*Request_UndoMembershipChanges
+	//	*Request_ListSentMessages
 	//	*Request_CreateGroup
 	//	*Request_ProposeUpdate
 	//	*Request_Fetch
@@ -775,6 +843,9 @@ type Request struct {
 	//	*Request_AwaitUnseal
 	//	*Request_DepositEscrow
 	//	*Request_GetEscrow
+	//	*Request_ReportVerifiedEpochs
+	//	*Request_GetEvictions
+	//	*Request_GetCommitHistory
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1039,6 +1110,15 @@ func (x *Request) GetCountKeyPackages() *CountKeyPackagesRequest {
 	return nil
 }
 
+func (x *Request) GetApproveRecovery() *ApproveRecoveryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ApproveRecovery); ok {
+			return x.ApproveRecovery
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetListMembershipChanges() *ListMembershipChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ListMembershipChanges); ok {
@@ -1052,6 +1132,15 @@ func (x *Request) GetUndoMembershipChanges() *UndoMembershipChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_UndoMembershipChanges); ok {
 			return x.UndoMembershipChanges
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListSentMessages() *ListSentMessagesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ListSentMessages); ok {
+			return x.ListSentMessages
 		}
 	}
 	return nil
@@ -1165,6 +1254,33 @@ func (x *Request) GetGetEscrow() *GetEscrowRequest {
 	return nil
 }
 
+func (x *Request) GetReportVerifiedEpochs() *ReportVerifiedEpochsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReportVerifiedEpochs); ok {
+			return x.ReportVerifiedEpochs
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetEvictions() *GetEvictionsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetEvictions); ok {
+			return x.GetEvictions
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetCommitHistory() *GetCommitHistoryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetCommitHistory); ok {
+			return x.GetCommitHistory
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1249,12 +1365,20 @@ type Request_CountKeyPackages struct {
 	CountKeyPackages *CountKeyPackagesRequest `protobuf:"bytes,23,opt,name=count_key_packages,json=countKeyPackages,proto3,oneof"`
 }
 
+type Request_ApproveRecovery struct {
+	ApproveRecovery *ApproveRecoveryRequest `protobuf:"bytes,26,opt,name=approve_recovery,json=approveRecovery,proto3,oneof"`
+}
+
 type Request_ListMembershipChanges struct {
 	ListMembershipChanges *ListMembershipChangesRequest `protobuf:"bytes,27,opt,name=list_membership_changes,json=listMembershipChanges,proto3,oneof"`
 }
 
 type Request_UndoMembershipChanges struct {
 	UndoMembershipChanges *UndoMembershipChangesRequest `protobuf:"bytes,28,opt,name=undo_membership_changes,json=undoMembershipChanges,proto3,oneof"`
+}
+
+type Request_ListSentMessages struct {
+	ListSentMessages *ListSentMessagesRequest `protobuf:"bytes,29,opt,name=list_sent_messages,json=listSentMessages,proto3,oneof"`
 }
 
 type Request_CreateGroup struct {
@@ -1305,6 +1429,18 @@ type Request_GetEscrow struct {
 	GetEscrow *GetEscrowRequest `protobuf:"bytes,41,opt,name=get_escrow,json=getEscrow,proto3,oneof"`
 }
 
+type Request_ReportVerifiedEpochs struct {
+	ReportVerifiedEpochs *ReportVerifiedEpochsRequest `protobuf:"bytes,42,opt,name=report_verified_epochs,json=reportVerifiedEpochs,proto3,oneof"`
+}
+
+type Request_GetEvictions struct {
+	GetEvictions *GetEvictionsRequest `protobuf:"bytes,50,opt,name=get_evictions,json=getEvictions,proto3,oneof"`
+}
+
+type Request_GetCommitHistory struct {
+	GetCommitHistory *GetCommitHistoryRequest `protobuf:"bytes,51,opt,name=get_commit_history,json=getCommitHistory,proto3,oneof"`
+}
+
 func (*Request_Send) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -1345,9 +1481,13 @@ func (*Request_ClaimKeyPackage) isRequest_Body() {}
 
 func (*Request_CountKeyPackages) isRequest_Body() {}
 
+func (*Request_ApproveRecovery) isRequest_Body() {}
+
 func (*Request_ListMembershipChanges) isRequest_Body() {}
 
 func (*Request_UndoMembershipChanges) isRequest_Body() {}
+
+func (*Request_ListSentMessages) isRequest_Body() {}
 
 func (*Request_CreateGroup) isRequest_Body() {}
 
@@ -1373,6 +1513,12 @@ func (*Request_DepositEscrow) isRequest_Body() {}
 
 func (*Request_GetEscrow) isRequest_Body() {}
 
+func (*Request_ReportVerifiedEpochs) isRequest_Body() {}
+
+func (*Request_GetEvictions) isRequest_Body() {}
+
+func (*Request_GetCommitHistory) isRequest_Body() {}
+
 // Response answers the request with the same id. A success with nothing to return has no body.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1380,6 +1526,8 @@ type Response struct {
 	// Ranges reserved for the caller in the derivation epoch that its request just started.
 	// A retry never repeats them.
 	Generations []*GenerationRange `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty"`
+	// Accompanies commit, account and revocation. See AuthenticateRequest.history_receipts.
+	HistoryReceipt *HistoryReceipt `protobuf:"bytes,50,opt,name=history_receipt,json=historyReceipt,proto3" json:"history_receipt,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Response_Error
@@ -1401,8 +1549,11 @@ type Response struct {
 	//	*Response_Subscribe
 	//	*Response_Unseal
 	//	*Response_Escrow
+	//	*Response_Evictions
+	//	*Response_CommitHistory
 	//	*Response_MembershipChanges
 	//	*Response_Undo
+	//	*Response_SentMessages
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1448,6 +1599,13 @@ func (x *Response) GetId() uint64 {
 func (x *Response) GetGenerations() []*GenerationRange {
 	if x != nil {
 		return x.Generations
+	}
+	return nil
+}
+
+func (x *Response) GetHistoryReceipt() *HistoryReceipt {
+	if x != nil {
+		return x.HistoryReceipt
 	}
 	return nil
 }
@@ -1630,6 +1788,24 @@ func (x *Response) GetEscrow() *GetEscrowResponse {
 	return nil
 }
 
+func (x *Response) GetEvictions() *GetEvictionsResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Evictions); ok {
+			return x.Evictions
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetCommitHistory() *GetCommitHistoryResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_CommitHistory); ok {
+			return x.CommitHistory
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMembershipChanges() *ListMembershipChangesResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_MembershipChanges); ok {
@@ -1643,6 +1819,15 @@ func (x *Response) GetUndo() *UndoMembershipChangesResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Undo); ok {
 			return x.Undo
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetSentMessages() *ListSentMessagesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_SentMessages); ok {
+			return x.SentMessages
 		}
 	}
 	return nil
@@ -1728,12 +1913,24 @@ type Response_Escrow struct {
 	Escrow *GetEscrowResponse `protobuf:"bytes,20,opt,name=escrow,proto3,oneof"`
 }
 
+type Response_Evictions struct {
+	Evictions *GetEvictionsResponse `protobuf:"bytes,70,opt,name=evictions,proto3,oneof"`
+}
+
+type Response_CommitHistory struct {
+	CommitHistory *GetCommitHistoryResponse `protobuf:"bytes,71,opt,name=commit_history,json=commitHistory,proto3,oneof"`
+}
+
 type Response_MembershipChanges struct {
 	MembershipChanges *ListMembershipChangesResponse `protobuf:"bytes,27,opt,name=membership_changes,json=membershipChanges,proto3,oneof"`
 }
 
 type Response_Undo struct {
 	Undo *UndoMembershipChangesResponse `protobuf:"bytes,28,opt,name=undo,proto3,oneof"`
+}
+
+type Response_SentMessages struct {
+	SentMessages *ListSentMessagesResponse `protobuf:"bytes,29,opt,name=sent_messages,json=sentMessages,proto3,oneof"`
 }
 
 func (*Response_Error) isResponse_Body() {}
@@ -1774,25 +1971,33 @@ func (*Response_Unseal) isResponse_Body() {}
 
 func (*Response_Escrow) isResponse_Body() {}
 
+func (*Response_Evictions) isResponse_Body() {}
+
+func (*Response_CommitHistory) isResponse_Body() {}
+
 func (*Response_MembershipChanges) isResponse_Body() {}
 
 func (*Response_Undo) isResponse_Body() {}
+
+func (*Response_SentMessages) isResponse_Body() {}
 
 var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a'proto/korvel/v1/membership_change.proto\"\xed\x01\n" +
+	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1eproto/korvel/v1/eviction.proto\x1a\x1bproto/korvel/v1/group.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\"proto/korvel/v1/sent_message.proto\"\xa9\x02\n" +
 	"\vClientFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\x12/\n" +
 	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\x12/\n" +
 	"\bfragment\x18\x03 \x01(\v2\x13.korvel.v1.FragmentR\bfragment\x124\n" +
-	"\x13acknowledged_offset\x18\x04 \x01(\x04H\x00R\x12acknowledgedOffset\x88\x01\x01B\x16\n" +
-	"\x14_acknowledged_offset\"O\n" +
+	"\x13acknowledged_offset\x18\x04 \x01(\x04H\x00R\x12acknowledgedOffset\x88\x01\x01\x12(\n" +
+	"\ris_background\x18\x05 \x01(\bH\x01R\fisBackground\x88\x01\x01B\x16\n" +
+	"\x14_acknowledged_offsetB\x10\n" +
+	"\x0e_is_background\"O\n" +
 	"\bFragment\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x95\x04\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xb9\x04\n" +
 	"\vServerFrame\x12&\n" +
 	"\x05hello\x18\x01 \x01(\v2\x10.korvel.v1.HelloR\x05hello\x121\n" +
 	"\tresponses\x18\x02 \x03(\v2\x13.korvel.v1.ResponseR\tresponses\x12;\n" +
@@ -1800,11 +2005,14 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0faccount_updates\x18\x04 \x03(\v2\x18.korvel.v1.AccountUpdateR\x0eaccountUpdates\x128\n" +
 	"\fsession_ends\x18\x05 \x03(\v2\x15.korvel.v1.SessionEndR\vsessionEnds\x122\n" +
 	"\tisolation\x18\x06 \x01(\v2\x14.korvel.v1.IsolationR\tisolation\x12%\n" +
-	"\x0ehome_addresses\x18\a \x03(\tR\rhomeAddresses\x12/\n" +
+	"\x0ehome_addresses\x18\a \x03(\tR\rhomeAddresses\x12\"\n" +
+	"\rping_delay_ms\x18\b \x01(\rR\vpingDelayMs\x12/\n" +
 	"\bfragment\x18\r \x01(\v2\x13.korvel.v1.FragmentR\bfragment\x12!\n" +
 	"\fprobe_offset\x18\x0e \x01(\x04R\vprobeOffset\x12B\n" +
-	"\x0fupload_progress\x18\x0f \x01(\v2\x19.korvel.v1.UploadProgressR\x0euploadProgress\"\v\n" +
-	"\tIsolation\"\x10\n" +
+	"\x0fupload_progress\x18\x0f \x01(\v2\x19.korvel.v1.UploadProgressR\x0euploadProgress\"*\n" +
+	"\tIsolation\x12\x1d\n" +
+	"\n" +
+	"is_serving\x18\x01 \x01(\bR\tisServing\"\x10\n" +
 	"\x0eUploadProgress\"\xb7\x01\n" +
 	"\x05Hello\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x17\n" +
@@ -1817,7 +2025,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\rR\tsessionId\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xb0\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xa1\x03\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1826,14 +2034,18 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x12notifications_only\x18\x04 \x01(\bR\x11notificationsOnly\x124\n" +
 	"\x16accepts_home_addresses\x18\f \x01(\bR\x14acceptsHomeAddresses\x128\n" +
 	"\x18accepts_abridged_commits\x18\x0f \x01(\bR\x16acceptsAbridgedCommits\x12)\n" +
-	"\x10handles_deposits\x18\r \x01(\bR\x0fhandlesDeposits\"\xb0\x01\n" +
+	"\x10handles_deposits\x18\r \x01(\bR\x0fhandlesDeposits\x12D\n" +
+	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
+	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\"\xa2\x02\n" +
 	"\x14AuthenticateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x17\n" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12%\n" +
-	"\x0ehome_addresses\x18\f \x03(\tR\rhomeAddresses\"\x15\n" +
+	"\x0ehome_addresses\x18\f \x03(\tR\rhomeAddresses\x12B\n" +
+	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12,\n" +
+	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xbf\x13\n" +
+	"\vPingRequest\"\xde\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1863,9 +2075,11 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x13reserve_generations\x18\x14 \x01(\v2$.korvel.v1.ReserveGenerationsRequestH\x00R\x12reserveGenerations\x12U\n" +
 	"\x13upload_key_packages\x18\x15 \x01(\v2#.korvel.v1.UploadKeyPackagesRequestH\x00R\x11uploadKeyPackages\x12O\n" +
 	"\x11claim_key_package\x18\x16 \x01(\v2!.korvel.v1.ClaimKeyPackageRequestH\x00R\x0fclaimKeyPackage\x12R\n" +
-	"\x12count_key_packages\x18\x17 \x01(\v2\".korvel.v1.CountKeyPackagesRequestH\x00R\x10countKeyPackages\x12a\n" +
+	"\x12count_key_packages\x18\x17 \x01(\v2\".korvel.v1.CountKeyPackagesRequestH\x00R\x10countKeyPackages\x12N\n" +
+	"\x10approve_recovery\x18\x1a \x01(\v2!.korvel.v1.ApproveRecoveryRequestH\x00R\x0fapproveRecovery\x12a\n" +
 	"\x17list_membership_changes\x18\x1b \x01(\v2'.korvel.v1.ListMembershipChangesRequestH\x00R\x15listMembershipChanges\x12a\n" +
-	"\x17undo_membership_changes\x18\x1c \x01(\v2'.korvel.v1.UndoMembershipChangesRequestH\x00R\x15undoMembershipChanges\x12B\n" +
+	"\x17undo_membership_changes\x18\x1c \x01(\v2'.korvel.v1.UndoMembershipChangesRequestH\x00R\x15undoMembershipChanges\x12R\n" +
+	"\x12list_sent_messages\x18\x1d \x01(\v2\".korvel.v1.ListSentMessagesRequestH\x00R\x10listSentMessages\x12B\n" +
 	"\fcreate_group\x18\x1e \x01(\v2\x1d.korvel.v1.CreateGroupRequestH\x00R\vcreateGroup\x12H\n" +
 	"\x0epropose_update\x18\x1f \x01(\v2\x1f.korvel.v1.ProposeUpdateRequestH\x00R\rproposeUpdate\x12/\n" +
 	"\x05fetch\x18  \x01(\v2\x17.korvel.v1.FetchRequestH\x00R\x05fetch\x126\n" +
@@ -1878,12 +2092,15 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\fawait_unseal\x18' \x01(\v2\x1d.korvel.v1.AwaitUnsealRequestH\x00R\vawaitUnseal\x12H\n" +
 	"\x0edeposit_escrow\x18( \x01(\v2\x1f.korvel.v1.DepositEscrowRequestH\x00R\rdepositEscrow\x12<\n" +
 	"\n" +
-	"get_escrow\x18) \x01(\v2\x1b.korvel.v1.GetEscrowRequestH\x00R\tgetEscrowB\x06\n" +
-	"\x04body\"\xe3\n" +
-	"\n" +
+	"get_escrow\x18) \x01(\v2\x1b.korvel.v1.GetEscrowRequestH\x00R\tgetEscrow\x12^\n" +
+	"\x16report_verified_epochs\x18* \x01(\v2&.korvel.v1.ReportVerifiedEpochsRequestH\x00R\x14reportVerifiedEpochs\x12E\n" +
+	"\rget_evictions\x182 \x01(\v2\x1e.korvel.v1.GetEvictionsRequestH\x00R\fgetEvictions\x12R\n" +
+	"\x12get_commit_history\x183 \x01(\v2\".korvel.v1.GetCommitHistoryRequestH\x00R\x10getCommitHistoryB\x06\n" +
+	"\x04body\"\x82\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
-	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12(\n" +
+	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12B\n" +
+	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.korvel.v1.ErrorH\x00R\x05error\x12-\n" +
 	"\x04send\x18\x04 \x01(\v2\x17.korvel.v1.SendResponseH\x00R\x04send\x123\n" +
 	"\x06commit\x18\x05 \x01(\v2\x19.korvel.v1.CommitResponseH\x00R\x06commit\x12E\n" +
@@ -1907,9 +2124,12 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLease\x12<\n" +
 	"\tsubscribe\x18\x19 \x01(\v2\x1c.korvel.v1.SubscribeResponseH\x00R\tsubscribe\x128\n" +
 	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unseal\x126\n" +
-	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrow\x12Y\n" +
+	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrow\x12?\n" +
+	"\tevictions\x18F \x01(\v2\x1f.korvel.v1.GetEvictionsResponseH\x00R\tevictions\x12L\n" +
+	"\x0ecommit_history\x18G \x01(\v2#.korvel.v1.GetCommitHistoryResponseH\x00R\rcommitHistory\x12Y\n" +
 	"\x12membership_changes\x18\x1b \x01(\v2(.korvel.v1.ListMembershipChangesResponseH\x00R\x11membershipChanges\x12>\n" +
-	"\x04undo\x18\x1c \x01(\v2(.korvel.v1.UndoMembershipChangesResponseH\x00R\x04undoB\x06\n" +
+	"\x04undo\x18\x1c \x01(\v2(.korvel.v1.UndoMembershipChangesResponseH\x00R\x04undo\x12J\n" +
+	"\rsent_messages\x18\x1d \x01(\v2#.korvel.v1.ListSentMessagesResponseH\x00R\fsentMessagesB\x06\n" +
 	"\x04bodyB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
@@ -1942,56 +2162,65 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*GroupUpdate)(nil),                   // 13: korvel.v1.GroupUpdate
 	(*AccountUpdate)(nil),                 // 14: korvel.v1.AccountUpdate
 	(*Error)(nil),                         // 15: korvel.v1.Error
-	(Device_State)(0),                     // 16: korvel.v1.Device.State
-	(*SendRequest)(nil),                   // 17: korvel.v1.SendRequest
-	(*CommitRequest)(nil),                 // 18: korvel.v1.CommitRequest
-	(*SubscribeRequest)(nil),              // 19: korvel.v1.SubscribeRequest
-	(*EnrolRequest)(nil),                  // 20: korvel.v1.EnrolRequest
-	(*RequestLinkRequest)(nil),            // 21: korvel.v1.RequestLinkRequest
-	(*GetLinkRequest)(nil),                // 22: korvel.v1.GetLinkRequest
-	(*InnerCommitRequest)(nil),            // 23: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),           // 24: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),          // 25: korvel.v1.GetInnerGroupRequest
-	(*SyncAccountRequest)(nil),            // 26: korvel.v1.SyncAccountRequest
-	(*RevokeRequest)(nil),                 // 27: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),          // 28: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),            // 29: korvel.v1.ListDevicesRequest
-	(*ReserveGenerationsRequest)(nil),     // 30: korvel.v1.ReserveGenerationsRequest
-	(*UploadKeyPackagesRequest)(nil),      // 31: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),        // 32: korvel.v1.ClaimKeyPackageRequest
-	(*CountKeyPackagesRequest)(nil),       // 33: korvel.v1.CountKeyPackagesRequest
-	(*ListMembershipChangesRequest)(nil),  // 34: korvel.v1.ListMembershipChangesRequest
-	(*UndoMembershipChangesRequest)(nil),  // 35: korvel.v1.UndoMembershipChangesRequest
-	(*CreateGroupRequest)(nil),            // 36: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),          // 37: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),                  // 38: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),                // 39: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),                // 40: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),           // 41: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),                  // 42: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),           // 43: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),            // 44: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),            // 45: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),          // 46: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),              // 47: korvel.v1.GetEscrowRequest
-	(*GenerationRange)(nil),               // 48: korvel.v1.GenerationRange
-	(*SendResponse)(nil),                  // 49: korvel.v1.SendResponse
-	(*CommitResponse)(nil),                // 50: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),               // 51: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),              // 52: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),           // 53: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),       // 54: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),      // 55: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),                 // 56: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),               // 57: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),               // 58: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),          // 59: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),           // 60: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),             // 61: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),           // 62: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),             // 63: korvel.v1.GetEscrowResponse
-	(*ListMembershipChangesResponse)(nil), // 64: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesResponse)(nil), // 65: korvel.v1.UndoMembershipChangesResponse
+	(*HistoryReceipt)(nil),                // 16: korvel.v1.HistoryReceipt
+	(Device_State)(0),                     // 17: korvel.v1.Device.State
+	(*SendRequest)(nil),                   // 18: korvel.v1.SendRequest
+	(*CommitRequest)(nil),                 // 19: korvel.v1.CommitRequest
+	(*SubscribeRequest)(nil),              // 20: korvel.v1.SubscribeRequest
+	(*EnrolRequest)(nil),                  // 21: korvel.v1.EnrolRequest
+	(*RequestLinkRequest)(nil),            // 22: korvel.v1.RequestLinkRequest
+	(*GetLinkRequest)(nil),                // 23: korvel.v1.GetLinkRequest
+	(*InnerCommitRequest)(nil),            // 24: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),           // 25: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),          // 26: korvel.v1.GetInnerGroupRequest
+	(*SyncAccountRequest)(nil),            // 27: korvel.v1.SyncAccountRequest
+	(*RevokeRequest)(nil),                 // 28: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),          // 29: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),            // 30: korvel.v1.ListDevicesRequest
+	(*ReserveGenerationsRequest)(nil),     // 31: korvel.v1.ReserveGenerationsRequest
+	(*UploadKeyPackagesRequest)(nil),      // 32: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),        // 33: korvel.v1.ClaimKeyPackageRequest
+	(*CountKeyPackagesRequest)(nil),       // 34: korvel.v1.CountKeyPackagesRequest
+	(*ApproveRecoveryRequest)(nil),        // 35: korvel.v1.ApproveRecoveryRequest
+	(*ListMembershipChangesRequest)(nil),  // 36: korvel.v1.ListMembershipChangesRequest
+	(*UndoMembershipChangesRequest)(nil),  // 37: korvel.v1.UndoMembershipChangesRequest
+	(*ListSentMessagesRequest)(nil),       // 38: korvel.v1.ListSentMessagesRequest
+	(*CreateGroupRequest)(nil),            // 39: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),          // 40: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),                  // 41: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),                // 42: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),                // 43: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),           // 44: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),                  // 45: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),           // 46: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),            // 47: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),            // 48: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),          // 49: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),              // 50: korvel.v1.GetEscrowRequest
+	(*ReportVerifiedEpochsRequest)(nil),   // 51: korvel.v1.ReportVerifiedEpochsRequest
+	(*GetEvictionsRequest)(nil),           // 52: korvel.v1.GetEvictionsRequest
+	(*GetCommitHistoryRequest)(nil),       // 53: korvel.v1.GetCommitHistoryRequest
+	(*GenerationRange)(nil),               // 54: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 55: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 56: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 57: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),              // 58: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 59: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 60: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 61: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 62: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 63: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 64: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 65: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 66: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 67: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 68: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 69: korvel.v1.GetEscrowResponse
+	(*GetEvictionsResponse)(nil),          // 70: korvel.v1.GetEvictionsResponse
+	(*GetCommitHistoryResponse)(nil),      // 71: korvel.v1.GetCommitHistoryResponse
+	(*ListMembershipChangesResponse)(nil), // 72: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 73: korvel.v1.UndoMembershipChangesResponse
+	(*ListSentMessagesResponse)(nil),      // 74: korvel.v1.ListSentMessagesResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -2005,68 +2234,79 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	1,  // 8: korvel.v1.ServerFrame.fragment:type_name -> korvel.v1.Fragment
 	4,  // 9: korvel.v1.ServerFrame.upload_progress:type_name -> korvel.v1.UploadProgress
 	15, // 10: korvel.v1.SessionEnd.error:type_name -> korvel.v1.Error
-	16, // 11: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
-	17, // 12: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
-	18, // 13: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
-	7,  // 14: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
-	9,  // 15: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
-	19, // 16: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
-	10, // 17: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
-	20, // 18: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
-	21, // 19: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
-	22, // 20: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
-	23, // 21: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	24, // 22: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	25, // 23: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
-	26, // 24: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
-	27, // 25: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
-	28, // 26: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
-	29, // 27: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
-	30, // 28: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	31, // 29: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
-	32, // 30: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
-	33, // 31: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	34, // 32: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
-	35, // 33: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
-	36, // 34: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	37, // 35: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	38, // 36: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	39, // 37: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	40, // 38: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	41, // 39: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	42, // 40: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	43, // 41: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	44, // 42: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	45, // 43: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	46, // 44: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	47, // 45: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	48, // 46: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	15, // 47: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	49, // 48: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	50, // 49: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 50: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 51: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	51, // 52: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	52, // 53: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	53, // 54: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	48, // 55: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	54, // 56: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	55, // 57: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	56, // 58: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	57, // 59: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	58, // 60: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	59, // 61: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	60, // 62: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	61, // 63: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	62, // 64: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	63, // 65: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	64, // 66: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
-	65, // 67: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	16, // 11: korvel.v1.AuthenticateRequest.history_receipts:type_name -> korvel.v1.HistoryReceipt
+	17, // 12: korvel.v1.AuthenticateResponse.state:type_name -> korvel.v1.Device.State
+	16, // 13: korvel.v1.AuthenticateResponse.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	18, // 14: korvel.v1.Request.send:type_name -> korvel.v1.SendRequest
+	19, // 15: korvel.v1.Request.commit:type_name -> korvel.v1.CommitRequest
+	7,  // 16: korvel.v1.Request.authenticate:type_name -> korvel.v1.AuthenticateRequest
+	9,  // 17: korvel.v1.Request.close_session:type_name -> korvel.v1.CloseSessionRequest
+	20, // 18: korvel.v1.Request.subscribe:type_name -> korvel.v1.SubscribeRequest
+	10, // 19: korvel.v1.Request.ping:type_name -> korvel.v1.PingRequest
+	21, // 20: korvel.v1.Request.enrol:type_name -> korvel.v1.EnrolRequest
+	22, // 21: korvel.v1.Request.request_link:type_name -> korvel.v1.RequestLinkRequest
+	23, // 22: korvel.v1.Request.get_link:type_name -> korvel.v1.GetLinkRequest
+	24, // 23: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	25, // 24: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	26, // 25: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
+	27, // 26: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
+	28, // 27: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
+	29, // 28: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
+	30, // 29: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
+	31, // 30: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	32, // 31: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
+	33, // 32: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
+	34, // 33: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
+	35, // 34: korvel.v1.Request.approve_recovery:type_name -> korvel.v1.ApproveRecoveryRequest
+	36, // 35: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
+	37, // 36: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
+	38, // 37: korvel.v1.Request.list_sent_messages:type_name -> korvel.v1.ListSentMessagesRequest
+	39, // 38: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	40, // 39: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	41, // 40: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	42, // 41: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	43, // 42: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	44, // 43: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	45, // 44: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	46, // 45: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	47, // 46: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	48, // 47: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	49, // 48: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	50, // 49: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	51, // 50: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
+	52, // 51: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
+	53, // 52: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
+	54, // 53: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	16, // 54: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	15, // 55: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	55, // 56: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	56, // 57: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 58: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 59: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	57, // 60: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	58, // 61: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	59, // 62: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	54, // 63: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	60, // 64: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	61, // 65: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	62, // 66: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	63, // 67: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	64, // 68: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	65, // 69: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	66, // 70: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	67, // 71: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	68, // 72: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	69, // 73: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	70, // 74: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
+	71, // 75: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
+	72, // 76: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	73, // 77: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	74, // 78: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -2076,8 +2316,10 @@ func file_proto_korvel_v1_delivery_proto_init() {
 	}
 	file_proto_korvel_v1_account_proto_init()
 	file_proto_korvel_v1_error_proto_init()
+	file_proto_korvel_v1_eviction_proto_init()
 	file_proto_korvel_v1_group_proto_init()
 	file_proto_korvel_v1_membership_change_proto_init()
+	file_proto_korvel_v1_sent_message_proto_init()
 	file_proto_korvel_v1_delivery_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_korvel_v1_delivery_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Send)(nil),
@@ -2100,8 +2342,10 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_UploadKeyPackages)(nil),
 		(*Request_ClaimKeyPackage)(nil),
 		(*Request_CountKeyPackages)(nil),
+		(*Request_ApproveRecovery)(nil),
 		(*Request_ListMembershipChanges)(nil),
 		(*Request_UndoMembershipChanges)(nil),
+		(*Request_ListSentMessages)(nil),
 		(*Request_CreateGroup)(nil),
 		(*Request_ProposeUpdate)(nil),
 		(*Request_Fetch)(nil),
@@ -2114,6 +2358,9 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_AwaitUnseal)(nil),
 		(*Request_DepositEscrow)(nil),
 		(*Request_GetEscrow)(nil),
+		(*Request_ReportVerifiedEpochs)(nil),
+		(*Request_GetEvictions)(nil),
+		(*Request_GetCommitHistory)(nil),
 	}
 	file_proto_korvel_v1_delivery_proto_msgTypes[12].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -2135,8 +2382,11 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Subscribe)(nil),
 		(*Response_Unseal)(nil),
 		(*Response_Escrow)(nil),
+		(*Response_Evictions)(nil),
+		(*Response_CommitHistory)(nil),
 		(*Response_MembershipChanges)(nil),
 		(*Response_Undo)(nil),
+		(*Response_SentMessages)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

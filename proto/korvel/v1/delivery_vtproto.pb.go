@@ -41,6 +41,10 @@ func (m *ClientFrame) CloneVT() *ClientFrame {
 		tmpVal := *rhs
 		r.AcknowledgedOffset = &tmpVal
 	}
+	if rhs := m.IsBackground; rhs != nil {
+		tmpVal := *rhs
+		r.IsBackground = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -82,6 +86,7 @@ func (m *ServerFrame) CloneVT() *ServerFrame {
 	r := new(ServerFrame)
 	r.Hello = m.Hello.CloneVT()
 	r.Isolation = m.Isolation.CloneVT()
+	r.PingDelayMs = m.PingDelayMs
 	r.Fragment = m.Fragment.CloneVT()
 	r.ProbeOffset = m.ProbeOffset
 	r.UploadProgress = m.UploadProgress.CloneVT()
@@ -134,6 +139,7 @@ func (m *Isolation) CloneVT() *Isolation {
 		return (*Isolation)(nil)
 	}
 	r := new(Isolation)
+	r.IsServing = m.IsServing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -226,6 +232,7 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 	r.AcceptsHomeAddresses = m.AcceptsHomeAddresses
 	r.AcceptsAbridgedCommits = m.AcceptsAbridgedCommits
 	r.HandlesDeposits = m.HandlesDeposits
+	r.AccountSequence = m.AccountSequence
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -235,6 +242,13 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Signature = tmpBytes
+	}
+	if rhs := m.HistoryReceipts; rhs != nil {
+		tmpContainer := make([]*HistoryReceipt, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HistoryReceipts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -255,6 +269,8 @@ func (m *AuthenticateResponse) CloneVT() *AuthenticateResponse {
 	r.State = m.State
 	r.RevocationCount = m.RevocationCount
 	r.UnixMs = m.UnixMs
+	r.HistoryReceipt = m.HistoryReceipt.CloneVT()
+	r.RetentionClockMs = m.RetentionClockMs
 	if rhs := m.HomeAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -512,6 +528,15 @@ func (m *Request_CountKeyPackages) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_ApproveRecovery) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_ApproveRecovery)(nil)
+	}
+	r := new(Request_ApproveRecovery)
+	r.ApproveRecovery = m.ApproveRecovery.CloneVT()
+	return r
+}
+
 func (m *Request_ListMembershipChanges) CloneVT() isRequest_Body {
 	if m == nil {
 		return (*Request_ListMembershipChanges)(nil)
@@ -527,6 +552,15 @@ func (m *Request_UndoMembershipChanges) CloneVT() isRequest_Body {
 	}
 	r := new(Request_UndoMembershipChanges)
 	r.UndoMembershipChanges = m.UndoMembershipChanges.CloneVT()
+	return r
+}
+
+func (m *Request_ListSentMessages) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_ListSentMessages)(nil)
+	}
+	r := new(Request_ListSentMessages)
+	r.ListSentMessages = m.ListSentMessages.CloneVT()
 	return r
 }
 
@@ -638,12 +672,40 @@ func (m *Request_GetEscrow) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_ReportVerifiedEpochs) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_ReportVerifiedEpochs)(nil)
+	}
+	r := new(Request_ReportVerifiedEpochs)
+	r.ReportVerifiedEpochs = m.ReportVerifiedEpochs.CloneVT()
+	return r
+}
+
+func (m *Request_GetEvictions) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_GetEvictions)(nil)
+	}
+	r := new(Request_GetEvictions)
+	r.GetEvictions = m.GetEvictions.CloneVT()
+	return r
+}
+
+func (m *Request_GetCommitHistory) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_GetCommitHistory)(nil)
+	}
+	r := new(Request_GetCommitHistory)
+	r.GetCommitHistory = m.GetCommitHistory.CloneVT()
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
 	}
 	r := new(Response)
 	r.Id = m.Id
+	r.HistoryReceipt = m.HistoryReceipt.CloneVT()
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*GenerationRange, len(rhs))
 		for k, v := range rhs {
@@ -836,6 +898,24 @@ func (m *Response_Escrow) CloneVT() isResponse_Body {
 	return r
 }
 
+func (m *Response_Evictions) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_Evictions)(nil)
+	}
+	r := new(Response_Evictions)
+	r.Evictions = m.Evictions.CloneVT()
+	return r
+}
+
+func (m *Response_CommitHistory) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_CommitHistory)(nil)
+	}
+	r := new(Response_CommitHistory)
+	r.CommitHistory = m.CommitHistory.CloneVT()
+	return r
+}
+
 func (m *Response_MembershipChanges) CloneVT() isResponse_Body {
 	if m == nil {
 		return (*Response_MembershipChanges)(nil)
@@ -851,6 +931,15 @@ func (m *Response_Undo) CloneVT() isResponse_Body {
 	}
 	r := new(Response_Undo)
 	r.Undo = m.Undo.CloneVT()
+	return r
+}
+
+func (m *Response_SentMessages) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_SentMessages)(nil)
+	}
+	r := new(Response_SentMessages)
+	r.SentMessages = m.SentMessages.CloneVT()
 	return r
 }
 
@@ -883,6 +972,16 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackground != nil {
+		i--
+		if *m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AcknowledgedOffset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AcknowledgedOffset))
@@ -1031,6 +1130,11 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6a
 	}
+	if m.PingDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PingDelayMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.HomeAddresses) > 0 {
 		for iNdEx := len(m.HomeAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.HomeAddresses[iNdEx])
@@ -1140,6 +1244,16 @@ func (m *Isolation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsServing {
+		i--
+		if m.IsServing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1326,6 +1440,27 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AccountSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccountSequence))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.HistoryReceipts) > 0 {
+		for iNdEx := len(m.HistoryReceipts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HistoryReceipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.AcceptsAbridgedCommits {
 		i--
 		if m.AcceptsAbridgedCommits {
@@ -1419,6 +1554,25 @@ func (m *AuthenticateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionClockMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.HistoryReceipt != nil {
+		size, err := m.HistoryReceipt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.UnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
@@ -1994,6 +2148,27 @@ func (m *Request_CountKeyPackages) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_ApproveRecovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ApproveRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ApproveRecovery != nil {
+		size, err := m.ApproveRecovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_ListMembershipChanges) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2033,6 +2208,27 @@ func (m *Request_UndoMembershipChanges) MarshalToSizedBufferVT(dAtA []byte) (int
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_ListSentMessages) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ListSentMessages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListSentMessages != nil {
+		size, err := m.ListSentMessages.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
 	}
 	return len(dAtA) - i, nil
 }
@@ -2288,6 +2484,69 @@ func (m *Request_GetEscrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_ReportVerifiedEpochs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ReportVerifiedEpochs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReportVerifiedEpochs != nil {
+		size, err := m.ReportVerifiedEpochs.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_GetEvictions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_GetEvictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetEvictions != nil {
+		size, err := m.GetEvictions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_GetCommitHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_GetCommitHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetCommitHistory != nil {
+		size, err := m.GetCommitHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2326,6 +2585,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.HistoryReceipt != nil {
+		size, err := m.HistoryReceipt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Generations) > 0 {
 		for iNdEx := len(m.Generations) - 1; iNdEx >= 0; iNdEx-- {
@@ -2762,6 +3033,69 @@ func (m *Response_Undo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_SentMessages) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_SentMessages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SentMessages != nil {
+		size, err := m.SentMessages.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_Evictions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_Evictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Evictions != nil {
+		size, err := m.Evictions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_CommitHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_CommitHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CommitHistory != nil {
+		size, err := m.CommitHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ClientFrame) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2784,6 +3118,9 @@ func (m *ClientFrame) SizeVT() (n int) {
 	}
 	if m.AcknowledgedOffset != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AcknowledgedOffset))
+	}
+	if m.IsBackground != nil {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2853,6 +3190,9 @@ func (m *ServerFrame) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PingDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PingDelayMs))
+	}
 	if m.Fragment != nil {
 		l = m.Fragment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2874,6 +3214,9 @@ func (m *Isolation) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IsServing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2965,6 +3308,15 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 	if m.AcceptsAbridgedCommits {
 		n += 2
 	}
+	if len(m.HistoryReceipts) > 0 {
+		for _, e := range m.HistoryReceipts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.AccountSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccountSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2989,6 +3341,13 @@ func (m *AuthenticateResponse) SizeVT() (n int) {
 	}
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	if m.HistoryReceipt != nil {
+		l = m.HistoryReceipt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetentionClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3286,6 +3645,18 @@ func (m *Request_CountKeyPackages) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_ApproveRecovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ApproveRecovery != nil {
+		l = m.ApproveRecovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_ListMembershipChanges) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3306,6 +3677,18 @@ func (m *Request_UndoMembershipChanges) SizeVT() (n int) {
 	_ = l
 	if m.UndoMembershipChanges != nil {
 		l = m.UndoMembershipChanges.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ListSentMessages) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListSentMessages != nil {
+		l = m.ListSentMessages.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3454,6 +3837,42 @@ func (m *Request_GetEscrow) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_ReportVerifiedEpochs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReportVerifiedEpochs != nil {
+		l = m.ReportVerifiedEpochs.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_GetEvictions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetEvictions != nil {
+		l = m.GetEvictions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_GetCommitHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetCommitHistory != nil {
+		l = m.GetCommitHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3471,6 +3890,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.HistoryReceipt != nil {
+		l = m.HistoryReceipt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3728,6 +4151,42 @@ func (m *Response_Undo) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Response_SentMessages) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SentMessages != nil {
+		l = m.SentMessages.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_Evictions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Evictions != nil {
+		l = m.Evictions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_CommitHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CommitHistory != nil {
+		l = m.CommitHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ClientFrame) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -3881,6 +4340,27 @@ func (m *ClientFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcknowledgedOffset = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsBackground = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4296,6 +4776,25 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HomeAddresses = append(m.HomeAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingDelayMs", wireType)
+			}
+			m.PingDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PingDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fragment", wireType)
@@ -4438,6 +4937,26 @@ func (m *Isolation) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Isolation: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsServing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsServing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5016,6 +5535,59 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsAbridgedCommits = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryReceipts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryReceipts = append(m.HistoryReceipts, &HistoryReceipt{})
+			if err := m.HistoryReceipts[len(m.HistoryReceipts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountSequence", wireType)
+			}
+			m.AccountSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccountSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5152,6 +5724,61 @@ func (m *AuthenticateResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryReceipt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistoryReceipt == nil {
+				m.HistoryReceipt = &HistoryReceipt{}
+			}
+			if err := m.HistoryReceipt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionClockMs", wireType)
+			}
+			m.RetentionClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionClockMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6201,6 +6828,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_CountKeyPackages{CountKeyPackages: v}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApproveRecovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_ApproveRecovery); ok {
+				if err := oneof.ApproveRecovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ApproveRecoveryRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_ApproveRecovery{ApproveRecovery: v}
+			}
+			iNdEx = postIndex
 		case 27:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListMembershipChanges", wireType)
@@ -6281,6 +6949,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_UndoMembershipChanges{UndoMembershipChanges: v}
+			}
+			iNdEx = postIndex
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListSentMessages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_ListSentMessages); ok {
+				if err := oneof.ListSentMessages.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ListSentMessagesRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_ListSentMessages{ListSentMessages: v}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -6773,6 +7482,129 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_GetEscrow{GetEscrow: v}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportVerifiedEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_ReportVerifiedEpochs); ok {
+				if err := oneof.ReportVerifiedEpochs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReportVerifiedEpochsRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_ReportVerifiedEpochs{ReportVerifiedEpochs: v}
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetEvictions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_GetEvictions); ok {
+				if err := oneof.GetEvictions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetEvictionsRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_GetEvictions{GetEvictions: v}
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetCommitHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_GetCommitHistory); ok {
+				if err := oneof.GetCommitHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetCommitHistoryRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_GetCommitHistory{GetCommitHistory: v}
 			}
 			iNdEx = postIndex
 		case 61:
@@ -7796,6 +8628,165 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_Undo{Undo: v}
+			}
+			iNdEx = postIndex
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMessages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_SentMessages); ok {
+				if err := oneof.SentMessages.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ListSentMessagesResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_SentMessages{SentMessages: v}
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryReceipt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistoryReceipt == nil {
+				m.HistoryReceipt = &HistoryReceipt{}
+			}
+			if err := m.HistoryReceipt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evictions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_Evictions); ok {
+				if err := oneof.Evictions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetEvictionsResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_Evictions{Evictions: v}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_CommitHistory); ok {
+				if err := oneof.CommitHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetCommitHistoryResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_CommitHistory{CommitHistory: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -40,8 +40,10 @@ const (
 	Error_ALREADY_EXISTS      Error_Code = 11
 	Error_NOT_MEMBER          Error_Code = 12
 	Error_INTERNAL            Error_Code = 13
-	// The caller has created too many memberships. The quota refills over a day.
+	// The caller has created too many memberships or linked too many devices. The quota refills over a day.
 	Error_QUOTA_EXCEEDED Error_Code = 40
+	// A theft was reported. Recover again once GetLink returns is_recovery_approved.
+	Error_APPROVAL_REQUIRED Error_Code = 80
 	// Update local state, then build a new request.
 	Error_STALE_SIGN_IN    Error_Code = 14
 	Error_STALE_CREDENTIAL Error_Code = 15
@@ -58,6 +60,9 @@ const (
 	Error_ESCROW_REQUIRED Error_Code = 23
 	// The group was restored. Call LeaseRepair until it is rebuilt, then encrypt again.
 	Error_REBUILD_REQUIRED Error_Code = 30
+	// Only with SendRequest.can_repair. Replace the leaves that LeaseRepair lists with after_revoked_commit, then
+	// repeat the identical request.
+	Error_REPAIR_REQUIRED Error_Code = 31
 )
 
 // Enum value maps for Error_Code.
@@ -78,6 +83,7 @@ var (
 		12: "NOT_MEMBER",
 		13: "INTERNAL",
 		40: "QUOTA_EXCEEDED",
+		80: "APPROVAL_REQUIRED",
 		14: "STALE_SIGN_IN",
 		15: "STALE_CREDENTIAL",
 		16: "KEY_PACKAGE_REJECTED",
@@ -89,6 +95,7 @@ var (
 		22: "GROUP_SEALED",
 		23: "ESCROW_REQUIRED",
 		30: "REBUILD_REQUIRED",
+		31: "REPAIR_REQUIRED",
 	}
 	Error_Code_value = map[string]int32{
 		"UNSPECIFIED":           0,
@@ -106,6 +113,7 @@ var (
 		"NOT_MEMBER":            12,
 		"INTERNAL":              13,
 		"QUOTA_EXCEEDED":        40,
+		"APPROVAL_REQUIRED":     80,
 		"STALE_SIGN_IN":         14,
 		"STALE_CREDENTIAL":      15,
 		"KEY_PACKAGE_REJECTED":  16,
@@ -117,6 +125,7 @@ var (
 		"GROUP_SEALED":          22,
 		"ESCROW_REQUIRED":       23,
 		"REBUILD_REQUIRED":      30,
+		"REPAIR_REQUIRED":       31,
 	}
 )
 
@@ -161,7 +170,7 @@ type Error struct {
 	// With WRONG_EPOCH or GROUP_SEALED for a message: the group's head. With WRONG_EPOCH also the records
 	// after the request's after_sequence, if they are few. It may be absent under load.
 	Missed *FetchResponse `protobuf:"bytes,6,opt,name=missed,proto3" json:"missed,omitempty"`
-	// With ESCROW_REQUIRED.
+	// With ESCROW_REQUIRED. With a message's WRONG_EPOCH: as in AwaitUnsealResponse.
 	EscrowRecipients *EscrowRecipients `protobuf:"bytes,7,opt,name=escrow_recipients,json=escrowRecipients,proto3" json:"escrow_recipients,omitempty"`
 	// With OVERLOADED: the cause is the daily quota of bytes, so the refusal may last for hours.
 	IsByteQuota   bool `protobuf:"varint,30,opt,name=is_byte_quota,json=isByteQuota,proto3" json:"is_byte_quota,omitempty"`
@@ -259,7 +268,7 @@ var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xdb\x06\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\x87\a\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -268,7 +277,7 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x120\n" +
 	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12H\n" +
 	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\x12\"\n" +
-	"\ris_byte_quota\x18\x1e \x01(\bR\visByteQuota\"\x87\x04\n" +
+	"\ris_byte_quota\x18\x1e \x01(\bR\visByteQuota\"\xb3\x04\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\x13\n" +
@@ -287,7 +296,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
 	"NOT_MEMBER\x10\f\x12\f\n" +
 	"\bINTERNAL\x10\r\x12\x12\n" +
-	"\x0eQUOTA_EXCEEDED\x10(\x12\x11\n" +
+	"\x0eQUOTA_EXCEEDED\x10(\x12\x15\n" +
+	"\x11APPROVAL_REQUIRED\x10P\x12\x11\n" +
 	"\rSTALE_SIGN_IN\x10\x0e\x12\x14\n" +
 	"\x10STALE_CREDENTIAL\x10\x0f\x12\x18\n" +
 	"\x14KEY_PACKAGE_REJECTED\x10\x10\x12\x0f\n" +
@@ -298,7 +308,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x0eNO_KEY_PACKAGE\x10\x15\x12\x10\n" +
 	"\fGROUP_SEALED\x10\x16\x12\x13\n" +
 	"\x0fESCROW_REQUIRED\x10\x17\x12\x14\n" +
-	"\x10REBUILD_REQUIRED\x10\x1eB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x10REBUILD_REQUIRED\x10\x1e\x12\x13\n" +
+	"\x0fREPAIR_REQUIRED\x10\x1fB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_error_proto_rawDescOnce sync.Once

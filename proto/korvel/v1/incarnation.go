@@ -10,5 +10,8 @@ func GetIncarnation(counter uint64) uint64 { return counter >> incarnationShift 
 // ComputeIncarnationStart returns the lowest value of a counter in incarnation.
 func ComputeIncarnationStart(incarnation uint64) uint64 { return incarnation << incarnationShift }
 
+// MaxSkippedUsers bounds LeaseRepairRequest.SkippedUsers.
+const MaxSkippedUsers = 64
+
 // MaxSeenRemovals bounds LeaseRepairRequest.SeenRemovals.
 const MaxSeenRemovals = 1024

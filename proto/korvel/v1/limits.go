@@ -1,5 +1,7 @@
 package korvelv1
 
+import "time"
+
 // Size limits of the API. Larger input is refused with Error_TOO_LARGE.
 const (
 	// GroupIDBytes is the exact length of a group ID.
@@ -16,6 +18,10 @@ const (
 	MaxGroupMembers = 8192
 	// MaxDevices bounds the active and linking devices of an account.
 	MaxDevices = 32
+	// MaxHistoryReceipts bounds AuthenticateRequest.history_receipts.
+	MaxHistoryReceipts = 4
+	// MaxEndorsements bounds Replacement.endorsements.
+	MaxEndorsements = 64
 	// MaxKeyPackagesPerUpload bounds one UploadKeyPackagesRequest.
 	MaxKeyPackagesPerUpload = 1024
 )
@@ -25,3 +31,6 @@ const MessageEpochWindow = 3
 
 // MaxChangesPerUndo bounds group_ids and change_ids, so that an UndoMembershipChangesRequest fits the Admin API's 1 KiB.
 const MaxChangesPerUndo = 24
+
+// MaxPingDelay bounds ServerFrame.ping_delay_ms. It leaves an idle sibling 35 s of a revocation's minute.
+const MaxPingDelay = 20 * time.Second

@@ -77,14 +77,15 @@ type MembershipChange_State int32
 
 const (
 	MembershipChange_STATE_UNSPECIFIED MembershipChange_State = 0
-	// The added user is still in the group. An undo removes the user.
+	// With ADDED, the user is still in the group, and an undo removes the user. Otherwise no member is left who could
+	// add the user again, and an undo lets the user rejoin, once it has undone the group's additions.
 	MembershipChange_UNDOABLE MembershipChange_State = 1
 	MembershipChange_UNDONE   MembershipChange_State = 2
 	// The membership has changed since, and nothing is left to undo.
 	MembershipChange_SUPERSEDED MembershipChange_State = 3
 	// The user returns only by a member's Add.
 	MembershipChange_NEEDS_ADD MembershipChange_State = 4
-	// The user cannot return, because the group has no member.
+	// The group has no member. The change is UNDOABLE if since_unix_ms is set and the user was a member at that time.
 	MembershipChange_GROUP_EMPTY MembershipChange_State = 5
 	// As UNDOABLE, but the device's user is out of the group for an unrelated reason.
 	MembershipChange_NEEDS_ADMINISTRATOR MembershipChange_State = 6
@@ -453,8 +454,10 @@ type UndoMembershipChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The users whom this request removed.
 	RemovedUserCount uint32 `protobuf:"varint,1,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The users whom this request allowed to rejoin.
+	ReinstatedUserCount uint32 `protobuf:"varint,2,opt,name=reinstated_user_count,json=reinstatedUserCount,proto3" json:"reinstated_user_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UndoMembershipChangesResponse) Reset() {
@@ -490,6 +493,13 @@ func (*UndoMembershipChangesResponse) Descriptor() ([]byte, []int) {
 func (x *UndoMembershipChangesResponse) GetRemovedUserCount() uint32 {
 	if x != nil {
 		return x.RemovedUserCount
+	}
+	return 0
+}
+
+func (x *UndoMembershipChangesResponse) GetReinstatedUserCount() uint32 {
+	if x != nil {
+		return x.ReinstatedUserCount
 	}
 	return 0
 }
@@ -540,9 +550,10 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x04 \x03(\fR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"change_ids\x18\x05 \x03(\fR\tchangeIds\x12\x10\n" +
-	"\x03all\x18\x06 \x01(\bR\x03all\"M\n" +
+	"\x03all\x18\x06 \x01(\bR\x03all\"\x81\x01\n" +
 	"\x1dUndoMembershipChangesResponse\x12,\n" +
-	"\x12removed_user_count\x18\x01 \x01(\rR\x10removedUserCountB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x12removed_user_count\x18\x01 \x01(\rR\x10removedUserCount\x122\n" +
+	"\x15reinstated_user_count\x18\x02 \x01(\rR\x13reinstatedUserCountB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_membership_change_proto_rawDescOnce sync.Once

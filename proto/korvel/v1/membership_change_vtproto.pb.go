@@ -154,6 +154,7 @@ func (m *UndoMembershipChangesResponse) CloneVT() *UndoMembershipChangesResponse
 	}
 	r := new(UndoMembershipChangesResponse)
 	r.RemovedUserCount = m.RemovedUserCount
+	r.ReinstatedUserCount = m.ReinstatedUserCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -462,6 +463,11 @@ func (m *UndoMembershipChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReinstatedUserCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReinstatedUserCount))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.RemovedUserCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedUserCount))
 		i--
@@ -594,6 +600,9 @@ func (m *UndoMembershipChangesResponse) SizeVT() (n int) {
 	_ = l
 	if m.RemovedUserCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedUserCount))
+	}
+	if m.ReinstatedUserCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReinstatedUserCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1392,6 +1401,25 @@ func (m *UndoMembershipChangesResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovedUserCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReinstatedUserCount", wireType)
+			}
+			m.ReinstatedUserCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReinstatedUserCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -115,7 +115,8 @@ func checkEd25519(t *testing.T, seed, message []byte, flippedBit int) {
 	private := ed25519.NewKeyFromSeed(seed)
 	public, signature := private[Size:], ed25519.Sign(private, message)
 	for _, candidate := range listImplementations() {
-		if !bytes.Equal(candidate.deriveVerificationKey(seed), public) || !bytes.Equal(candidate.sign(seed, public, message), signature) {
+		if !bytes.Equal(candidate.deriveVerificationKey(seed), public) ||
+			!bytes.Equal(candidate.sign(seed, public, message), signature) {
 			t.Fatalf("%T: key or signature differs for seed %x and message %x", candidate, seed, message)
 		}
 	}
@@ -139,7 +140,9 @@ func TestVerificationOfDegenerateSignaturesMatchesStandardLibrary(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	encodings := slices.DeleteFunc(listBoundaryEncodings(), func(encoding []byte) bool { return !slices.Contains([]byte{0, 1, 2, 0xec, 0xed, 0xee}, encoding[0]) })
+	encodings := slices.DeleteFunc(listBoundaryEncodings(), func(encoding []byte) bool {
+		return !slices.Contains([]byte{0, 1, 2, 0xec, 0xed, 0xee}, encoding[0])
+	})
 	for _, point := range []*edwards25519.Point{edwards25519.NewIdentityPoint(), edwards25519.NewGeneratorPoint()} {
 		for range 8 {
 			encodings = append(encodings, point.Add(point, torsion).Bytes())

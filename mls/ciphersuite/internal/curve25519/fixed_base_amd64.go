@@ -106,7 +106,10 @@ func multiplyBase(scalars [][Size]byte) pointVector {
 		addPoints(sum, addend)
 	}
 	for distance := laneCount / 2; distance >= lanesPerWindow; distance /= 2 {
-		upper := pointVector{sum.x.shiftLanes(distance), sum.y.shiftLanes(distance), sum.z.shiftLanes(distance), sum.t.shiftLanes(distance)}
+		upper := pointVector{
+			sum.x.shiftLanes(distance), sum.y.shiftLanes(distance), sum.z.shiftLanes(distance),
+			sum.t.shiftLanes(distance),
+		}
 		// The general addition differs from the affine one only in D = 2 * Z1 * Z2.
 		*addend = upper.computeAddend()
 		multiplyVectors(&sum.z, &sum.z, &upper.z)

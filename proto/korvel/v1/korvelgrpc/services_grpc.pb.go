@@ -128,8 +128,10 @@ const (
 	Admin_GetAccount_FullMethodName            = "/korvel.v1.Admin/GetAccount"
 	Admin_RevokeDevice_FullMethodName          = "/korvel.v1.Admin/RevokeDevice"
 	Admin_GetRevocation_FullMethodName         = "/korvel.v1.Admin/GetRevocation"
+	Admin_ApproveRecovery_FullMethodName       = "/korvel.v1.Admin/ApproveRecovery"
 	Admin_ListMembershipChanges_FullMethodName = "/korvel.v1.Admin/ListMembershipChanges"
 	Admin_UndoMembershipChanges_FullMethodName = "/korvel.v1.Admin/UndoMembershipChanges"
+	Admin_ListSentMessages_FullMethodName      = "/korvel.v1.Admin/ListSentMessages"
 	Admin_DeactivateAccount_FullMethodName     = "/korvel.v1.Admin/DeactivateAccount"
 	Admin_ReadAuditLog_FullMethodName          = "/korvel.v1.Admin/ReadAuditLog"
 	Admin_GetClusterHealth_FullMethodName      = "/korvel.v1.Admin/GetClusterHealth"
@@ -149,13 +151,16 @@ type AdminClient interface {
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(ctx context.Context, in *v1.RevokeDeviceRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
 	GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
+	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
+	ApproveRecovery(ctx context.Context, in *v1.ApproveAccountRecoveryRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	ListMembershipChanges(ctx context.Context, in *v1.ListMembershipChangesRequest, opts ...grpc.CallOption) (*v1.ListMembershipChangesResponse, error)
 	UndoMembershipChanges(ctx context.Context, in *v1.UndoMembershipChangesRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error)
+	ListSentMessages(ctx context.Context, in *v1.ListSentMessagesRequest, opts ...grpc.CallOption) (*v1.ListSentMessagesResponse, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	ReadAuditLog(ctx context.Context, in *v1.ReadAuditLogRequest, opts ...grpc.CallOption) (*v1.ReadAuditLogResponse, error)
 	GetClusterHealth(ctx context.Context, in *v1.GetClusterHealthRequest, opts ...grpc.CallOption) (*v1.ClusterHealth, error)
-	// GetNodeMetrics describes only the node that serves the call.
+	// GetNodeMetrics describes one node, by default the one that serves the call.
 	GetNodeMetrics(ctx context.Context, in *v1.GetNodeMetricsRequest, opts ...grpc.CallOption) (*v1.NodeMetrics, error)
 }
 
@@ -207,6 +212,16 @@ func (c *adminClient) GetRevocation(ctx context.Context, in *v1.GetDeviceRevocat
 	return out, nil
 }
 
+func (c *adminClient) ApproveRecovery(ctx context.Context, in *v1.ApproveAccountRecoveryRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.AccountSummary)
+	err := c.cc.Invoke(ctx, Admin_ApproveRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListMembershipChanges(ctx context.Context, in *v1.ListMembershipChangesRequest, opts ...grpc.CallOption) (*v1.ListMembershipChangesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.ListMembershipChangesResponse)
@@ -221,6 +236,16 @@ func (c *adminClient) UndoMembershipChanges(ctx context.Context, in *v1.UndoMemb
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.UndoMembershipChangesResponse)
 	err := c.cc.Invoke(ctx, Admin_UndoMembershipChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListSentMessages(ctx context.Context, in *v1.ListSentMessagesRequest, opts ...grpc.CallOption) (*v1.ListSentMessagesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.ListSentMessagesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListSentMessages_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -280,13 +305,16 @@ type AdminServer interface {
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error)
 	GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error)
+	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
+	ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error)
 	ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error)
 	UndoMembershipChanges(context.Context, *v1.UndoMembershipChangesRequest) (*v1.UndoMembershipChangesResponse, error)
+	ListSentMessages(context.Context, *v1.ListSentMessagesRequest) (*v1.ListSentMessagesResponse, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error)
 	ReadAuditLog(context.Context, *v1.ReadAuditLogRequest) (*v1.ReadAuditLogResponse, error)
 	GetClusterHealth(context.Context, *v1.GetClusterHealthRequest) (*v1.ClusterHealth, error)
-	// GetNodeMetrics describes only the node that serves the call.
+	// GetNodeMetrics describes one node, by default the one that serves the call.
 	GetNodeMetrics(context.Context, *v1.GetNodeMetricsRequest) (*v1.NodeMetrics, error)
 	mustEmbedUnimplementedAdminServer()
 }
@@ -310,11 +338,17 @@ func (UnimplementedAdminServer) RevokeDevice(context.Context, *v1.RevokeDeviceRe
 func (UnimplementedAdminServer) GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevocation not implemented")
 }
+func (UnimplementedAdminServer) ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApproveRecovery not implemented")
+}
 func (UnimplementedAdminServer) ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMembershipChanges not implemented")
 }
 func (UnimplementedAdminServer) UndoMembershipChanges(context.Context, *v1.UndoMembershipChangesRequest) (*v1.UndoMembershipChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndoMembershipChanges not implemented")
+}
+func (UnimplementedAdminServer) ListSentMessages(context.Context, *v1.ListSentMessagesRequest) (*v1.ListSentMessagesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSentMessages not implemented")
 }
 func (UnimplementedAdminServer) DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeactivateAccount not implemented")
@@ -421,6 +455,24 @@ func _Admin_GetRevocation_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ApproveRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ApproveAccountRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ApproveRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ApproveRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ApproveRecovery(ctx, req.(*v1.ApproveAccountRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListMembershipChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.ListMembershipChangesRequest)
 	if err := dec(in); err != nil {
@@ -453,6 +505,24 @@ func _Admin_UndoMembershipChanges_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).UndoMembershipChanges(ctx, req.(*v1.UndoMembershipChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListSentMessages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ListSentMessagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListSentMessages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListSentMessages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListSentMessages(ctx, req.(*v1.ListSentMessagesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -553,12 +623,20 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_GetRevocation_Handler,
 		},
 		{
+			MethodName: "ApproveRecovery",
+			Handler:    _Admin_ApproveRecovery_Handler,
+		},
+		{
 			MethodName: "ListMembershipChanges",
 			Handler:    _Admin_ListMembershipChanges_Handler,
 		},
 		{
 			MethodName: "UndoMembershipChanges",
 			Handler:    _Admin_UndoMembershipChanges_Handler,
+		},
+		{
+			MethodName: "ListSentMessages",
+			Handler:    _Admin_ListSentMessages_Handler,
 		},
 		{
 			MethodName: "DeactivateAccount",

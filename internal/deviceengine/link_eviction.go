@@ -1,0 +1,56 @@
+package deviceengine
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"korvel.example/korvel/internal/deviceengine/groupstate"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A group learns of a new device only after the link, and no earlier deposit is encrypted to that device. So a link
+// waits until the user is evicted from no group, and no group has a reason to evict the user (P7).
+
+// errEvictable reports that a revocation or a restore has followed endEvictions.
+var errEvictable = errors.New("device: a group may evict the user")
+
+func (g *group) isEvictable() bool {
+	view := g.getView()
+	return view.IsStale(g.device.account.revocationCount.Load()) || view.MayBeSkippedByRebuild() ||
+		view.Membership.GetState() == korvelv1.Membership_EVICTED && !view.HasLeaf()
+}
+
+// endEvictions gives the user a current leaf in each evictable group, and reads every group up to its latest join.
+func (d *Device) endEvictions(ctx context.Context) error {
+	if err := d.account.sync(ctx); err != nil {
+		return err
+	}
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
+		view := g.getView()
+		precedesRejoin := !view.IsNew() && view.GetLatestJoin() > view.Sequence
+		return !g.isEvictable() && !precedesRejoin && !view.NeedsJoin()
+	})
+	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		err := groups[index].preventEviction(ctx)
+		if errors.Is(err, ErrNotMember) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (g *group) preventEviction(ctx context.Context) error {
+	d := g.device
+	isCurrent := func(view groupstate.State) bool { return !view.IsStale(d.account.revocationCount.Load()) }
+	err := d.SyncGroup(ctx, g.id)
+	switch view := g.getView(); {
+	case err != nil:
+		return err
+	case view.MayBeSkippedByRebuild():
+		return d.ResyncGroup(ctx, g.id)
+	case !isCurrent(view):
+		_, err = g.commit(ctx, commitPlan{isObsolete: isCurrent})
+	}
+	return err
+}

@@ -1,0 +1,5 @@
+// Package release identifies the release that this source builds.
+package release
+
+// Version is the newest heading of CHANGELOG.md.
+const Version = "0.3.0"

@@ -1,0 +1,109 @@
+package rafthost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+)
+
+const (
+	// A reply to methodScanSegment ends with the row that reaches segmentPageBytes.
+	segmentPageBytes = 64 << 10
+	// segmentPageTimeout bounds the time for which an unresponsive replica holds one of the caller's workers.
+	segmentPageTimeout = 2 * time.Second
+)
+
+// segmentScan is a scan in progress, which can continue at another replica.
+type segmentScan struct {
+	// request.Start follows the last visited key.
+	request segmentRequest
+	visit   func(key, value []byte) bool
+}
+
+func (s *segmentScan) visitRow(key, value []byte) bool {
+	s.request.Start = append(append(s.request.Start[:0], key...), 0)
+	return s.visit(key, value)
+}
+
+// ScanSegment reads from another replica while the local file is absent or damaged, so such a replica can lead.
+func (r *replica) ScanSegment(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) error {
+	scan := segmentScan{segmentRequest{Shard: r.id, Segment: segment, Start: slices.Clone(start), End: end}, visit}
+	if r.scanSegmentFile(segment, start, end, scan.visitRow) == nil {
+		return nil
+	}
+	sources := r.listSegmentSources()
+	if index := slices.Index(sources, shard.NodeID(r.segments.lastSource.Load())); index > 0 {
+		sources[0], sources[index] = sources[index], sources[0]
+	}
+	for _, source := range sources {
+		if r.scanRemoteSegment(source, &scan) == nil {
+			r.segments.lastSource.Store(uint64(source))
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: number %d of shard %s", shard.ErrSegmentUnavailable, segment.Number, r.id)
+}
+
+func (r *replica) listSegmentSources() []shard.NodeID {
+	return SubtractNodes(ListNodes(r.getAppliedMembership().listMembers()), []shard.NodeID{r.host.nodeID})
+}
+
+// scanSegmentFile opens the file for each call, so memory and descriptors do not grow with history.
+func (r *replica) scanSegmentFile(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) error {
+	config := &r.host.config
+	table, err := openTable(config.DataFS, config.getSegmentPath(r.id, segment), sstable.ReaderOptions{})
+	if err == nil {
+		err = errors.Join(scanTable(table, start, end, visit), table.Close())
+	}
+	if isDamage(err) {
+		r.segments.reportDamage(segment)
+	}
+	if err != nil {
+		r.logger.Debug("reading a segment failed", "segment", segment.Number, "error", err.Error())
+	}
+	return err
+}
+
+// scanRemoteSegment uses a lane that does not wait for a full link, because it holds a worker as a disk read does.
+// The workers bound the bytes in flight.
+func (r *replica) scanRemoteSegment(source shard.NodeID, scan *segmentScan) error {
+	for {
+		ctx, cancel := context.WithTimeout(r.host.ctx, segmentPageTimeout)
+		message := peer.Message{Method: methodScanSegment, Payload: mustMarshalJSON(scan.request)}
+		page, err := CallPeer(ctx, r.host.config.Transport, source, peer.LaneRevocation, message)
+		cancel()
+		if err != nil {
+			return err
+		}
+		for rest := page; len(rest) > 0; {
+			key, keyBytes := protowire.ConsumeBytes(rest)
+			value, valueBytes := protowire.ConsumeBytes(rest[max(keyBytes, 0):])
+			if keyBytes < 0 || valueBytes < 0 {
+				return fmt.Errorf("node %d sent a malformed page of %d bytes", source, len(page))
+			}
+			rest = rest[keyBytes+valueBytes:]
+			if !scan.visitRow(key, value) {
+				return nil
+			}
+		}
+		if len(page) < segmentPageBytes {
+			return nil
+		}
+	}
+}
+
+func (r *replica) serveScanSegment(_ shard.NodeID, request segmentRequest) (page []byte, err error) {
+	err = r.scanSegmentFile(request.Segment, request.Start, request.End, func(key, value []byte) bool {
+		page = protowire.AppendBytes(protowire.AppendBytes(page, key), value)
+		return len(page) < segmentPageBytes
+	})
+	return page, err
+}

@@ -1,0 +1,22 @@
+# The mobile binding
+
+`gobind` skipped most of package `device`, and `Disconnect` left the store locked against a notification extension.
+
+The background state closes the device, the client and the store. Releasing only the lock would leave cached ratchets
+that the extension outdates. An event therefore cannot be acknowledged after a reopen: its inbox index may be reused.
+
+## Memory of an extension
+
+Peak `RssAnon` in MiB of a Linux process that opens a store, then syncs and receives 60 messages of 200 KB. It was sampled
+every millisecond with `GOMAXPROCS=6` on a loaded machine. Each cell is the range of 4 runs.
+
+| Runtime limit | Write queue | One group | 60 new groups |
+|---|---|---|---|
+| None | 4 MiB | 28-36 | 31-41 |
+| None | 1 MiB | 17-27 | 32-40 |
+| 12 MiB | 4 MiB | 13-17 | 18-23 |
+| 12 MiB | 1 MiB (8 runs) | 9-16 | 14-18 |
+
+In a profile, the live heap peaked at 14 MB, of which 8 were events that waited for the store. A smaller queue alone was not
+enough, and the limit alone left no slack. The queue now follows the limit, so other devices keep their large batches.
+The run takes 0.35-0.77 s instead of 0.30-0.77 s. Concurrent fetches of many groups do not follow the limit.

@@ -1,0 +1,25 @@
+# Recovery after a theft
+
+A thief with a saved password could run `recover` after the revocation, take all groups and revoke the phone.
+
+| Option | Outcome |
+|---|---|
+| Store pending requests for the approver to select | Rejected on paper: the thief fills the list, and the help desk can select the wrong entry |
+| The approver types the new key's fingerprint | Chosen. Nothing is stored before the approval, so a checksum block catches typing errors and a wrong user |
+| One approval for each account | Rejected on paper: a thief with an active device overwrites the help desk's |
+| A hold only after `revoke` | Too little. A user with one device reports by recovering, and a thief can revoke the laptop before its owner does |
+
+An approval replaces the token's revocation count, which a thief with a device can raise during each sign-in. The hold first used the
+leader's wall clock, because a leader that is days ahead refuses the token by its `auth_time`. That missed a leader that is behind at the report,
+and a token that another node verifies. It now uses the retention clock, so an outage or a restore lengthens it.
+
+## Keycloak 26.5.6
+
+The first attempt to reproduce the reused second factor failed, because the test realm has no Cookie step. With the cookie and
+the password, 14 of 24 requests were accepted when the flow had that step and the second level had Max Age 36,000 s. None was
+accepted with Max Age 0, or without the step. The manual asks for both.
+
+## The provider's keys
+
+A file on each node would not serve a gateway without a disk, or a node that saw no token before the outage. So the keys are a row
+in one account shard, saved in the background and read only when a download fails.
