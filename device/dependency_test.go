@@ -1,15 +1,13 @@
 package device_test
 
 import (
-	"os"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 )
 
 func TestSDKLinksNoServerCodeAndNoGRPC(t *testing.T) {
-	shared := regexp.MustCompile(`/korvel/internal/(assembly|backoff|deviceengine|escrow|pendingchange|traffic|treepatch|undo|username)(/|$)`)
+	shared := regexp.MustCompile(`/korvel/internal/(assembly|backoff|deviceengine|escrow|traffic|treepatch|undo|username)(/|$)`)
 	for _, target := range []struct{ goos, goarch, forbidden string }{
 		{"linux", "amd64", `/korvel/internal/|grpc`},
 		{"js", "wasm", `/korvel/internal/|grpc|sqlite|gorilla`},
@@ -21,16 +19,4 @@ func TestSDKLinksNoServerCodeAndNoGRPC(t *testing.T) {
 			}
 		}
 	}
-}
-
-// runGo returns the output of the go command for the target goos and goarch.
-func runGo(t *testing.T, goos, goarch string, arguments ...string) string {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), "go", arguments...)
-	command.Env, command.Stderr = append(os.Environ(), "GOOS="+goos, "GOARCH="+goarch), t.Output()
-	output, err := command.Output()
-	if err != nil {
-		t.Fatalf("go %v: %v", arguments, err)
-	}
-	return strings.TrimSpace(string(output))
 }

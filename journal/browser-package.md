@@ -1,5 +1,7 @@
 # The browser package
 
+This binding was removed before its release: it was a feature that no fix depended on.
+
 A page ran the SDK on its main thread with a store in memory. Each reload was a new device, and with 3,000 groups the page froze.
 
 ## Choices

@@ -1,5 +1,7 @@
 # The mobile binding
 
+This binding was removed before its release: it was a feature that no fix depended on.
+
 `gobind` skipped most of package `device`, and `Disconnect` left the store locked against a notification extension.
 
 The background state closes the device, the client and the store. Releasing only the lock would leave cached ratchets

@@ -1,4 +1,0 @@
-package android.content;
-
-/** Replaces the only Android class that the generated code names. */
-public class Context {}
