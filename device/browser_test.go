@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/browsertest"
 )
@@ -52,7 +50,7 @@ func serveBrowserDevice(t *testing.T) string {
 func TestBrowserDeviceLinksReceivesAndRevokes(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
-	ctx = browsertest.StartChromium(ctx, t, cluster.ClientTLSConfig(), cluster.ClientAddresses()...)
+	page := browsertest.OpenChromium(ctx, t, cluster.ClientTLSConfig(), cluster.ClientAddresses()...)
 	client := dialService()
 	defer client.Close()
 	laptop := requireValue(device.Enrol(ctx, buildConfig(client, "abena", "laptop")))
@@ -65,17 +63,15 @@ func TestBrowserDeviceLinksReceivesAndRevokes(t *testing.T) {
 		requireValue(laptop.AddMembers(ctx, group, "kwame"))
 	}
 
-	if err := chromedp.Do(ctx, chromedp.Navigate(serveBrowserDevice(t))); err != nil {
-		t.Fatal(err)
-	}
-	browsertest.WaitForText(ctx, t, "#code", "-")
-	code := requireValue(chromedp.Run(ctx, chromedp.Evaluate[string](`document.getElementById("code").innerText`)))
+	page.NavigateTo(serveBrowserDevice(t))
+	page.WaitForText("#code", "-")
+	code := page.EvaluateScript(`document.getElementById("code").innerText`)
 	requireValue(laptop.ApproveLink(ctx, code))
 	requireValue(colleague.Send(ctx, group, []byte(strings.Repeat("long ", 40_000))))
-	browsertest.WaitForText(ctx, t, "#log", "message kwame: long long long long  (200000 bytes)")
+	page.WaitForText("#log", "message kwame: long long long long  (200000 bytes)")
 
 	requireValue(colleague.Send(ctx, group, []byte("revoke")))
-	browsertest.WaitForText(ctx, t, "#log", "revoked laptop, refreshed 3 groups")
+	page.WaitForText("#log", "revoked laptop, refreshed 3 groups")
 	if _, err := laptop.Send(ctx, group, []byte("text")); !errors.Is(err, device.ErrRevoked) {
 		t.Errorf("the laptop's Send returned %v, expected %v", err, device.ErrRevoked)
 	}
@@ -91,5 +87,5 @@ func TestBrowserDeviceLinksReceivesAndRevokes(t *testing.T) {
 		}
 	}()
 	requireValue(colleague.Send(ctx, group, []byte("after the failover")))
-	browsertest.WaitForText(ctx, t, "#log", "message kwame: after the failover")
+	page.WaitForText("#log", "message kwame: after the failover")
 }

@@ -86,7 +86,7 @@ func (d chromiumDriver) captureScreenshot() ([]byte, error) {
 	return runAction(d, chromedp.CaptureScreenshot())
 }
 
-// OpenChromium is an OpenFunc for benchmarks.
-func OpenChromium(ctx context.Context, b *testing.B, config *tls.Config, addresses ...string) Page {
-	return Page{b, ctx, startChromiumDriver(ctx, b, config, addresses...)}
+// OpenChromium is an OpenFunc for a test that needs only Chromium.
+func OpenChromium(ctx context.Context, t testing.TB, config *tls.Config, addresses ...string) Page {
+	return Page{t, ctx, startChromiumDriver(ctx, t, config, addresses...)}
 }
