@@ -11,6 +11,8 @@ import (
 type MemoryStore struct {
 	tree       *btree.BTreeG[keyValue]
 	writeCount uint64
+	// AppliesLegacyCommands is the result of IsLegacyCommand.
+	AppliesLegacyCommands bool
 }
 
 type keyValue struct{ key, value []byte }
@@ -21,7 +23,12 @@ func NewMemoryStore() *MemoryStore {
 }
 
 // Clone returns an independent copy. It counts as a write for concurrency.
-func (s *MemoryStore) Clone() *MemoryStore { return &MemoryStore{s.tree.Clone(), s.writeCount} }
+func (s *MemoryStore) Clone() *MemoryStore {
+	return &MemoryStore{s.tree.Clone(), s.writeCount, s.AppliesLegacyCommands}
+}
+
+// IsLegacyCommand implements Store.
+func (s *MemoryStore) IsLegacyCommand() bool { return s.AppliesLegacyCommands }
 
 // Get implements Reader.
 func (s *MemoryStore) Get(key []byte) ([]byte, bool) {

@@ -1,6 +1,7 @@
 package rafthost
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -127,6 +128,8 @@ func (r *replica) executeBatch(batch *applyBatch) error {
 
 func (r *replica) executeCommands(data []byte) error {
 	a := &r.applier
+	data, hasHeader := bytes.CutPrefix(data, []byte(entryHeader))
+	a.store.isLegacyEntry = !hasHeader
 	for len(data) > 0 && a.store.err == nil {
 		command, size := protowire.ConsumeBytes(data)
 		if size < 0 {

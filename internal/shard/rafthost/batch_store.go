@@ -38,7 +38,10 @@ type batchStore struct {
 	pendingDeletedBytes int64
 	// hasSegmentChange is set by a write to the list of segments, and cleared by the applier.
 	hasSegmentChange bool
+	isLegacyEntry    bool
 }
+
+func (s *batchStore) IsLegacyCommand() bool { return s.isLegacyEntry }
 
 func newBatchStore(db *pebble.DB, id shard.ID) *batchStore {
 	indexed := db.NewIndexedBatch()

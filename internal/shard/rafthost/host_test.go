@@ -28,6 +28,9 @@ type recordingService struct {
 
 func (s *recordingService) Apply(store shard.Store, command []byte) any {
 	store.Set(nil, command)
+	if store.IsLegacyCommand() {
+		return "legacy " + string(command)
+	}
 	return len(command)
 }
 
@@ -89,6 +92,17 @@ func TestProposalsKeepOrderAndStayInTheirTerm(t *testing.T) {
 	}
 	if _, err := (<-service.leaders).Propose(term, nil); !errors.Is(err, shard.ErrNotLeader) {
 		t.Errorf("a proposal from the previous term returned %v, expected ErrNotLeader", err)
+	}
+}
+
+func TestOnlyEntriesWithoutHeaderAreLegacy(t *testing.T) {
+	host, service := startTestHost(t, vfs.NewMem(), t.TempDir(), testVoters)
+	err := host.runOnLoop(func() error { return host.getReplicas()[soleVoterShard].raft.Propose([]byte("\x00\x03old")) })
+	if err == nil {
+		_, err = service.Propose(t.Context(), []byte("new"))
+	}
+	if expected := []any{"legacy ", "legacy old", len("new")}; err != nil || !slices.Equal(service.observed, expected) {
+		t.Errorf("the results are %v with error %v, expected %v", service.observed, err, expected)
 	}
 }
 

@@ -24,6 +24,9 @@ const (
 	proposalOverheadBytes = 256
 	maxQueuedReads        = 1 << 16
 	readIndexRetryTicks   = 2
+	// entryHeader starts the data of an entry: an overlong varint, which release 0.2.0 and earlier never wrote,
+	// and the format version.
+	entryHeader = "\x80\x00\x03"
 )
 
 var (
@@ -37,7 +40,7 @@ type proposal struct {
 }
 
 // appendedProposals are the commands of one Raft entry. The entry's data is
-// each command after its length as a varint.
+// entryHeader, and then each command after its length as a varint.
 type appendedProposals struct {
 	index     uint64
 	proposals []proposal
@@ -154,7 +157,7 @@ func encodeCommands(proposals []proposal) (data []byte, count int) {
 	for ; count < len(proposals) && size < maxEntryBytes; count++ {
 		size += binary.MaxVarintLen32 + len(proposals[count].command)
 	}
-	data = make([]byte, 0, size)
+	data = append(make([]byte, 0, len(entryHeader)+size), entryHeader...)
 	for _, p := range proposals[:count] {
 		data = protowire.AppendBytes(data, p.command)
 	}
