@@ -4,7 +4,12 @@ run:
   allow-parallel-runners: true
 linters:
   default: standard
-  enable: [copyloopvar, errorlint, unconvert, wastedassign]
+  enable: [copyloopvar, errorlint, forbidigo, unconvert, wastedassign]
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use internal/bubble.RunTest, which does not crash the race detector
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -4,13 +4,13 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 
+	"korvel.example/korvel/internal/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestDialSkipsSilentNodesAndSpreadsClients(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		config := Config{Addresses: []string{"lost1", "lost2", "up1", "up2"}, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			if address < "up" {
 				<-ctx.Done()

@@ -9,9 +9,9 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -53,7 +53,7 @@ func (s *echoStream) receiveHeartbeat(pingDelay time.Duration) {
 }
 
 func TestClientPingsOnlyWhenAHeartbeatIsLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		stream, random := startEchoStream(t), rand.New(rand.NewPCG(1, 2))
 		for range 1000 {
 			delay := time.Duration(1+random.IntN(20)) * time.Second
@@ -74,7 +74,7 @@ func TestClientPingsOnlyWhenAHeartbeatIsLate(t *testing.T) {
 }
 
 func TestReturnToTheForegroundChecksTheNodeAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		stream := startEchoStream(t)
 		stream.conn.setBackground(true)
 		stream.receiveHeartbeat(maxIdlePingDelay)
@@ -91,7 +91,7 @@ func TestReturnToTheForegroundChecksTheNodeAtOnce(t *testing.T) {
 
 func TestSilentNodeBecomesSuspectAndTimesOut(t *testing.T) {
 	for hasRequest, maxDelay := range map[bool]time.Duration{true: time.Second, false: maxIdlePingDelay + time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			stream := startEchoStream(t)
 			time.Sleep(time.Hour)
 			stream.isSilent.Store(true)

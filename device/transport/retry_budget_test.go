@@ -3,14 +3,14 @@ package transport
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestRetriesAreLimitedUntilOneSucceeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const callCount, outageDuration = 3000, 10 * time.Second
 		var budget retryBudget
 		var retryCount, finishedCount atomic.Int64
@@ -38,7 +38,7 @@ func TestRetriesAreLimitedUntilOneSucceeds(t *testing.T) {
 }
 
 func TestRepeatedUploadsHaveAByteRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const requestBytes, retryCount = 512, 30
 		var budget retryBudget
 		start := time.Now()
@@ -53,7 +53,7 @@ func TestRepeatedUploadsHaveAByteRate(t *testing.T) {
 }
 
 func TestOverloadLeavesOneToken(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var budget retryBudget
 		budget.discardTokens()
 		start := time.Now()
@@ -68,7 +68,7 @@ func TestOverloadLeavesOneToken(t *testing.T) {
 
 func TestOldUploadsOfALostConnectionAreRepeatedOneAtATime(t *testing.T) {
 	for callAge, expected := range map[time.Duration]time.Duration{0: 0, 2 * maxRetryTokenInterval: retryTokenInterval} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			session, conn, start := &Session{ctx: t.Context()}, newConnection(t.Context()), time.Now()
 			conn.cancel(errReadTimeout)
 			refusal := &korvelv1.Error{Code: korvelv1.Error_OUTCOME_UNKNOWN}

@@ -9,12 +9,12 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"korvel.example/korvel/internal/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
@@ -194,7 +194,7 @@ func TestOnlyAShardsAnswerCountsAsService(t *testing.T) {
 func TestOnlyARevocationLeavesAnUnavailableNodeEarly(t *testing.T) {
 	refusal := &korvelv1.Response{Body: &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE}}}
 	for isUrgent, expected := range map[bool]time.Duration{true: unavailableTimeout, false: maxReadTimeout} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			conn, start := newConnection(t.Context()), time.Now()
 			conn.isUrgent = func() bool { return isUrgent }
 			for conn.recordResponse(refusal); conn.ctx.Err() == nil; conn.recordResponse(refusal) {
@@ -229,7 +229,7 @@ func TestOnlyTheLatestAuthenticationIsRetried(t *testing.T) {
 
 // The connection stays current while the client dials its successor.
 func TestAuthenticationIsNotRepeatedOnAnEndedConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var attemptCount atomic.Int32
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()

@@ -3,8 +3,9 @@ package deviceengine
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 // simulatedLink carries replies in order.
@@ -28,7 +29,7 @@ func (l *simulatedLink) receiveReply(byteCount int) {
 func TestBackgroundWindowFillsALinkWithoutALongQueue(t *testing.T) {
 	const taskCount, callsPerTask, replyBytes = 200, 4, 100 << 10
 	for _, bytesPerSecond := range []time.Duration{10_000, 1_000_000, 20_000_000} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			window, link, start := newBackgroundWindow(), &simulatedLink{timePerByte: time.Second / bytesPerSecond}, time.Now()
 			drainLink := func() error {
 				link.receiveReply(0)
@@ -61,7 +62,7 @@ func TestBackgroundWindowFillsALinkWithoutALongQueue(t *testing.T) {
 }
 
 func TestStalledBackgroundTasksDoNotBlockOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const windowCount = 3
 		window, start, succeed := newBackgroundWindow(), time.Now(), func() error { return nil }
 		for range windowCount*minBackgroundBytes/initialCallBytes + 1 {

@@ -3,15 +3,15 @@ package deviceengine
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/deviceengine/groupstate"
 )
 
 // A Send that needs a new epoch makes such a commit, while an UpdateLeaf may hold commitTurn for many epochs.
 func TestObsoleteCommitStopsWaitingForItsTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		g := &group{}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -40,7 +41,7 @@ func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 }
 
 func TestRefreshesUseHalfAsManySlotsAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		limiter, release := newCPULimiter(4), make(chan struct{})
 		var startedCount atomic.Int32
 		for index, level := range []priority{priorityMessages, priorityRefresh} {
@@ -64,7 +65,7 @@ func TestRefreshesUseHalfAsManySlotsAgain(t *testing.T) {
 }
 
 func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const jobCount = 8
 		shared, release := &Shared{limiter: newCPULimiter(3)}, make(chan struct{})
 		var runningCount atomic.Int32
@@ -104,7 +105,7 @@ func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
 }
 
 func TestQueuedWorkEndsAtItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		limiter, start := newCPULimiter(1), time.Now()
 		limiter.submit(priorityRefresh, func() { time.Sleep(time.Minute) })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -121,7 +122,7 @@ func TestQueuedWorkEndsAtItsDeadline(t *testing.T) {
 }
 
 func TestStartedWorkOutlastsItsDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		err := newCPULimiter(1).run(ctx, func() error {

@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/mls"
@@ -47,7 +48,7 @@ func (h *harness) runWithClockOffset(offset time.Duration, run func(h *harness, 
 		}
 	}()
 	start, testContext := time.Now().Add(offset).Round(0), h.ctx
-	synctest.Test(h.T, func(t *testing.T) {
+	bubble.RunTest(h.T, func(t *testing.T) {
 		time.Sleep(time.Until(start))
 		defer time.Sleep(time.Minute) // Idle goroutines end.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(testContext), testTimeout)

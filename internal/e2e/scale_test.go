@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
@@ -14,7 +15,7 @@ import (
 
 // selectSize returns reducedSize with -short or the race detector, and otherwise fullSize.
 func selectSize(fullSize, reducedSize int) int {
-	if testing.Short() || isRaceEnabled {
+	if testing.Short() || bubble.IsRaceDetectorEnabled() {
 		return reducedSize
 	}
 	return fullSize

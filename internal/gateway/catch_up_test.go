@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
@@ -33,7 +33,7 @@ func (r coldRouter) CallAsync(ctx context.Context, id shard.ID, method shard.Met
 }
 
 func TestIndexLoadsFromLeadersWithColdCaches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		b := newBackend(t)
 		g := Start(Config{Router: coldRouter{b.Router(gatewayNode)}, BuildHello: func() *korvelv1.Hello { return &korvelv1.Hello{} }})
 		t.Cleanup(g.Close)
@@ -58,7 +58,7 @@ func newSlowLink(t *testing.T) (link *traffic.Link) {
 
 // The backlog is many times as large as the record cache, and the node's link is full.
 func TestCatchUpOnFullLinkReadsEachRecordAboutOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const sessionCount, groupsPerSession, recordBytes = 20, 20, 20 << 10
 		b := newBackend(t)
 		g := b.startGateway(t, Config{Link: newSlowLink(t), Limits: Limits{MaxOutputBytes: 128 << 10},
@@ -96,7 +96,7 @@ func TestCatchUpOnFullLinkReadsEachRecordAboutOnce(t *testing.T) {
 }
 
 func TestReplyToWritePassesDownloadsOnFullLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const readerCount = 16
 		b := newBackend(t)
 		g := b.startGateway(t, Config{Link: newSlowLink(t), ExchangePushLag: func(time.Duration) time.Duration { return 0 }})

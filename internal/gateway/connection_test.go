@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/shard"
 )
@@ -47,7 +47,7 @@ func TestUnaryCallsReleaseTheInputBudget(t *testing.T) {
 }
 
 func TestIsolationIsAnnouncedButSlowShardsAreNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var isIsolated atomic.Bool
 		b := newBackend(t)
 		g := b.startGateway(t, Config{IsIsolated: isIsolated.Load})
@@ -72,7 +72,7 @@ func TestIsolationIsAnnouncedButSlowShardsAreNot(t *testing.T) {
 }
 
 func TestSlowNodeMovesItsClientsGradually(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const clientCount = 10
 		var isSlow, isOverloaded atomic.Bool
 		g := newBackend(t).startGateway(t, Config{IsSlow: func() (bool, bool) { return isSlow.Load(), isOverloaded.Load() }})

@@ -9,10 +9,10 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -105,7 +105,7 @@ func TestFullGatewayAdmitsOnlyReporter(t *testing.T) {
 }
 
 func TestMoveIsRefusedWithoutSpareCapacity(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var processorDelay atomic.Int64
 		b := newBackend(t)
 		g := b.startGateway(t, Config{GetProcessorDelay: func() time.Duration { return time.Duration(processorDelay.Load()) }})
@@ -159,7 +159,7 @@ func TestConnectionThatLostItsSessionsInPartitionIsClosed(t *testing.T) {
 }
 
 func TestClientBacksOffAfterRefusedMoves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const clientCount, maxDialsPerClient = 20, 8
 		s := startReconnectStorm(t, newBackend(t).startGateway(t, Config{GetProcessorDelay: func() time.Duration { return time.Second }}))
 		address, dial := s.config.Addresses[0], s.config.DialContext

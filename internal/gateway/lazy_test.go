@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -100,7 +100,7 @@ func TestHeldCommitsArePushedAtOnceToARefreshingUser(t *testing.T) {
 
 // runWithFullLink keeps a write waiting for the node's link until the test calls releaseLink.
 func runWithFullLink(t *testing.T, test func(t *testing.T, b *backend, g *Gateway, releaseLink func())) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var link *traffic.Link
 		link = traffic.NewLink(traffic.KindNodeLink, func(probe traffic.Probe) {
 			time.AfterFunc(3*time.Millisecond, func() { link.DiscardProbe(probe) })

@@ -2,14 +2,14 @@ package gateway
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/traffic"
 )
 
 func TestPushesOfAClosedConnectionAddNoLag(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		b := newBackend(t)
 		g := b.startGateway(t, Config{
 			Link:            traffic.NewLink(traffic.KindNodeLink, func(traffic.Probe) {}),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -231,7 +232,7 @@ func TestSlowReaderIsServedFromTheCache(t *testing.T) {
 }
 
 func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const delay = 5 * flushInterval
 		b := newBackend(t)
 		g := b.startGateway(t, Config{MaxPushDelay: delay, CoreCount: 1})
@@ -270,7 +271,7 @@ func TestBlockedReadersDoNotDelayBatchedPushes(t *testing.T) {
 }
 
 func TestOnlySustainedPushesToOneDeviceAreBatched(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const recordCount, recordInterval = 200, flushInterval
 		const pushBurstCount, devicePushInterval = 20, 50 * time.Millisecond
 		b := newBackend(t)

@@ -8,16 +8,16 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestSaturationDuringRefusalsDelaysNoLaterHandshake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const handshakesPerSecond, clientCount = 80, 160
 		saturationEnd := time.Now().Add(100 * time.Millisecond)
 		s := startReconnectStorm(t, newBackend(t).startGateway(t, Config{
@@ -95,7 +95,7 @@ func (b *backend) createGroupsOnOneShard(count int, users []string) (ids []group
 }
 
 func TestIndexLoadsInFewRoundTripsFromSaturatedLeaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const userCount, groupCount, replyDelay, maxRoundTripCount = 400, 75, time.Second, 5
 		b := newBackend(t)
 		g := b.startGateway(t, Config{})

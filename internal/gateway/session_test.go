@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/wirefield"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -17,7 +18,7 @@ var testGroup = buildGroupID(1)
 
 // runWithGateway runs test under synctest, where time advances only while every goroutine is blocked.
 func runWithGateway(t *testing.T, limits Limits, test func(t *testing.T, b *backend, g *Gateway)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		b := newBackend(t)
 		b.leaseTerm = 2 * time.Second
 		test(t, b, b.startGateway(t, Config{Limits: limits, MaxPushDelay: 5 * time.Millisecond}))

@@ -12,13 +12,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 )
 
@@ -150,7 +150,7 @@ func TestPowerLossKeepsEveryAcknowledgedEntry(t *testing.T) {
 
 // The entries are large enough for failures in log rotations, flushes and compactions too.
 func TestStoreSurvivesWriteErrors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var remainingWrites atomic.Int64
 		remainingWrites.Store(1000)
 		disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 6))

@@ -2,8 +2,9 @@ package pacing
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 func applyLoad(pacer *Pacer, requestRate int64, connectionCount, coreCount int) {
@@ -38,7 +39,7 @@ func TestThresholdsScaleWithUpToEightCores(t *testing.T) {
 }
 
 func TestStagesFollowEachOtherWithinOnePeriod(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var pacer Pacer
 		applyLoad(&pacer, 10000, 8, 8)
 		time.Sleep(pacer.GetDelay(StageForward))

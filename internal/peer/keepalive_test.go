@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/simnet"
 	"korvel.example/korvel/internal/traffic"
@@ -24,7 +24,7 @@ func newFullLink(duration time.Duration) (link *traffic.Link) {
 
 func TestCallOutlastsItsWaitsForBothLinks(t *testing.T) {
 	for _, payloadBytes := range []int{1, 100 << 10} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			const waitDuration = 5 * timeoutTicks * monitorInterval
 			process := simnet.NewNetwork(1).AddHost(simnet.HostConfig{}).StartProcess()
 			listener, err := process.Listen("10.0.0.2:1")

@@ -4,14 +4,14 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/traffic"
 )
 
 func TestFailedProbesDoNotOpenTheLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		transport := NewTransport(Config{
 			NodeID: 1, TLS: newClusterTLS(), Logger: slog.New(slog.DiscardHandler),
 			ListAddresses: func(NodeID, string) []string { return nil },

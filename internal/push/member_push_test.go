@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -34,7 +35,7 @@ func (r *congestedRouter) CallNode(ctx context.Context, node shard.NodeID, _ sha
 }
 
 func TestGatewayWithAnOverduePushGetsNoOtherUntilItAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const pushCount = 100
 		request := &servicepb.MemberPushRequest{Update: &korvelv1.GroupUpdate{GroupId: make([]byte, korvelv1.GroupIDBytes)}}
 		router := &congestedRouter{drained: make(chan struct{})}

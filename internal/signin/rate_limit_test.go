@@ -3,8 +3,9 @@ package signin
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 type emptyResponseTransport struct{}
@@ -14,7 +15,7 @@ func (emptyResponseTransport) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestProviderRequestsAreRateLimited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		client, start := limitRequestRate(http.Client{Transport: emptyResponseTransport{}}), time.Now()
 		for range providerRequestBurst + 10*providerRequestsPerSecond {
 			response, err := client.Get("http://127.0.0.1/keys")

@@ -8,15 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
-	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/resourceusage"
 )
 
@@ -49,13 +46,8 @@ func runScenario(t *testing.T, scenario Scenario) *Result {
 // runInBubble repeats the calling test in a process of its own, where it calls run and does not return.
 func runInBubble[T any](t *testing.T, run func(t *testing.T, directory string) T) (result T) {
 	if directory := os.Getenv(directoryVariable); directory != "" {
-		if isRaceDetectorEnabled() {
-			// Go 1.26 runs all timers of a bubble in one context of the race detector, which crashes if two
-			// threads use it at once (go.dev/issue/78156). Races are still detected, by happens-before order.
-			runtime.GOMAXPROCS(1)
-		}
 		go exitIfStalled()
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			encoded, err := json.Marshal(run(t, directory))
 			requireSuccess(t, err)
 			requireSuccess(t, os.WriteFile(filepath.Join(directory, "report.json"), encoded, 0o600))
@@ -87,11 +79,6 @@ func runInBubble[T any](t *testing.T, run func(t *testing.T, directory string) T
 	requireSuccess(t, err)
 	requireSuccess(t, json.Unmarshal(encoded, &result))
 	return result
-}
-
-func isRaceDetectorEnabled() bool {
-	info, hasInfo := debug.ReadBuildInfo()
-	return hasInfo && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // exitIfStalled runs outside the bubble. Virtual time stops while a goroutine waits for a sync.Mutex, so a run

@@ -7,8 +7,9 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 const serverAddress = "server:1"
@@ -29,7 +30,7 @@ func requireValue[T any](value T, err error) T {
 }
 
 func runWithPair(t *testing.T, config HostConfig, test func(*testing.T, testPair)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		p := testPair{Network: NewNetwork(1)}
 		p.client, p.server = p.AddHost(HostConfig{}).StartProcess(), p.AddHost(config).StartProcess()
 		p.listener = requireValue(p.server.Listen(serverAddress))

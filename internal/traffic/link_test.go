@@ -6,8 +6,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 const offeredBytesPerMillisecond = 20 << 10
@@ -36,7 +37,7 @@ func TestDelayThatTheNodeDoesNotCauseLeavesTheWindowOpen(t *testing.T) {
 	for _, bounds := range [][2]time.Duration{{0, 20}, {0, 60}, {0, 190}, {30, 60}, {50, 60}, {40, 41}, {80, 81}} {
 		minDelay, jitter := bounds[0]*time.Millisecond, (bounds[1]-bounds[0])*time.Millisecond
 		var offeredBytes, grantedBytes int64
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			random, faultTime := rand.New(rand.NewPCG(1, 2)), time.Now().Add(time.Second)
 			link := newModelLink(t, func() time.Duration {
 				if time.Now().Before(faultTime) {
@@ -93,7 +94,7 @@ func TestJitterOnOrderedConnectionsRarelyDelaysWrites(t *testing.T) {
 		for _, maxDelay := range []time.Duration{40 * time.Millisecond, 60 * time.Millisecond} {
 			for seed := range uint64(3) {
 				var waitDuration time.Duration
-				synctest.Test(t, func(t *testing.T) {
+				bubble.RunTest(t, func(t *testing.T) {
 					link, random := newJitteryLink(t, seed, maxDelay), rand.New(rand.NewPCG(seed, 2))
 					writeBytes := bytesPerSecond / int(time.Second/burstInterval) / writesPerBurst
 					for endTime := time.Now().Add(duration); time.Now().Before(endTime); {
@@ -114,7 +115,7 @@ func TestJitterOnOrderedConnectionsRarelyDelaysWrites(t *testing.T) {
 }
 
 func TestOversizedWindowFollowsStandingQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		link := newModelLink(t, func() time.Duration { return 120 * time.Millisecond })
 		link.window.size = link.window.policy.MaxSize
 		offeredBytes := offerTraffic(link, time.Second)

@@ -3,12 +3,13 @@ package wake
 import (
 	"maps"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 func TestCoalescerReleasesOncePerInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		c := newCoalescer[string](DefaultInterval, mergeReasons)
 		checkDue := func(expected map[string]reasonSet) {
 			t.Helper()

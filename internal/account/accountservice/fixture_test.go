@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/shardtest"
@@ -77,7 +78,7 @@ func requireEqual[T comparable](tb testing.TB, name string, actual, expected T) 
 }
 
 func runWithFixture(t *testing.T, test func(*fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := &fixture{T: t, metrics: NewMetrics(), verifier: plainTokenVerifier{testOrganization}}
 		issuer := mustSucceed(credential.NewIssuer(newTestDevice().privateKey))
 		factory := NewFactory(Config{

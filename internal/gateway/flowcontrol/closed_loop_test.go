@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
 )
@@ -154,7 +154,7 @@ type overloadResult struct {
 }
 
 func runOverload(t *testing.T, config modelConfig) (result overloadResult) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		n, capacity := startModelNode(t.Context(), config), min(config.linkCapacity, config.processorCapacity)
 		overloadDuration := min(time.Minute, time.Second*maxServedCount/time.Duration(capacity))
 		idleTime := n.measureRevocation()

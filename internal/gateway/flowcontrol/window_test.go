@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
 )
@@ -37,7 +38,7 @@ func fillWindow(kind traffic.Kind) (submit func(request Request) *recordedReques
 }
 
 func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		submit, active := fillWindow(traffic.KindWrite)
 		short, long := submit(Request{Timeout: time.Second}), submit(Request{Timeout: 2 * time.Second})
 		time.Sleep(time.Second)
@@ -50,7 +51,7 @@ func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 }
 
 func TestOldestCallsStartFirstButCannotExcludeOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		submit, active := fillWindow(traffic.KindMessage)
 		recent := submit(Request{})
 		var expectedOrder []*recordedRequest
@@ -69,7 +70,7 @@ func TestOldestCallsStartFirstButCannotExcludeOthers(t *testing.T) {
 }
 
 func TestQueuedMessageDoesNotStartJustBeforeItsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		submit, active := fillWindow(traffic.KindMessage)
 		late := submit(Request{Waited: 59 * time.Second, Timeout: time.Second})
 		active.Release(false)
@@ -82,7 +83,7 @@ func TestQueuedMessageDoesNotStartJustBeforeItsTimeout(t *testing.T) {
 
 // The shard has unlimited capacity, and a disk whose syncs take 10 to 210 ms.
 func TestVariableLatencyDoesNotLimitThroughput(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const requestCount, requestInterval = 6000, 5 * time.Millisecond
 		controller, random := NewController(Config{Layout: modelLayout, MaxBytes: 256 << 20}), rand.New(rand.NewPCG(1, 2))
 		for range requestCount {

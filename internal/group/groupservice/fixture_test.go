@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/internal/servicepb"
@@ -169,7 +170,7 @@ func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
 }
 
 func runWithRepairLimit(t *testing.T, memberCount, maxRepairedMembers int, test func(*fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := &fixture{T: t, authority: grouptest.NewAuthority(), id: group.ID{1}, accounts: &fakeAccounts{
 			revocationCounts: map[string]uint64{}, memberships: map[string]*korvelv1.Membership{}, intents: map[string]bool{},
 			unattendedCounts: map[string]int{},

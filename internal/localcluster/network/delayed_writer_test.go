@@ -3,12 +3,13 @@ package network
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 func TestDelaysOverlapAndKeepTheOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var received bytes.Buffer
 		writer, start, segment := delayedWriter{destination: &received}, time.Now(), []byte("a")
 		for _, delay := range []time.Duration{0, 3 * time.Second, time.Second, 0, 2 * time.Second} {

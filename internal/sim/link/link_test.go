@@ -7,8 +7,9 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 // The tests run on synctest's virtual clock, so their durations are exact, and
@@ -41,7 +42,7 @@ func TestExchangeDuration(t *testing.T) {
 		{50, 1, 1_250_000, roundTrip + 200*time.Millisecond},
 		{50, 3, 1_250_000, roundTrip + 600*time.Millisecond},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			link, start := New(roundTrip, test.mbitPerSecond), time.Now()
 			var clients sync.WaitGroup
 			for range test.connectionCount {

@@ -3,15 +3,15 @@ package runner
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/sim/observe"
 )
 
 func TestOnlyAFollowerThatStopsAdvancingIsStalled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		const lastSequence = 10
 		var group deviceengine.GroupID
 		start := time.Now()

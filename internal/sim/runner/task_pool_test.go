@@ -4,10 +4,12 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 func TestTaskPoolIsBoundedAndReusesGoroutines(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		pool, release := newTaskPool(t.Context(), 1), make(chan struct{})
 		var finishedCount int
 		runTask := func(context.Context) {
