@@ -65,6 +65,9 @@ func discoverAsClient(ctx context.Context, config Config) (*Node, error) {
 // ListDataNodes returns the nodes of the known topology that store data.
 func (n *Node) ListDataNodes() []shard.NodeID {
 	topology := n.topology.Load()
+	if topology == nil {
+		return nil
+	}
 	return slices.DeleteFunc(topology.listNodeIDs(), func(id shard.NodeID) bool { return topology.Nodes[id].GatewayOnly })
 }
 
@@ -91,6 +94,9 @@ func (l *placementLeader) editNode(edit nodeEdit) (any, error) {
 			return fmt.Errorf("draining node %d would leave %d data nodes for %d replicas of each shard; add a node first",
 				edit.ID, remaining, next.ReplicationFactor)
 		}
+		if shardCount == 0 && observed.liveness[edit.ID] != LivenessDead {
+			shardCount = countSegmentDependents(l.copyReports(), observed, edit.ID)
+		}
 		if !edit.Remove || shardCount > 0 {
 			return nil
 		}
@@ -108,6 +114,17 @@ func countDependentShards(topology *Topology, observed observations, node shard.
 	for id, targets := range topology.Targets {
 		membership, isKnown := observed.memberships[id]
 		if !isKnown || slices.Contains(targets, node) || slices.Contains(rafthost.ListNodes(membership.Voters), node) {
+			count++
+		}
+	}
+	return count
+}
+
+// countSegmentDependents counts the shards whose replicas may have to copy segments from a former member.
+func countSegmentDependents(reports map[shard.NodeID]nodeReport, observed observations, node shard.NodeID) (count int) {
+	report, hasReported := reports[node]
+	for id, leader := range observed.leaders {
+		if slices.Contains(reports[leader].IncompleteShards, id) && (!hasReported || slices.Contains(report.SegmentShards, id)) {
 			count++
 		}
 	}

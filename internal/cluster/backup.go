@@ -70,6 +70,8 @@ func (n *Node) exportShard(ctx context.Context, writer *backup.Writer, id shard.
 	// Oldest first, to stay ahead of retention. If a segment expires first, the next attempt no longer lists it.
 	sources := slices.Clone(status.Replicas)
 	rand.Shuffle(len(sources), reflect.Swapper(sources))
+	// A former member keeps the segments that the replicas have yet to copy.
+	sources = append(sources, rafthost.SubtractNodes(n.ListDataNodes(), sources)...)
 	for index := 0; err == nil && index < len(files.Segments); index++ {
 		err = n.exportSegment(ctx, writer, id, files.Segments[index], sources)
 	}

@@ -104,7 +104,7 @@ func (n *Node) openStorage() (err error) {
 	n.host, err = rafthost.OpenHost(rafthost.HostConfig{
 		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
-		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile,
+		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile, ListDataNodes: n.ListDataNodes,
 	})
 	if err != nil {
 		return err

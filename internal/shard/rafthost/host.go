@@ -65,7 +65,9 @@ type HostConfig struct {
 	RuntimeDirectory string
 	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
 	RepairMetadata func(*Host) error
-	Logger         *slog.Logger
+	// ListDataNodes, if set, returns the nodes that may store segments. It must not block.
+	ListDataNodes func() []shard.NodeID
+	Logger        *slog.Logger
 }
 
 // The peer methods of this package. Methods from FirstClusterMethod to
@@ -80,6 +82,7 @@ const (
 	methodReadSegment
 	methodStoreSegment
 	methodScanSegment
+	methodListMissingSegments
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -104,6 +107,8 @@ type Host struct {
 	scrub         scrubState
 	isSlow        atomic.Bool
 	counters      counters
+	// segmentShards lists the shards that had a segment directory at the last check.
+	segmentShards atomic.Pointer[[]shard.ID]
 
 	snapshotSlots         chan struct{}
 	snapshotLimiter       *rate.Limiter
@@ -143,6 +148,9 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", config.DataDirectory, err)
 	}
 	h.storage = storage
+	if err := h.updateSegmentShards(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
 	h.loop.initialize(storage.log.GetEndMark().Position)
 	for id, state := range recovered {
 		if _, err := h.addReplica(id, state); err != nil {
@@ -174,9 +182,10 @@ func (h *Host) Start(initialVoters map[shard.ID][]ReplicaID) error {
 	transport.RegisterHandler(methodCreateReplica, h.handleCreateReplica)
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)
 	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)
-	transport.RegisterHandler(methodReadSegment, h.buildSegmentHandler((*replica).serveReadSegment))
-	transport.RegisterHandler(methodScanSegment, h.buildSegmentHandler((*replica).serveScanSegment))
-	transport.RegisterHandler(methodStoreSegment, h.buildSegmentHandler((*replica).serveStoreSegment))
+	transport.RegisterHandler(methodReadSegment, h.buildSegmentHandler(h.serveReadSegment))
+	transport.RegisterHandler(methodScanSegment, h.buildSegmentHandler(h.serveScanSegment))
+	transport.RegisterHandler(methodStoreSegment, h.buildSegmentHandler(h.serveStoreSegment))
+	transport.RegisterHandler(methodListMissingSegments, h.buildSegmentHandler(h.serveListMissingSegments))
 	return h.runOnLoop(func() error {
 		h.loop.isStarted = true
 		h.tickReplicas()

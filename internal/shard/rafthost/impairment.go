@@ -79,9 +79,12 @@ func (r *replica) transferIfImpaired(l *leadership) bool {
 // isNeededForSegments reports whether another voter may still have to copy segments from leaving.
 func (r *replica) isNeededForSegments(l *leadership, leaving ReplicaID) bool {
 	return r.describeVoter(l, leaving).silentTickCount < segmentSourceTicks &&
-		slices.ContainsFunc(r.membership.Voters, func(voter ReplicaID) bool {
-			return voter != leaving && !r.describeVoter(l, voter).hasSegments
-		})
+		r.hasIncompleteVoter(l, excludeReplica(r.membership.Voters, leaving))
+}
+
+// hasIncompleteVoter reports whether one of voters may lack a segment.
+func (r *replica) hasIncompleteVoter(l *leadership, voters []ReplicaID) bool {
+	return slices.ContainsFunc(voters, func(voter ReplicaID) bool { return !r.describeVoter(l, voter).hasSegments })
 }
 
 // describeVoter is leadership.getFollower that also describes the leader.

@@ -130,27 +130,40 @@ func (r *replica) maintainSegments(ctx context.Context) {
 	}
 }
 
-// updateInventory finds the absent files, and deletes those that will never be listed.
-func (r *replica) updateInventory() error {
-	var listed []shard.Segment
-	var lastNumber uint64
-	stateVersion := r.segments.getStateVersion()
-	if err := r.ViewSnapshot(func(reader shard.Reader) error {
+func (r *replica) readSegmentList() (listed []shard.Segment, lastNumber uint64, err error) {
+	err = r.ViewSnapshot(func(reader shard.Reader) error {
 		lastNumber = shard.GetLastSegmentNumber(reader)
 		shard.ScanSegments(reader, func(segment shard.Segment) bool { listed = append(listed, segment); return true })
 		return nil
-	}); err != nil {
-		return err
-	}
-	disk, directory := r.host.config.DataFS, r.host.config.getSegmentDirectory(r.id)
-	names, err := disk.List(directory)
+	})
+	return listed, lastNumber, err
+}
+
+// listSegmentFiles returns the set of names in the shard's segment directory.
+func (r *replica) listSegmentFiles() (map[string]bool, error) {
+	names, err := r.host.config.DataFS.List(r.host.config.getSegmentDirectory(r.id))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	stored := make(map[string]bool, len(names))
+	for _, name := range names {
+		stored[name] = true
+	}
+	return stored, nil
+}
+
+// updateInventory finds the absent files, and deletes those that will never be listed.
+func (r *replica) updateInventory() error {
+	stateVersion := r.segments.getStateVersion()
+	listed, lastNumber, err := r.readSegmentList()
+	if err != nil {
 		return err
 	}
-	unlisted, absent := make(map[string]bool, len(names)), map[uint64]bool{}
-	for _, name := range names {
-		unlisted[name] = true
+	unlisted, err := r.listSegmentFiles()
+	if err != nil {
+		return err
 	}
+	disk, directory, absent := r.host.config.DataFS, r.host.config.getSegmentDirectory(r.id), map[uint64]bool{}
 	for _, segment := range listed {
 		name := segment.FileName()
 		if !unlisted[name] {
@@ -188,7 +201,7 @@ func (r *replica) copyMissingSegments(ctx context.Context) (lastErr error) {
 		if ctx.Err() != nil || r.host.disk.isLow.Load() || r.host.incomingSnapshotCount.Load() > 0 {
 			return errors.New("copying is suspended")
 		}
-		if err := r.copySegment(ctx, segment, &sources); err != nil {
+		if err := r.copyFromAnyNode(ctx, segment, &sources); err != nil {
 			lastErr = fmt.Errorf("segment %d: %w", segment.Number, err)
 		} else {
 			r.segments.markPresent(segment)
@@ -197,21 +210,17 @@ func (r *replica) copyMissingSegments(ctx context.Context) (lastErr error) {
 	return lastErr
 }
 
-// deleteMovedSegments deletes the files of the shards that have moved to other nodes.
-// A replica that is rebuilt on this node keeps the files of its predecessor.
-func (h *Host) deleteMovedSegments() error {
-	var targets map[shard.ID][]shard.NodeID
-	if err := h.runOnLoop(func() error { targets = h.loop.targets; return nil }); err != nil {
-		return err
+// copyFromAnyNode is copySegment that also searches the nodes outside sources, and adds the one that supplies segment.
+func (r *replica) copyFromAnyNode(ctx context.Context, segment shard.Segment, sources *[]shard.NodeID) error {
+	attempted := *sources
+	err := r.copySegment(ctx, segment, sources)
+	if err == nil {
+		return nil
 	}
-	names, err := h.config.DataFS.List(h.config.getPath(segmentDirectoryName))
-	for id, nodes := range targets {
-		if h.getReplicas()[id] != nil || slices.Contains(nodes, h.nodeID) || !slices.Contains(names, id.String()) {
-			continue
-		}
-		err = errors.Join(err, h.config.DataFS.RemoveAll(h.config.getSegmentDirectory(id)))
-		if created := h.getReplicas()[id]; created != nil {
-			created.segments.invalidateList()
+	for holder := range r.findSegmentHolders(ctx, segment, attempted) {
+		if r.copySegment(ctx, segment, &[]shard.NodeID{holder}) == nil {
+			*sources = append(*sources, holder)
+			return nil
 		}
 	}
 	return err

@@ -36,16 +36,25 @@ func (s *segmentScan) visitRow(key, value []byte) bool {
 // ScanSegment reads from another replica while the local file is absent or damaged, so such a replica can lead.
 func (r *replica) ScanSegment(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) error {
 	scan := segmentScan{segmentRequest{Shard: r.id, Segment: segment, Start: slices.Clone(start), End: end}, visit}
-	if r.scanSegmentFile(segment, start, end, scan.visitRow) == nil {
+	if r.host.scanSegmentFile(r.id, segment, start, end, scan.visitRow) == nil {
 		return nil
 	}
-	sources := r.listSegmentSources()
-	if index := slices.Index(sources, shard.NodeID(r.segments.lastSource.Load())); index > 0 {
-		sources[0], sources[index] = sources[index], sources[0]
-	}
-	for _, source := range sources {
-		if r.scanRemoteSegment(source, &scan) == nil {
+	finishScan := func(source shard.NodeID) bool {
+		isFinished := r.scanRemoteSegment(source, &scan) == nil
+		if isFinished {
 			r.segments.lastSource.Store(uint64(source))
+		}
+		return isFinished
+	}
+	sources := r.listSegmentSources()
+	if last := []shard.NodeID{shard.NodeID(r.segments.lastSource.Load())}; last[0] != 0 {
+		sources = slices.Concat(last, SubtractNodes(sources, last))
+	}
+	if slices.ContainsFunc(sources, finishScan) {
+		return nil
+	}
+	for holder := range r.findSegmentHolders(r.host.ctx, segment, sources) {
+		if finishScan(holder) {
 			return nil
 		}
 	}
@@ -57,17 +66,17 @@ func (r *replica) listSegmentSources() []shard.NodeID {
 }
 
 // scanSegmentFile opens the file for each call, so memory and descriptors do not grow with history.
-func (r *replica) scanSegmentFile(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) error {
-	config := &r.host.config
-	table, err := openTable(config.DataFS, config.getSegmentPath(r.id, segment), sstable.ReaderOptions{})
+func (h *Host) scanSegmentFile(id shard.ID, segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) error {
+	config := &h.config
+	table, err := openTable(config.DataFS, config.getSegmentPath(id, segment), sstable.ReaderOptions{})
 	if err == nil {
 		err = errors.Join(scanTable(table, start, end, visit), table.Close())
 	}
-	if isDamage(err) {
+	if r := h.getReplicas()[id]; r != nil && isDamage(err) {
 		r.segments.reportDamage(segment)
 	}
 	if err != nil {
-		r.logger.Debug("reading a segment failed", "segment", segment.Number, "error", err.Error())
+		config.Logger.Debug("reading a segment failed", "shard", id.String(), "segment", segment.Number, "error", err.Error())
 	}
 	return err
 }
@@ -100,8 +109,8 @@ func (r *replica) scanRemoteSegment(source shard.NodeID, scan *segmentScan) erro
 	}
 }
 
-func (r *replica) serveScanSegment(_ shard.NodeID, request segmentRequest) (page []byte, err error) {
-	err = r.scanSegmentFile(request.Segment, request.Start, request.End, func(key, value []byte) bool {
+func (h *Host) serveScanSegment(_ shard.NodeID, request segmentRequest) (page []byte, err error) {
+	err = h.scanSegmentFile(request.Shard, request.Segment, request.Start, request.End, func(key, value []byte) bool {
 		page = protowire.AppendBytes(protowire.AppendBytes(page, key), value)
 		return len(page) < segmentPageBytes
 	})

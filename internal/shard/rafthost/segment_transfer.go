@@ -20,7 +20,8 @@ const stragglerTicks = 50
 
 // segmentRequest is the payload of methodReadSegment, whose reply is a chunk from Offset,
 // of methodStoreSegment, which makes the receiver copy the segment from the sender,
-// and of methodScanSegment, whose reply is the first page of the rows in [Start, End).
+// of methodScanSegment, whose reply is the first page of the rows in [Start, End),
+// and of methodListMissingSegments, whose reply lists the names of the files that the shard's replica lacks.
 type segmentRequest struct {
 	Shard   shard.ID      `json:"shard"`
 	Segment shard.Segment `json:"segment"`
@@ -75,41 +76,39 @@ func (r *replica) getAppliedMembership() Membership {
 }
 
 // buildSegmentHandler returns a peer handler that runs serve in its own goroutine.
-func (h *Host) buildSegmentHandler(serve func(*replica, shard.NodeID, segmentRequest) ([]byte, error)) peer.Handler {
+func (h *Host) buildSegmentHandler(serve func(shard.NodeID, segmentRequest) ([]byte, error)) peer.Handler {
 	return func(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
 		var request segmentRequest
 		if err := json.Unmarshal(message.Payload, &request); err != nil {
 			reply(nil, err)
 			return
 		}
-		h.events.push(func() {
-			if r, err := h.findReplica(request.Shard); err != nil {
-				reply(nil, err)
-			} else {
-				h.goroutines.Go(func() { reply(serve(r, from, request)) })
-			}
-		})
+		// The event loop starts the goroutine, so none starts after Close has waited for them.
+		h.events.push(func() { h.goroutines.Go(func() { reply(serve(from, request)) }) })
 	}
 }
 
-func (r *replica) serveStoreSegment(from shard.NodeID, request segmentRequest) ([]byte, error) {
-	if r.host.disk.isFull.Load() {
+func (h *Host) serveStoreSegment(from shard.NodeID, request segmentRequest) ([]byte, error) {
+	r := h.getReplicas()[request.Shard]
+	if r == nil {
+		return nil, fmt.Errorf("node %d has no replica of shard %s", h.nodeID, request.Shard)
+	}
+	if h.disk.isFull.Load() {
 		return nil, errDiskFull
 	}
-	return nil, r.copySegment(r.host.ctx, request.Segment, &[]shard.NodeID{from})
+	return nil, r.copySegment(h.ctx, request.Segment, &[]shard.NodeID{from})
 }
 
-func (r *replica) serveReadSegment(_ shard.NodeID, request segmentRequest) ([]byte, error) {
-	h := r.host
-	size := int(min(max(request.Segment.Size-request.Offset, 0), snapshotChunkBytes))
-	if err := waitForBandwidth(h.ctx, h.segmentLimiter, size); err != nil {
-		return nil, err
-	}
-	file, err := h.config.DataFS.Open(h.config.getSegmentPath(r.id, request.Segment))
+func (h *Host) serveReadSegment(_ shard.NodeID, request segmentRequest) ([]byte, error) {
+	file, err := h.config.DataFS.Open(h.config.getSegmentPath(request.Shard, request.Segment))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	size := int(min(max(request.Segment.Size-request.Offset, 0), snapshotChunkBytes))
+	if err := waitForBandwidth(h.ctx, h.segmentLimiter, size); err != nil {
+		return nil, err
+	}
 	chunk := make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(file, request.Offset, int64(size)), chunk)
 	return chunk, err
