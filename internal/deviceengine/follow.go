@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -212,6 +213,9 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 			t.reportGap(lastMissing)
 			if isRefused || len(records) == 0 && fetched.Epoch > t.Epoch {
 				t.loseSecrets(0)
+			} else if t.RepairTime == 0 {
+				// Siblings may have used message keys in the gap, so a commit must start new ratchets (P7).
+				t.RepairTime = t.computeDueTime(backoff.DrawJitter(t.scaleByMembers(resyncDelayPerMember)))
 			}
 			return nil
 		})
