@@ -80,7 +80,8 @@ func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (P
 	return d.engine.AddMembers(ctx, id, users...)
 }
 
-// RemoveMembers removes users in one commit.
+// RemoveMembers removes users in one commit. If one of them is neither a member nor evicted, it returns
+// ErrNotMember and removes nobody.
 func (d *Device) RemoveMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
 	return d.engine.RemoveMembers(ctx, id, users...)
 }
@@ -100,8 +101,8 @@ func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
 
 // Commit applies change in one commit, which it builds again after each lost epoch race.
 //
-// Removing a user whose stale leaf the service evicted ends their right to rejoin, which a separate
-// commit announces. If that is all that change does, the Position is zero.
+// Removing a user whose stale leaf the service evicted ends their right to rejoin. If that is all that change
+// does, the Position is zero. Each further KiB of such users' IDs takes another commit.
 func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
 	return d.engine.Commit(ctx, id, change)
 }

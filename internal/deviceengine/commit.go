@@ -52,6 +52,8 @@ type commitPlan struct {
 	leafUpdates *leafUpdates
 	// edit is nil unless the plan is that of commitEdit.
 	edit *pendingEdit
+	// cancellation is nil unless the plan is that of commitCancellations.
+	cancellation *cancellation
 	// onlyEndsEpoch marks a plan that any member's commit makes obsolete. A message waits for it, unless isMaintenance
 	// is set.
 	onlyEndsEpoch, isMaintenance bool
@@ -307,14 +309,21 @@ func (t *transaction) buildCommitOptions(
 	if options.Proposals, removed, err = t.proposeReplacements(plan.replace); err != nil {
 		return options, err
 	}
+	var evictedUsers []string
 	for _, user := range plan.remove {
-		index, _, err := t.mls.Tree().FindLeaf([]byte(user))
-		if err != nil {
+		switch index, _, err := t.mls.Tree().FindLeaf([]byte(user)); {
+		case err != nil:
 			return options, err
-		} else if index == mls.NoLeaf {
+		case index != mls.NoLeaf:
+			removed, options.Proposals = append(removed, index), append(options.Proposals, mls.NewRemoveProposal(index))
+		case plan.cancellation == nil || plan.addsUser(user):
 			return options, &missingLeafError{user, t.group.id}
+		default:
+			evictedUsers = append(evictedUsers, user)
 		}
-		removed, options.Proposals = append(removed, index), append(options.Proposals, mls.NewRemoveProposal(index))
+	}
+	if plan.cancellation != nil {
+		options.AuthenticatedData = plan.cancellation.encodeUsers(evictedUsers, len(plan.remove))
 	}
 	for _, keyPackage := range plan.add {
 		user := ReadIdentity(keyPackage.Leaf.Credential)

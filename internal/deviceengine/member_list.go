@@ -20,17 +20,7 @@ func (d *Device) ListReaders(id GroupID) ([]string, error) {
 	if err != nil || len(members) == 0 {
 		return members, err
 	}
-	verifier, evictedUsers := &evictionVerifier{}, map[string]uint64{}
-	err = d.readGroup(id, func(t *transaction) error {
-		verifier.group, verifier.epoch = t.group, t.Epoch
-		return t.updateEvictions(func(evictions escrow.Evictions) {
-			for user, eviction := range evictions {
-				if eviction.IsReported {
-					evictedUsers[user] = eviction.FirstEpoch
-				}
-			}
-		})
-	})
+	verifier, evictedUsers, err := d.readReportedEvictions(id)
 	if err != nil {
 		return nil, err
 	}
@@ -46,4 +36,21 @@ func (d *Device) ListReaders(id GroupID) ([]string, error) {
 		delete(evictedUsers, member)
 	}
 	return append(members, slices.Sorted(maps.Keys(evictedUsers))...), nil
+}
+
+// readReportedEvictions returns a verifier for the current epoch, and the first epoch of each eviction that the device
+// has reported as MemberEvicted.
+func (d *Device) readReportedEvictions(id GroupID) (*evictionVerifier, map[string]uint64, error) {
+	verifier, firstEpochs := &evictionVerifier{}, map[string]uint64{}
+	err := d.readGroup(id, func(t *transaction) error {
+		verifier.group, verifier.epoch = t.group, t.Epoch
+		return t.updateEvictions(func(evictions escrow.Evictions) {
+			for user, eviction := range evictions {
+				if eviction.IsReported {
+					firstEpochs[user] = eviction.FirstEpoch
+				}
+			}
+		})
+	})
+	return verifier, firstEpochs, err
 }

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/username"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -42,12 +42,12 @@ func (e *missingLeafError) Unwrap() error { return ErrNotMember }
 // Commit applies change in one commit, which it builds again after each lost epoch race. In a busy group
 // another member's commit may carry it, and the Position is then that commit's.
 //
-// Removing a user whose stale leaf the service evicted ends their right to rejoin, which a separate
-// commit announces. If that is all that change does, the Position is zero.
+// Removing a user whose stale leaf the service evicted ends their right to rejoin. If that is all that change
+// does, the Position is zero. Each further KiB of such users' IDs takes another commit.
 func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
 	ctx = transport.WithStartTime(ctx, time.Now())
-	if slices.Contains(change.Remove, d.User()) {
-		return Position{}, fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
+	if err := d.checkRemovedUsers(change.Remove); err != nil {
+		return Position{}, err
 	}
 	g := d.acquireGroup(id)
 	defer g.release()
@@ -70,50 +70,32 @@ func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Positio
 			return Position{}, err
 		}
 	}
-	var cancelledUsers []string
-	for {
-		position, err := g.commitEdit(ctx, plan)
-		if err == nil {
-			return position, g.commitCancellations(ctx, cancelledUsers)
-		}
-		if errors.Is(err, mls.ErrInvalidKeyPackage) {
-			return Position{}, fmt.Errorf("%w: %w", ErrKeyPackageRejected, err)
-		}
-		missing, isMissing := errors.AsType[*missingLeafError](err)
-		if !isMissing || missing.user == d.User() {
-			return position, err
-		}
-		request := &korvelv1.CancelRejoinRequest{User: missing.user}
-		switch _, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CancelRejoin{CancelRejoin: request}}); {
-		case hasCode(err, korvelv1.Error_NOT_FOUND):
-			err = d.correctSpelling(missing, plan.remove)
-		case hasCode(err, korvelv1.Error_WRONG_EPOCH):
-			err = g.sync(ctx)
-		case err == nil:
-			cancelledUsers = append(cancelledUsers, missing.user)
-			plan.remove = slices.DeleteFunc(plan.remove, func(user string) bool { return user == missing.user })
-		}
-		if err != nil {
-			return Position{}, err
-		} else if len(plan.add)+len(plan.remove) == 0 {
-			return Position{}, g.commitCancellations(ctx, cancelledUsers)
-		}
+	position, err := g.commitChange(ctx, plan)
+	if errors.Is(err, mls.ErrInvalidKeyPackage) {
+		return Position{}, fmt.Errorf("%w: %w", ErrKeyPackageRejected, err)
 	}
+	return position, err
 }
 
-// correctSpelling replaces missing.user in users by the one member whose ID differs from it only in case
-// or Unicode form. It returns missing if there is none.
-func (d *Device) correctSpelling(missing *missingLeafError, users []string) error {
-	members, err := d.ListMembers(missing.group)
-	if err != nil {
-		return err
+func (d *Device) checkRemovedUsers(users []string) error {
+	if slices.Contains(users, d.User()) {
+		return fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
 	}
-	members = slices.DeleteFunc(members, func(member string) bool { return !username.AreEqual(member, missing.user) })
-	if len(members) != 1 || slices.Contains(users, members[0]) {
-		return missing
-	}
-	users[slices.Index(users, missing.user)] = members[0]
 	return nil
+}
+
+// commitChange is commitEdit, but plan.remove may have evicted users and any spelling of an ID.
+func (g *group) commitChange(ctx context.Context, plan commitPlan) (Position, error) {
+	position, err := g.commitEdit(ctx, plan)
+	missing, isMissing := errors.AsType[*missingLeafError](err)
+	if !isMissing || missing.user == g.device.User() || plan.addsUser(missing.user) {
+		return position, err
+	}
+	plan.remove, err = g.resolveRemovedUsers(ctx, plan.remove)
+	if err := cmp.Or(err, g.device.checkRemovedUsers(plan.remove)); err != nil {
+		return Position{}, err
+	}
+	return g.commitCancellations(ctx, plan)
 }
 
 // AddMembers claims a KeyPackage of each user and adds them all in one commit.
@@ -188,7 +170,14 @@ func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
 // LeaveGroup makes the service propose the user's removal. EventRemoved follows when another member
 // has committed it, or at once if there is no other member.
 func (d *Device) LeaveGroup(ctx context.Context, id GroupID) error {
-	_, err := d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Leave{Leave: &korvelv1.LeaveRequest{}}})
+	// The head names the current membership, which the local cursor may precede. The fetch returns no record.
+	fetch := &korvelv1.FetchRequest{AfterSequence: math.MaxInt64}
+	response, err := d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Fetch{Fetch: fetch}})
+	if err != nil {
+		return err
+	}
+	leave := &korvelv1.LeaveRequest{AfterSequence: response.GetFetch().GetHeadSequence()}
+	_, err = d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Leave{Leave: leave}})
 	return err
 }
 

@@ -24,14 +24,17 @@ type pendingEdit struct {
 
 // isEdit reports that another member's commit can have the effect of p, a plan of Device.Commit.
 func (p commitPlan) isEdit() bool {
-	return !p.needsPath && len(p.add)+len(p.remove) <= pendingchange.MaxEditUsers &&
-		!slices.ContainsFunc(p.add, func(keyPackage *mls.KeyPackage) bool {
-			return slices.Contains(p.remove, pendingchange.ReadUser(keyPackage.Leaf))
-		})
+	return !p.needsPath && len(p.add)+len(p.remove) <= pendingchange.MaxEditUsers && !slices.ContainsFunc(p.remove, p.addsUser)
+}
+
+func (p commitPlan) addsUser(user string) bool {
+	return slices.ContainsFunc(p.add, func(keyPackage *mls.KeyPackage) bool { return pendingchange.ReadUser(keyPackage.Leaf) == user })
 }
 
 // canCarryEdits is false for a repair, and for a commit that needs its authenticated data.
-func (p commitPlan) canCarryEdits() bool { return len(p.replace) == 0 && p.authenticatedData == nil }
+func (p commitPlan) canCarryEdits() bool {
+	return len(p.replace) == 0 && p.authenticatedData == nil && p.cancellation == nil
+}
 
 // commitEdit is commit for Adds and Removes. Concurrent calls do not wait for each other, so that they share a commit.
 func (g *group) commitEdit(ctx context.Context, plan commitPlan) (Position, error) {

@@ -88,7 +88,7 @@ func (t *transaction) answerFromHistory(id ID, epoch uint64, attemptHash []byte)
 }
 
 func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *grouppb.Commit) {
-	group.Epoch, commit.Next.Sequence = epoch, group.head
+	group.Epoch, commit.Next.Sequence, t.hasStartedEpoch = epoch, group.head, true
 	if commit.EndsMessageWindow {
 		group.FirstMessageEpoch = epoch
 	}
@@ -133,6 +133,9 @@ func (t *transaction) changeCommitter(
 		t.result.AddedUsers = append(t.result.AddedUsers, change.User)
 		group.addSender([]byte(change.User))
 		evictionSequence = openSpan(member, group)
+		if member.State == korvelv1.Membership_REMOVED && t.rulesVersion > 0 {
+			member.ReadmissionSequence = group.head
+		}
 	case wasMember && !isMember:
 		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 
-	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -122,18 +121,4 @@ func countReferences(encodedCommit []byte) (count int) {
 		}
 	}
 	return count
-}
-
-// CheckCancellation refuses a commit that tells the members to stop their deposits for a user who is not
-// removed. Only a commit reverses a removal, so the result holds until the view's epoch ends.
-func (v *View) CheckCancellation(id ID, h *Handshake) error {
-	for _, user := range escrow.ParseCancellation(h.message.Public.AuthenticatedData) {
-		if v.GetMember(id, user).GetState() != korvelv1.Membership_REMOVED {
-			refusal := korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS,
-				"authenticated_data cancels the rejoin of user %q, who is not removed", user)
-			refusal.User = user
-			return refusal
-		}
-	}
-	return nil
 }

@@ -104,6 +104,8 @@ type transaction struct {
 	loggedChanges []*servicepb.ChangeLogEntry
 	// rulesVersion is that of the command.
 	rulesVersion uint32
+	// hasStartedEpoch is set once the command, a commit, has changed the group's epoch.
+	hasStartedEpoch bool
 }
 
 // Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that

@@ -521,8 +521,10 @@ type Member struct {
 	DeviceCommits []*DeviceCommits `protobuf:"bytes,60,rep,name=device_commits,json=deviceCommits,proto3" json:"device_commits,omitempty"`
 	// The epoch that the user's latest commit with a path started, or the latest commit that covered an Update of the user.
 	LastCommitEpoch uint64 `protobuf:"varint,61,opt,name=last_commit_epoch,json=lastCommitEpoch,proto3" json:"last_commit_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest commit that added the user after a removal.
+	ReadmissionSequence uint64 `protobuf:"varint,62,opt,name=readmission_sequence,json=readmissionSequence,proto3" json:"readmission_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -628,6 +630,13 @@ func (x *Member) GetDeviceCommits() []*DeviceCommits {
 func (x *Member) GetLastCommitEpoch() uint64 {
 	if x != nil {
 		return x.LastCommitEpoch
+	}
+	return 0
+}
+
+func (x *Member) GetReadmissionSequence() uint64 {
+	if x != nil {
+		return x.ReadmissionSequence
 	}
 	return 0
 }
@@ -2700,7 +2709,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
-	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\"\xef\x03\n" +
+	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\"\xa2\x04\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -2712,7 +2721,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0frecipient_count\x18F \x01(\rR\x0erecipientCount\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12B\n" +
 	"\x0edevice_commits\x18< \x03(\v2\x1b.korvel.group.DeviceCommitsR\rdeviceCommits\x12*\n" +
-	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\"\xb6\x02\n" +
+	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\x121\n" +
+	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\"\xb6\x02\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +

@@ -157,6 +157,7 @@ func (m *Member) CloneVT() *Member {
 	r.RecipientCount = m.RecipientCount
 	r.IsReinstated = m.IsReinstated
 	r.LastCommitEpoch = m.LastCommitEpoch
+	r.ReadmissionSequence = m.ReadmissionSequence
 	if rhs := m.Joins; rhs != nil {
 		tmpContainer := make([]*Join, len(rhs))
 		for k, v := range rhs {
@@ -1453,6 +1454,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ReadmissionSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadmissionSequence))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LastCommitEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommitEpoch))
@@ -3746,6 +3754,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.LastCommitEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastCommitEpoch))
 	}
+	if m.ReadmissionSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadmissionSequence))
+	}
 	if m.RecipientCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecipientCount))
 	}
@@ -5933,6 +5944,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastCommitEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadmissionSequence", wireType)
+			}
+			m.ReadmissionSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadmissionSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

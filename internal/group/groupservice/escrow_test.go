@@ -139,14 +139,21 @@ func TestRemovingARecipientEndsAnEpochWhoseDepositIsInFlight(t *testing.T) {
 func TestCommitCannotCancelAnEvictionThatTheServiceKeeps(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		sender, owner := f.evictSecondMember(generateDeviceKey())
-		buildCancellation := func() *korvelv1.CommitRequest {
-			options := mls.CommitOptions{AuthenticatedData: escrow.EncodeCancellation([]string{owner.User})}
-			result := grouptest.Must(sender.Group.Commit(options))
-			return &korvelv1.CommitRequest{Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal()}
+		buildCancellation := func(user string, proposals ...*mls.Proposal) *korvelv1.CommitRequest {
+			return sender.BuildCarryingCommit(escrow.EncodeCancellation([]string{owner.User, user}), proposals...)
 		}
-		f.requireError(sender, buildCancellation(), korvelv1.Error_ALREADY_EXISTS)
-		f.requireSuccess(sender, &korvelv1.CancelRejoinRequest{User: owner.User})
-		f.requireSuccess(sender, buildCancellation())
+		owner.IssueCredential(1)
+		f.requireError(sender, buildCancellation(sender.User), korvelv1.Error_ALREADY_EXISTS)
+		f.requireError(sender, buildCancellation("unknown"), korvelv1.Error_ALREADY_EXISTS)
+		f.requireError(sender, buildCancellation(owner.User, owner.BuildAdd()), korvelv1.Error_ALREADY_EXISTS)
+		f.requireMembership(owner, korvelv1.Membership_EVICTED, 0)
+		earlierMessage := sender.BuildMessage("text")
+		f.requireSuccess(sender, buildCancellation(owner.User))
+		f.requireMembership(owner, korvelv1.Membership_REMOVED, 0)
+		f.requireError(owner, owner.BuildExternalCommit(f.getGroupInfo(sender)), korvelv1.Error_NOT_MEMBER)
+		f.requireError(sender, earlierMessage, korvelv1.Error_WRONG_EPOCH)
+		f.requireSendResult(sender, 0)
+		f.requireSuccess(sender, buildCancellation(owner.User))
 	})
 }
 

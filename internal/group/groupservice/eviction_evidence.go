@@ -36,6 +36,9 @@ func (c *call) getEvictions(request *korvelv1.GetEvictionsRequest) (response *ko
 	err = c.runRead(func() error {
 		return c.readAsDepositor(request.Epoch, func(view *group.View) error {
 			response = view.GetEvictions(c.id, request.Epoch)
+			if request.IncludeRejoiningUsers {
+				response.RejoiningUsers = view.ListRejoiningUsers(c.id)
+			}
 			return nil
 		})
 	})

@@ -59,12 +59,12 @@ func (c *call) chargeLeaves(invitees, replaced []string) (*servicepb.Inviter, er
 
 // leaveGroup returns once the user's account has freed the group's slot. The removal of the leaf needs a
 // commit, which the other members may never make.
-func (c *call) leaveGroup() error {
-	if err := c.requestLeave(); err != nil {
+func (c *call) leaveGroup(request *korvelv1.LeaveRequest) error {
+	if err := c.requestLeave(request); err != nil {
 		return err
 	}
 	member, _, err := c.readRemoval(c.caller.User)
-	if err != nil {
+	if err != nil || isLeaveOutdated(request, member) {
 		return err
 	}
 	report := group.BuildLeaveReport(c.id, c.caller.User, member)

@@ -15,7 +15,12 @@ import (
 
 const maxConcurrentEvictions = 64
 
-func (c *call) requestLeave() error {
+// isLeaveOutdated reports whether request names an earlier membership than that of member, which may be nil.
+func isLeaveOutdated(request *korvelv1.LeaveRequest, member *grouppb.Member) bool {
+	return request.AfterSequence != 0 && request.AfterSequence < member.GetReadmissionSequence()
+}
+
+func (c *call) requestLeave(request *korvelv1.LeaveRequest) error {
 	if err := c.replica.ReadBarrier(c.ctx); err != nil { // A repeated request writes nothing.
 		return err
 	}
@@ -23,7 +28,7 @@ func (c *call) requestLeave() error {
 	defer unlock()
 	member, removal, err := c.readRemoval(c.caller.User)
 	switch {
-	case err != nil || member.GetState() == korvelv1.Membership_REMOVED:
+	case err != nil || member.GetState() == korvelv1.Membership_REMOVED || isLeaveOutdated(request, member):
 		return err
 	case member == nil:
 		return group.NewNotMemberError(c.id, c.caller.User)

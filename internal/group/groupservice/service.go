@@ -263,7 +263,7 @@ func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, e
 	case *korvelv1.Request_DepositEscrow:
 		return &korvelv1.Response{}, c.depositEscrow(body.DepositEscrow)
 	case *korvelv1.Request_Leave:
-		return &korvelv1.Response{}, c.leaveGroup()
+		return &korvelv1.Response{}, c.leaveGroup(body.Leave)
 	case *korvelv1.Request_CancelRejoin:
 		return &korvelv1.Response{}, c.cancelRejoin(body.CancelRejoin)
 	case *korvelv1.Request_ReportVerifiedEpochs:

@@ -23,10 +23,11 @@ const (
 
 // GetEvictionsRequest asks how a member can verify the recipients of a deposit of epoch.
 type GetEvictionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Epoch                 uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	IncludeRejoiningUsers bool                   `protobuf:"varint,2,opt,name=include_rejoining_users,json=includeRejoiningUsers,proto3" json:"include_rejoining_users,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetEvictionsRequest) Reset() {
@@ -66,14 +67,23 @@ func (x *GetEvictionsRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *GetEvictionsRequest) GetIncludeRejoiningUsers() bool {
+	if x != nil {
+		return x.IncludeRejoiningUsers
+	}
+	return false
+}
+
 type GetEvictionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By evicted user: the epoch that the commit which removed the leaf started, or zero if that commit has expired.
 	FirstEpochs map[string]uint64 `protobuf:"bytes,1,rep,name=first_epochs,json=firstEpochs,proto3" json:"first_epochs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest DepositEscrowRequest.attestation, if any.
-	Attestation   []byte `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attestation []byte `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// With include_rejoining_users: every user who may rejoin now, including those who get no deposit.
+	RejoiningUsers []string `protobuf:"bytes,3,rep,name=rejoining_users,json=rejoiningUsers,proto3" json:"rejoining_users,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetEvictionsResponse) Reset() {
@@ -116,6 +126,13 @@ func (x *GetEvictionsResponse) GetFirstEpochs() map[string]uint64 {
 func (x *GetEvictionsResponse) GetAttestation() []byte {
 	if x != nil {
 		return x.Attestation
+	}
+	return nil
+}
+
+func (x *GetEvictionsResponse) GetRejoiningUsers() []string {
+	if x != nil {
+		return x.RejoiningUsers
 	}
 	return nil
 }
@@ -248,12 +265,14 @@ var File_proto_korvel_v1_eviction_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_eviction_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/eviction.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"+\n" +
+	"\x1eproto/korvel/v1/eviction.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"c\n" +
 	"\x13GetEvictionsRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xcd\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
+	"\x17include_rejoining_users\x18\x02 \x01(\bR\x15includeRejoiningUsers\"\xf6\x01\n" +
 	"\x14GetEvictionsResponse\x12S\n" +
 	"\ffirst_epochs\x18\x01 \x03(\v20.korvel.v1.GetEvictionsResponse.FirstEpochsEntryR\vfirstEpochs\x12 \n" +
-	"\vattestation\x18\x02 \x01(\fR\vattestation\x1a>\n" +
+	"\vattestation\x18\x02 \x01(\fR\vattestation\x12'\n" +
+	"\x0frejoining_users\x18\x03 \x03(\tR\x0erejoiningUsers\x1a>\n" +
 	"\x10FirstEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9f\x01\n" +
