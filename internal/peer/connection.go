@@ -27,6 +27,8 @@ const (
 	pingTicks       = 1
 	timeoutTicks    = 12
 	idleTicks       = 240
+	// maxRetiredTicks is how long pending calls keep a tunnel open that its path no longer uses.
+	maxRetiredTicks = 20
 	// keepaliveInterval bounds the silence of a writer that waits for the node's link. A ping and its pong may both wait.
 	keepaliveInterval = 2 * monitorInterval
 	// maxDriftPerPong exceeds the amount by which two clocks diverge between pongs.
@@ -36,6 +38,7 @@ const (
 var (
 	errUnresponsive = fmt.Errorf("no data received for %v", timeoutTicks*monitorInterval)
 	errIdle         = errors.New("idle connection closed")
+	errRouteChanged = errors.New("the route to the node has changed")
 )
 
 // connection is one TLS connection with its send queue and pending calls.
@@ -44,6 +47,10 @@ type connection struct {
 	node      NodeID
 	path      *path
 	lane      Lane
+	// relay is the node through which an outbound connection is dialled, or 0.
+	relay NodeID
+	// isRetired means that the path has selected another route.
+	isRetired atomic.Bool
 	// unregister removes an established outbound connection from the transport.
 	// It is nil for an inbound connection.
 	unregister    func()
@@ -66,6 +73,7 @@ type connection struct {
 	hasSent           bool // a message, since data was last received
 	silentTickCount   int
 	idleTickCount     int
+	retiredTickCount  int
 	heardTickCount    int // counts down from the latest data received
 	// clockOffset is the peer's clock minus the local one. It is valid once isEstablished is set.
 	clockOffset time.Duration
@@ -348,6 +356,19 @@ func (c *connection) checkOutboundLocked(hasReceived bool) error {
 		}
 	case c.idleTickCount >= idleTicks:
 		return errIdle
+	}
+	return c.checkRouteLocked()
+}
+
+// checkRouteLocked fails a retired connection, so that the next message dials the current route. A direct connection
+// that still works remains, and a tunnel first waits for a moment without pending calls.
+func (c *connection) checkRouteLocked() error {
+	if !c.isRetired.Load() {
+		return nil
+	}
+	c.retiredTickCount++
+	if c.heardTickCount <= 0 || c.relay != 0 && (len(c.calls) == 0 || c.retiredTickCount >= maxRetiredTicks) {
+		return errRouteChanged
 	}
 	return nil
 }

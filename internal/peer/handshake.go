@@ -31,9 +31,16 @@ const (
 type hello struct {
 	NodeID    NodeID
 	ClusterID uint64
-	Address   [272]byte     // padded with zeros; fits any host name and port
-	Lane      Lane          // chosen by the side that dials
+	Address   [272]byte // padded with zeros; fits any host name and port
+	Purpose   connectionPurpose
 	Time      time.Duration // traffic.ReadClock
+}
+
+// connectionPurpose is chosen by the side that dials.
+type connectionPurpose struct {
+	Lane Lane
+	// TunnelTarget, unless it is 0, makes the connection a tunnel to that node.
+	TunnelTarget NodeID
 }
 
 var errIncompatiblePeer = errors.New("incompatible peer")
@@ -44,20 +51,46 @@ type addressChoice struct {
 	failureCount int
 }
 
-func (t *Transport) dialPeer(to destination) (*secureSocket, error) {
-	value, _ := t.addressChoices.LoadOrStore(to.node, addressChoice{})
-	choice := value.(addressChoice)
-	addresses := t.config.ListAddresses(to.node, choice.announced)
-	if len(addresses) == 0 {
-		return nil, fmt.Errorf("node %d has no known address", to.node)
+// dialPeer connects to node directly if relay is 0, and otherwise through a tunnel at relay.
+func (t *Transport) dialPeer(node, relay NodeID, purpose connectionPurpose) (socket *secureSocket, err error) {
+	if relay != 0 {
+		// The address only supplies the TLS server name, so a failure is no reason to select another.
+		address, _, err := t.selectAddress(node)
+		if err != nil {
+			return nil, err
+		}
+		return t.dialAddress(node, relay, purpose, address)
 	}
-	socket, err := t.dialAddress(to, addresses[choice.failureCount%len(addresses)])
-	if err != nil && choice.announced != "" {
-		t.addressChoices.CompareAndSwap(to.node, choice, addressChoice{})
-	} else if err != nil {
-		t.addressChoices.CompareAndSwap(to.node, choice, addressChoice{failureCount: choice.failureCount + 1})
-	}
+	err = t.tryNextAddress(node, func(address string) (err error) {
+		socket, err = t.dialAddress(node, 0, purpose, address)
+		return err
+	})
 	return socket, err
+}
+
+func (t *Transport) selectAddress(node NodeID) (string, addressChoice, error) {
+	value, _ := t.addressChoices.LoadOrStore(node, addressChoice{})
+	choice := value.(addressChoice)
+	addresses := t.config.ListAddresses(node, choice.announced)
+	if len(addresses) == 0 {
+		return "", choice, fmt.Errorf("node %d has no known address", node)
+	}
+	return addresses[choice.failureCount%len(addresses)], choice, nil
+}
+
+// tryNextAddress calls dial with an address of node. After a failure, the next call uses another.
+func (t *Transport) tryNextAddress(node NodeID, dial func(address string) error) error {
+	address, choice, err := t.selectAddress(node)
+	if err != nil {
+		return err
+	}
+	err = dial(address)
+	if err != nil && choice.announced != "" {
+		t.addressChoices.CompareAndSwap(node, choice, addressChoice{})
+	} else if err != nil {
+		t.addressChoices.CompareAndSwap(node, choice, addressChoice{failureCount: choice.failureCount + 1})
+	}
+	return err
 }
 
 // logRefusal warns of a failed handshake that needs an operator.
@@ -71,15 +104,29 @@ func (t *Transport) logRefusal(err error, attributes ...any) {
 	}
 }
 
-func (t *Transport) dialAddress(to destination, address string) (*secureSocket, error) {
-	node := to.node
+func (t *Transport) dialTCP(address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+	defer cancel()
+	return t.config.Environment.DialContext(ctx, "tcp", address)
+}
+
+func (t *Transport) openStream(node, relay NodeID, address string) (net.Conn, error) {
+	if relay == 0 {
+		return t.dialTCP(address)
+	}
+	socket, err := t.dialPeer(relay, 0, connectionPurpose{TunnelTarget: node})
+	if err != nil {
+		return nil, fmt.Errorf("relay %d: %w", relay, err)
+	}
+	return tunnel{socket}, nil
+}
+
+func (t *Transport) dialAddress(node, relay NodeID, purpose connectionPurpose, address string) (*secureSocket, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, fmt.Errorf("no usable address: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
-	defer cancel()
-	raw, err := t.config.Environment.DialContext(ctx, "tcp", address)
+	raw, err := t.openStream(node, relay, address)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +136,7 @@ func (t *Transport) dialAddress(to destination, address string) (*secureSocket, 
 		config.ServerName = host
 	}
 	socket := newSecureSocket(raw, config, tls.Client)
-	remote, err := t.exchangeHello(socket, to.lane)
+	remote, err := t.exchangeHello(socket, purpose)
 	if err == nil && remote.NodeID != node {
 		err = errors.Join(fmt.Errorf("address %s belongs to node %d", address, remote.NodeID), raw.Close())
 	}
@@ -98,11 +145,11 @@ func (t *Transport) dialAddress(to destination, address string) (*secureSocket, 
 
 // exchangeHello completes the handshake and returns the peer's hello. It closes
 // socket on failure.
-func (t *Transport) exchangeHello(socket *secureSocket, lane Lane) (hello, error) {
+func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpose) (hello, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, socket.abort)
-	local := hello{NodeID: t.config.NodeID, ClusterID: t.clusterID.Load(), Lane: lane}
+	local := hello{NodeID: t.config.NodeID, ClusterID: t.clusterID.Load(), Purpose: purpose}
 	copy(local.Address[:], t.config.AdvertiseAddress)
 	remote, err := socket.exchangeVersionedHello(local)
 	switch {
@@ -110,8 +157,8 @@ func (t *Transport) exchangeHello(socket *secureSocket, lane Lane) (hello, error
 		return remote, fmt.Errorf("handshake: %w", errors.Join(ctx.Err(), err))
 	case len(socket.ConnectionState().PeerCertificates) == 0:
 		return remote, errors.New("peer presented no certificate")
-	case remote.Lane >= laneCount:
-		return remote, fmt.Errorf("peer chose the unknown lane %d", remote.Lane)
+	case remote.Purpose.Lane >= laneCount:
+		return remote, fmt.Errorf("peer chose the unknown lane %d", remote.Purpose.Lane)
 	case local.ClusterID != 0 && remote.ClusterID != 0 && local.ClusterID != remote.ClusterID:
 		return remote, fmt.Errorf("%w: it belongs to cluster %x, expected %x",
 			errIncompatiblePeer, remote.ClusterID, local.ClusterID)

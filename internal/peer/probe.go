@@ -36,6 +36,7 @@ type path struct {
 	pendingProbeCount atomic.Int32
 	// processorDelay is the traffic.ProcessorMeter.GetDelay in the peer's latest reply.
 	processorDelay atomic.Uint64
+	route          routeState
 
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
@@ -111,7 +112,7 @@ func (t *Transport) probeOwnLink(probe traffic.Probe) {
 // may be the cause, so they remain references until their connections time out.
 func (t *Transport) selectReferences(connections []*connection) {
 	candidates := slices.DeleteFunc(connections, func(c *connection) bool {
-		return c.lane != LaneControl || !c.isOutbound()
+		return c.lane != LaneControl || !c.isOutbound() || c.relay != 0 // A relay's delay is not that of the own link.
 	})
 	if slices.ContainsFunc(candidates, (*connection).isHeard) {
 		candidates = slices.DeleteFunc(candidates, func(c *connection) bool { return !c.isHeard() })

@@ -5,6 +5,7 @@
 // it when idle. Sending never blocks: frames are copied to a bounded queue,
 // which a busy node writes once per period (package pacing). The lanes of the
 // lower classes are written only as fast as the node's traffic.Link permits.
+// A peer that cannot be dialled is reached through a node that has links to both.
 // Handlers and callbacks run on the connection's read goroutine and must not block.
 package peer
 
@@ -246,6 +247,7 @@ func (t *Transport) createOutbound(to destination) (*connection, error) {
 	}
 	if t.outbound[to] == nil {
 		c := newConnection(t.getPathLocked(to.node), to.lane)
+		c.relay = c.path.route.relay
 		t.outbound[to] = c
 		t.goroutines.Go(func() { t.serveOutbound(to, c) })
 	}
@@ -268,8 +270,9 @@ func (t *Transport) serveOutbound(to destination, c *connection) {
 		defer t.mutex.Unlock()
 		delete(t.outbound, to)
 	}
-	socket, err := t.dialPeer(to)
+	socket, err := t.dialPeer(to.node, c.relay, connectionPurpose{Lane: to.lane})
 	if err != nil {
+		t.recordRouteFailure(c.path, c.relay)
 		t.logRefusal(err, "node", to.node)
 		c.fail(err)
 		time.Sleep(redialDelay)
@@ -278,17 +281,24 @@ func (t *Transport) serveOutbound(to destination, c *connection) {
 	}
 	c.unregister = unregister
 	t.serveConnection(c, socket)
+	if errors.Is(c.failure, errUnresponsive) {
+		t.recordRouteFailure(c.path, c.relay)
+	}
 }
 
 func (t *Transport) serveInbound(raw net.Conn) {
 	socket := newSecureSocket(raw, t.config.TLS, tls.Server)
-	remote, err := t.exchangeHello(socket, LaneControl)
+	remote, err := t.exchangeHello(socket, connectionPurpose{})
 	if err != nil {
 		t.logRefusal(err, "address", raw.RemoteAddr())
 		return
 	}
+	if remote.Purpose.TunnelTarget != 0 {
+		t.serveTunnel(tunnel{socket}, remote.Purpose.TunnelTarget)
+		return
+	}
 	t.mutex.Lock()
-	c := newConnection(t.getPathLocked(remote.NodeID), remote.Lane)
+	c := newConnection(t.getPathLocked(remote.NodeID), remote.Purpose.Lane)
 	t.mutex.Unlock()
 	t.serveConnection(c, socket)
 }
@@ -323,6 +333,7 @@ func (t *Transport) monitorConnections() {
 			c.checkLiveness()
 		}
 		t.selectReferences(connections)
+		t.startRouteChecks()
 		t.pacer.AdjustPeriod(monitorInterval, activeCount, t.config.Environment.CountCores())
 	}
 }

@@ -35,6 +35,7 @@ type follower struct {
 	silentTickCount    int
 	activeTickCount    int
 	caughtUpTickCount  int
+	behindTickCount    int // consecutive ticks in which it was inactive or lagging
 	nextTransferTick   int
 	impairments        impairments
 	ledGroupShardCount int // of its node
@@ -78,6 +79,9 @@ func (r *replica) reconcile(l *leadership) {
 		f.activeTickCount++
 		if !f.isActive() {
 			f.activeTickCount = 0
+		}
+		if f.behindTickCount++; f.isActive() && !f.isLagging {
+			f.behindTickCount = 0
 		}
 	})
 	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)

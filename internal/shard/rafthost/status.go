@@ -1,6 +1,7 @@
 package rafthost
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -97,8 +98,9 @@ func (h *Host) findReplica(id shard.ID) (*replica, error) {
 func (r *replica) buildStatus() (ReplicaStatus, error) {
 	status := ReplicaStatus{
 		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
-		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil, WaitReason: r.explainWait(),
-		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "",
+		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil,
+		WaitReason: cmp.Or(r.explainWait(), r.explainPeerFault()),
+		IsDamaged:  r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "",
 	}
 	for _, entry := range r.log.listCachedAfter(r.applied.Index) {
 		if entry.GetType() == raftpb.EntryConfChange {
@@ -110,6 +112,25 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 		}
 	}
 	return status, nil
+}
+
+// explainPeerFault returns what is wrong with the other voters, which may consider themselves healthy, or "".
+func (r *replica) explainPeerFault() string {
+	var behind, relayed []shard.NodeID
+	for _, voter := range excludeReplica(r.membership.Voters, r.record.ID) {
+		if l := r.leadership.Load(); l != nil && l.getFollower(voter).behindTickCount >= stableTicks {
+			behind = append(behind, voter.NodeID())
+		} else if r.host.config.Transport.IsRelayed(voter.NodeID()) {
+			relayed = append(relayed, voter.NodeID())
+		}
+	}
+	switch {
+	case len(behind) > 0:
+		return fmt.Sprintf("the replicas on nodes %v are silent or behind", behind)
+	case len(relayed) > 0:
+		return fmt.Sprintf("nodes %v are reachable only through another node", relayed)
+	}
+	return ""
 }
 
 // GetLeader returns the node that this node's replica takes for the leader of a
