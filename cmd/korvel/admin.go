@@ -9,11 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/resolver"
-	"google.golang.org/grpc/resolver/manual"
 	"google.golang.org/grpc/status"
 
 	"korvel.example/korvel/internal/admin"
@@ -25,8 +21,9 @@ import (
 const (
 	adminTokenVariable = "KORVEL_ADMIN_TOKEN"
 	adminCallTimeout   = 8 * time.Second
-	adminCallAttempts  = 3
 	adminRetryDelay    = 300 * time.Millisecond
+	// A call has one attempt for each node, within these bounds.
+	minAdminCallAttempts, maxAdminCallAttempts = 3, 8
 )
 
 // The exit codes of korvel admin, besides 0 and 1.
@@ -126,30 +123,11 @@ func (s *adminSession) fetchToken(command *cobra.Command, cluster profile.Profil
 	return newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput)(command.Context(), rand.Text())
 }
 
-// dialAdmin returns a connection that spreads its calls over the reachable nodes.
-func dialAdmin(cluster profile.Profile) (*grpc.ClientConn, error) {
-	tlsConfig, err := cluster.LoadTLSConfig()
-	if err != nil {
-		return nil, err
-	}
-	var state resolver.State
-	for _, address := range cluster.Addresses {
-		state.Addresses = append(state.Addresses, resolver.Address{Addr: address, ServerName: address})
-	}
-	nodes := manual.NewBuilderWithScheme("korvel")
-	nodes.InitialState(state)
-	return grpc.NewClient("korvel:///nodes", grpc.WithResolvers(nodes), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
-		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"round_robin": {}}]}`), grpc.WithUnaryInterceptor(retryAdminCall))
-}
-
 // retryAdminCall repeats a call whose node is down or silent, and gives its error an exit code.
-func retryAdminCall(
-	ctx context.Context, method string, request, reply any, connection *grpc.ClientConn,
-	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-) error {
+func retryAdminCall(ctx context.Context, maxAttempts int, invoke func(context.Context) error) error {
 	for attempt := 1; ; attempt++ {
 		attemptContext, cancel := context.WithTimeout(ctx, adminCallTimeout)
-		err := invoke(attemptContext, method, request, reply, connection, options...)
+		err := invoke(attemptContext)
 		cancel()
 		exitCode, found := adminExitCodes[status.Code(err)]
 		if !found {
@@ -158,7 +136,7 @@ func retryAdminCall(
 		if status.Code(err) == codes.Unauthenticated && os.Getenv(adminTokenVariable) != "" {
 			return newAdminError(exitCode, `%s; renew %s with "korvel admin login"`, status.Convert(err).Message(), adminTokenVariable)
 		}
-		if exitCode != adminExitUnavailable || attempt == adminCallAttempts || ctx.Err() != nil {
+		if exitCode != adminExitUnavailable || attempt == maxAttempts || ctx.Err() != nil {
 			return newAdminError(exitCode, "%s%s", adminErrorPrefixes[status.Code(err)], status.Convert(err).Message())
 		}
 		time.Sleep(adminRetryDelay)

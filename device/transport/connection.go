@@ -127,6 +127,7 @@ func (c *connection) openStream(client *Client, socket *monitoredSocket) (err er
 	if c.hello = frame.Hello; c.hello == nil {
 		return errors.New("the first server frame has no Hello")
 	}
+	socket.ignoresSmallReads.Store(client.config.OpenStream != nil)
 	c.queue.acceptsFragments = c.hello.AcceptsFragments
 	c.acknowledgement, c.isBackground = new(uint64), client.isBackground.Load()
 	return nil
@@ -134,6 +135,9 @@ func (c *connection) openStream(client *Client, socket *monitoredSocket) (err er
 
 func (c *connection) receiveFrame() (*korvelv1.ServerFrame, error) {
 	frame, err := c.stream.Recv()
+	if err == nil {
+		c.health.recordRead()
+	}
 	if err == nil && frame.Isolation.GetIsServing() {
 		sendSignal(c.moveRequested)
 	} else if err == nil && frame.Isolation != nil && c.getUptime() >= c.minIsolatedUptime {

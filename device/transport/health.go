@@ -28,6 +28,9 @@ const (
 	unavailableTimeout = 2 * time.Second
 	// maxIsolatedCount is how many isolated nodes in a row a client leaves.
 	maxIsolatedCount = 5
+	// minDataReadBytes lies between the size of the control frames with which an HTTP/2 proxy itself answers a
+	// message, about 100 bytes, and that of the TCP segments of a large frame, at least 536 bytes.
+	minDataReadBytes = 256
 )
 
 var (
@@ -95,11 +98,13 @@ func (c *connection) recordResponse(response *korvelv1.Response) {
 	}
 }
 
-// monitoredSocket counts any received byte as liveness, so a large frame on a slow link is no failure.
+// monitoredSocket counts received bytes as liveness, so a large frame on a slow link is no failure.
 type monitoredSocket struct {
 	net.Conn
 	health  *health
 	hasRead bool
+	// ignoresSmallReads excludes reads below minDataReadBytes from liveness.
+	ignoresSmallReads atomic.Bool
 	// refusal is set if the first bytes were one.
 	refusal atomic.Pointer[connectionRefusal]
 }
@@ -109,7 +114,9 @@ func (s *monitoredSocket) Read(buffer []byte) (int, error) {
 	if count == 0 {
 		return 0, err
 	}
-	s.health.recordRead()
+	if count >= minDataReadBytes || !s.ignoresSmallReads.Load() {
+		s.health.recordRead()
+	}
 	if !s.hasRead {
 		s.hasRead = true
 		if retryDelay, isRefusal := korvelv1.DecodeConnectionRefusal(buffer[:count]); isRefusal {
