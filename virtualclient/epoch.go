@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
@@ -19,6 +20,8 @@ const signingKeyLabel = "korvel signing key"
 // concurrent use. Callers must not modify the slices that its methods return.
 type Epoch struct {
 	epochConstants
+	// keyring is nil until Keyring.AddEpoch.
+	keyring atomic.Pointer[Keyring]
 
 	mutex       sync.Mutex
 	credential  []byte
@@ -99,9 +102,12 @@ func (e *Epoch) modify(change func()) {
 // deriveOperationSecret returns the operation_secret without consuming the
 // generation. The ratchet's advance is reproducible, so it need not be saved.
 func (e *Epoch) deriveOperationSecret(operation *Operation, operationContext []byte) ([]byte, error) {
-	generationSecret, err := e.findGenerationSecret(operation)
+	generationSecret, ratchet, stepCount, err := e.findGenerationSecret(operation)
 	if err != nil {
 		return nil, err
+	}
+	if keyring := e.keyring.Load(); keyring != nil && stepCount > 0 {
+		keyring.limitRetainedSecrets(stepCount, ratchet)
 	}
 	context := wire.AppendVector(make([]byte, 0, 128), e.id)
 	context = wire.AppendUint32(wire.AppendUint32(context, operation.Leaf), operation.Generation)
@@ -109,19 +115,21 @@ func (e *Epoch) deriveOperationSecret(operation *Operation, operationContext []b
 	return innerSuite.ExpandWithLabel(generationSecret, "vc operation", context, innerSuite.HashSize()), nil
 }
 
-func (e *Epoch) findGenerationSecret(operation *Operation) ([]byte, error) {
+// findGenerationSecret also returns the ratchet of operation, which it has advanced by stepCount.
+func (e *Epoch) findGenerationSecret(operation *Operation) (_ []byte, _ *operationRatchet, stepCount int, _ error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	stepCount = e.countStepsLocked(operation)
 	ratchet, err := e.tree.advanceRatchet(ratchetID{operation.Leaf, operation.Type}, operation.Generation)
 	if err != nil {
-		return nil, err
+		return nil, nil, 0, err
 	}
 	secret, found := ratchet.retained[operation.Generation]
 	if !found {
-		return nil, fmt.Errorf("%w: inner leaf %d, type %d, generation %d",
+		return nil, nil, 0, fmt.Errorf("%w: inner leaf %d, type %d, generation %d",
 			ErrGenerationConsumed, operation.Leaf, operation.Type, operation.Generation)
 	}
-	return secret, nil
+	return secret, ratchet, stepCount, nil
 }
 
 // consumeGenerationLocked deletes the generation's secret and reports whether it existed.
@@ -153,6 +161,7 @@ func (e *Epoch) clone() *Epoch {
 func (e *Epoch) cloneForTransfer() *Epoch {
 	copied := e.clone()
 	copied.ownIndex = mls.NoLeaf
+	maps.DeleteFunc(copied.keyPackages, func(_ string, m *keyPackageMaterial) bool { return m.isDeferred() })
 	return copied
 }
 

@@ -130,6 +130,7 @@ func (m *keyPackageMaterial) signKeyPackage(info derivationInfo, options KeyPack
 
 // ProcessKeyPackageUpload retains the seeds of a sibling's batch and consumes
 // its generation. It does nothing if that generation is already consumed.
+// For a distant generation it defers both until the first use of the batch.
 func (k *Keyring) ProcessKeyPackageUpload(data []byte) error {
 	upload, err := decode("KeyPackageUpload", data, readKeyPackageUpload)
 	if err != nil {
@@ -138,6 +139,9 @@ func (k *Keyring) ProcessKeyPackageUpload(data []byte) error {
 	epoch, err := k.requireEpoch(upload.operation.EpochID)
 	if err != nil {
 		return err
+	}
+	if epoch.deferDistantUpload(upload) {
+		return nil
 	}
 	secret, err := epoch.deriveOperationSecret(upload.operation, nil)
 	if errors.Is(err, ErrGenerationConsumed) {
@@ -155,14 +159,25 @@ func (k *Keyring) ProcessKeyPackageUpload(data []byte) error {
 func (e *Epoch) retainUpload(upload keyPackageUpload) {
 	e.modify(func() {
 		if e.consumeGenerationLocked(upload.operation) {
-			for _, material := range upload.materials {
-				// A reference is only a claim, so it must not displace an earlier seed.
-				if e.keyPackages[material.ref] == nil {
-					e.keyPackages[material.ref] = material
-				}
-			}
+			e.addKeyPackagesLocked(upload.materials)
 		}
 	})
+}
+
+func (e *Epoch) addKeyPackagesLocked(materials []*keyPackageMaterial) {
+	for _, material := range materials {
+		// A reference is only a claim, so it must not displace an earlier seed.
+		if e.keyPackages[material.ref] == nil {
+			e.keyPackages[material.ref] = material
+		}
+	}
+}
+
+// ParseUploadOperation returns the operation that a KeyPackageUpload names. A delivery
+// service checks that it is the uploader's, because siblings consume its generation.
+func ParseUploadOperation(data []byte) (*Operation, error) {
+	upload, err := decode("KeyPackageUpload", data, readKeyPackageUpload)
+	return upload.operation, err
 }
 
 // DropKeyPackages deletes the seeds of all KeyPackages of an epoch, last resort included.
@@ -181,7 +196,7 @@ func (k *Keyring) DeriveKeyPackageKeys(operation *Operation) (keys []mls.KeyPair
 	}
 	epoch.mutex.Lock()
 	materials := slices.DeleteFunc(epoch.listKeyPackages(), func(m *keyPackageMaterial) bool {
-		return m.leaf != operation.Leaf || m.generation != operation.Generation
+		return m.isDeferred() || m.leaf != operation.Leaf || m.generation != operation.Generation
 	})
 	epoch.mutex.Unlock()
 	if secret, err := epoch.deriveOperationSecret(operation, nil); err == nil {
@@ -227,6 +242,10 @@ type OpenedWelcome struct {
 func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
 	for _, epoch := range k.Epochs() {
 		material := epoch.findWelcomeMaterial(welcome)
+		for material != nil && material.isDeferred() {
+			epoch.deriveDeferredSeeds(epoch.buildUploadOperation(material))
+			material = epoch.findWelcomeMaterial(welcome)
+		}
 		if material == nil {
 			continue
 		}
@@ -314,6 +333,7 @@ func appendStoredKeyPackage(m *keyPackageMaterial, dst []byte) []byte {
 
 func readStoredKeyPackage(d *wire.Decoder) *keyPackageMaterial {
 	m := readKeyPackageInfo(d)
-	m.leaf, m.generation, m.seed = readLeafIndex(d), d.ReadUint32(), readSecret(d, m.suite.HashSize())
+	m.leaf, m.generation, m.seed = readLeafIndex(d), d.ReadUint32(), d.CopyVector()
+	d.Require(m.isDeferred() || len(m.seed) == m.suite.HashSize(), "seed has %d bytes, expected %d", len(m.seed), m.suite.HashSize())
 	return m
 }

@@ -47,6 +47,10 @@ type Keyring struct {
 	// saveMutex orders SaveChanges calls, so an old record never replaces a newer one.
 	saveMutex sync.Mutex
 
+	// retentionMutex guards retainedUpperBound, and precedes mutex and the epochs' locks.
+	retentionMutex     sync.Mutex
+	retainedUpperBound int
+
 	mutex  sync.RWMutex
 	epochs map[string]*Epoch
 	// storedIDs holds the keys that may exist in the caller's store.
@@ -71,9 +75,14 @@ func (k *Keyring) Clone() *Keyring {
 // is known, so a replay cannot restore consumed secrets.
 func (k *Keyring) AddEpoch(epoch *Epoch) {
 	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if epoch != nil && k.epochs[string(epoch.id)] == nil {
+	isNew := epoch != nil && k.epochs[string(epoch.id)] == nil
+	if isNew {
+		epoch.keyring.Store(k)
 		k.epochs[string(epoch.id)] = epoch
+	}
+	k.mutex.Unlock()
+	if isNew {
+		k.limitRetainedSecrets(epoch.countRetainedSecrets(), nil)
 	}
 }
 

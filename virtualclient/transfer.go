@@ -51,6 +51,7 @@ func ParseTransferredGroup(data []byte) (*TransferredGroup, error) {
 // the snapshot is then already reflected in their state.
 func (k *Keyring) BeginTransfer() *Transfer {
 	epochs := k.Epochs()
+	deriveTransferredSeeds(epochs)
 	for index, epoch := range epochs {
 		epochs[index] = epoch.cloneForTransfer()
 	}
@@ -69,6 +70,11 @@ func (t *Transfer) AddGroupID(groupID, applicationData []byte) {
 
 // CountBytes returns the size of the encoding.
 func (t *Transfer) CountBytes() int { return len(t.marshal()) }
+
+// DeleteEpochs removes the epochs for which isRejected returns true.
+func (t *Transfer) DeleteEpochs(isRejected func(*Epoch) bool) {
+	t.epochs = slices.DeleteFunc(t.epochs, isRejected)
+}
 
 // ApplyTransfer adds the epochs of transfer that the keyring does not hold.
 func (k *Keyring) ApplyTransfer(transfer *Transfer) {

@@ -112,7 +112,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		sequence = min(sequence, snapshotSequence)
 		d.account.adoptRetiredSigningSeeds(transfer.ApplicationData[size:])
 	}
-	d.keyring.ApplyTransfer(transfer)
+	d.addTransferredEpochs(transfer)
 	// Holding logMutex keeps a group from resyncing before its state is imported.
 	for _, transferred := range transfer.Groups {
 		if len(transferred.GroupID) != len(GroupID{}) || d.getOrAddGroup(GroupID(transferred.GroupID)).logMutex.tryLock() != nil {

@@ -84,7 +84,7 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 			}
 		}
 	}
-	keyring.ApplyTransfer(transfer)
+	a.device.addTransferredEpochs(transfer)
 	for _, upload := range a.stored.SkippedUploads {
 		_ = keyring.ProcessKeyPackageUpload(upload) // Its first failure was logged.
 	}

@@ -125,10 +125,27 @@ func (c deviceCall) uploadKeyPackages(request *korvelv1.UploadKeyPackagesRequest
 		upload, err = c.admitter.AdmitUpload(c.caller.User, request, time.Now())
 		return err
 	})
+	if err == nil && len(request.Upload) > 0 {
+		err = c.checkUploadOrigin(request.Upload)
+	}
 	if err == nil {
 		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_Upload{Upload: upload}})
 	}
 	return &korvelv1.Response{}, err
+}
+
+// checkUploadOrigin passes the retry of a logged upload, whose derivation epoch may have ended.
+func (c deviceCall) checkUploadOrigin(upload []byte) error {
+	snapshot, err := readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*account.InnerSnapshot, error) {
+		if account.HasUploadRecord(reader, c.caller.User, upload) {
+			return nil, nil
+		}
+		return account.ReadInnerSnapshot(reader, c.caller), nil
+	})
+	if snapshot == nil || err != nil {
+		return err
+	}
+	return snapshot.CheckUploadOrigin(upload)
 }
 
 func (c deviceCall) countKeyPackages() (*korvelv1.Response, error) {
