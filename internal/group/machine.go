@@ -135,6 +135,9 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 	t.result.Effects, t.actor, t.rulesVersion = &Effects{}, command.Actor, command.RulesVersion
 	copy(t.result.GroupID[:], command.GroupId)
 	t.loadHints(command.Hints)
+	if err := t.checkWriters(t.result.GroupID, command); err != nil {
+		return err
+	}
 	switch id := t.result.GroupID; body := command.Body.(type) {
 	case *grouppb.Command_Commit:
 		return t.applyCommit(id, body.Commit)

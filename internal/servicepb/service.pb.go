@@ -96,8 +96,11 @@ type Caller struct {
 	// As in AuthenticateRequest. They are set only for GetDeviceState.
 	HistoryReceipts []*v1.HistoryReceipt `protobuf:"bytes,50,rep,name=history_receipts,json=historyReceipts,proto3" json:"history_receipts,omitempty"`
 	AccountSequence uint64               `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest revocation count at which the device is known to have been active. A revoked device's
+	// revocation_count can include its own revocation, and this cannot.
+	ActiveRevocationCount uint64 `protobuf:"varint,13,opt,name=active_revocation_count,json=activeRevocationCount,proto3" json:"active_revocation_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -189,6 +192,13 @@ func (x *Caller) GetHistoryReceipts() []*v1.HistoryReceipt {
 func (x *Caller) GetAccountSequence() uint64 {
 	if x != nil {
 		return x.AccountSequence
+	}
+	return 0
+}
+
+func (x *Caller) GetActiveRevocationCount() uint64 {
+	if x != nil {
+		return x.ActiveRevocationCount
 	}
 	return 0
 }
@@ -1148,9 +1158,11 @@ type LeaseRequest struct {
 	// The gateway has dropped every device that was revoked up to cursor.
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The gateway has no session of this shard and needs no revocations.
-	IsInitial     bool `protobuf:"varint,3,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsInitial bool `protobuf:"varint,3,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
+	// The cursor of the latest grant that revoked a device with a write which a group shard may still apply.
+	UnresolvedCursor uint64 `protobuf:"varint,4,opt,name=unresolved_cursor,json=unresolvedCursor,proto3" json:"unresolved_cursor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -1202,6 +1214,13 @@ func (x *LeaseRequest) GetIsInitial() bool {
 		return x.IsInitial
 	}
 	return false
+}
+
+func (x *LeaseRequest) GetUnresolvedCursor() uint64 {
+	if x != nil {
+		return x.UnresolvedCursor
+	}
+	return 0
 }
 
 type RevokedDevice struct {
@@ -1774,7 +1793,7 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xeb\x02\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xa3\x03\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1787,7 +1806,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"is_delayed\x18\x0f \x01(\bR\tisDelayed\x12)\n" +
 	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\x12D\n" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
-	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\"m\n" +
+	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x126\n" +
+	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"m\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\"s\n" +
@@ -1866,13 +1886,14 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"addedUsers\x12#\n" +
 	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\x12'\n" +
 	"\x0frefreshed_users\x18\x06 \x03(\tR\x0erefreshedUsers\x12)\n" +
-	"\x10abridgement_plan\x18\a \x01(\fR\x0fabridgementPlan\"d\n" +
+	"\x10abridgement_plan\x18\a \x01(\fR\x0fabridgementPlan\"\x91\x01\n" +
 	"\fLeaseRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
-	"is_initial\x18\x03 \x01(\bR\tisInitial\"\x9e\x01\n" +
+	"is_initial\x18\x03 \x01(\bR\tisInitial\x12+\n" +
+	"\x11unresolved_cursor\x18\x04 \x01(\x04R\x10unresolvedCursor\"\x9e\x01\n" +
 	"\rRevokedDevice\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

@@ -33,6 +33,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.IsDelayed = m.IsDelayed
 	r.HandlesDeposits = m.HandlesDeposits
 	r.AccountSequence = m.AccountSequence
+	r.ActiveRevocationCount = m.ActiveRevocationCount
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -491,6 +492,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.GatewayId = m.GatewayId
 	r.Cursor = m.Cursor
 	r.IsInitial = m.IsInitial
+	r.UnresolvedCursor = m.UnresolvedCursor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -830,6 +832,11 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.ActiveRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveRevocationCount))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Organization) > 0 {
 		i -= len(m.Organization)
@@ -1852,6 +1859,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnresolvedCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnresolvedCursor))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsInitial {
 		i--
 		if m.IsInitial {
@@ -2515,6 +2527,9 @@ func (m *Caller) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ActiveRevocationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveRevocationCount))
+	}
 	if m.HandlesDeposits {
 		n += 2
 	}
@@ -2939,6 +2954,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	if m.IsInitial {
 		n += 2
 	}
+	if m.UnresolvedCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnresolvedCursor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3353,6 +3371,25 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Organization = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveRevocationCount", wireType)
+			}
+			m.ActiveRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HandlesDeposits", wireType)
@@ -5787,6 +5824,25 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInitial = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresolvedCursor", wireType)
+			}
+			m.UnresolvedCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnresolvedCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -157,10 +157,15 @@ func (l *lease) renew(ctx context.Context, request *servicepb.LeaseRequest) (tim
 	}
 	if grant.ResetSessions && !request.IsInitial {
 		l.endAllSessions(korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the node missed revocations of shard %s", l.id))
+		request.UnresolvedCursor = grant.Cursor
 	}
 	for _, device := range grant.Revoked {
 		l.applyRevocation(device)
+		if l.table.unresolvedDevices.Contains(string(device.DeviceKey)) {
+			request.UnresolvedCursor = grant.Cursor
+		}
 	}
+	request.UnresolvedCursor = min(request.UnresolvedCursor, grant.Cursor) // A restore can lower the cursor.
 	term := time.Duration(grant.TermMs) * time.Millisecond
 	l.expiry.Store(int64(requestTime + term))
 	needsConfirmation := grant.Cursor != request.Cursor
@@ -178,12 +183,14 @@ func (l *lease) applyRevocation(device *servicepb.RevokedDevice) {
 	for _, s := range sessions {
 		switch {
 		case !bytes.Equal(s.DeviceKey, device.DeviceKey):
-			s.ObserveRevocations(device.RevocationCount, true)
+			s.confirmActive(device.RevocationCount)
+			continue
 		case device.AccountDeactivated:
 			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_ACCOUNT_DEACTIVATED, "the account of user %q is deactivated", s.User))
 		default:
 			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", s.DeviceKey))
 		}
+		s.rememberUnresolvedWrites() // A concurrent End may not have done so yet.
 	}
 }
 

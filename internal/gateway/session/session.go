@@ -44,6 +44,9 @@ type Session struct {
 	revocationCount atomic.Uint64
 	priorityExpiry  atomic.Int64 // in ReadClock time; 0 if no revocation is pending
 
+	activeRevocationCount atomic.Uint64 // as in servicepb.Caller
+	unresolvedWriteCount  atomic.Int32
+
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication
 }
@@ -88,7 +91,7 @@ func (s *Session) applyState(state *servicepb.DeviceState) error {
 	if state.Error != nil {
 		return state.Error
 	}
-	s.ObserveRevocations(state.RevocationCount, true)
+	s.confirmActive(state.RevocationCount)
 	s.organization = state.Organization
 	s.HandlesDeposits = s.HandlesDeposits || state.HandlesDeposits
 	s.isActive.Store(state.State == korvelv1.Device_ACTIVE)
@@ -124,6 +127,7 @@ func (s *Session) ReleaseWaiters() {
 func (s *Session) BuildCaller() *servicepb.Caller {
 	return &servicepb.Caller{
 		User: s.User, DeviceKey: s.DeviceKey, RevocationCount: s.revocationCount.Load(), HandlesDeposits: s.HandlesDeposits,
+		ActiveRevocationCount: s.activeRevocationCount.Load(),
 	}
 }
 
@@ -220,6 +224,7 @@ func (s *Session) End(cause *korvelv1.Error) bool {
 	}
 	s.lease.table.inactiveSessions.Remove(s)
 	s.lease.table.sessionCount.Add(-1)
+	s.rememberUnresolvedWrites()
 	s.lease.unregisterSession(s)
 	go func() {
 		s.ReleaseWaiters()

@@ -2158,12 +2158,75 @@ func (x *Expire) GetRetentionSeconds() uint32 {
 	return 0
 }
 
+// Writer is the device that has requested a command. Its fields are those of korvel.service.Caller.
+type Writer struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	User                  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceKey             []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	ActiveRevocationCount uint64                 `protobuf:"varint,3,opt,name=active_revocation_count,json=activeRevocationCount,proto3" json:"active_revocation_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *Writer) Reset() {
+	*x = Writer{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Writer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Writer) ProtoMessage() {}
+
+func (x *Writer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Writer.ProtoReflect.Descriptor instead.
+func (*Writer) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Writer) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Writer) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *Writer) GetActiveRevocationCount() uint64 {
+	if x != nil {
+		return x.ActiveRevocationCount
+	}
+	return 0
+}
+
 // Command is every command except a message, which has a fixed layout.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// Set if the command belongs in the change log.
 	Actor *servicepb.Actor `protobuf:"bytes,40,opt,name=actor,proto3" json:"actor,omitempty"`
+	// If set, the command is refused once that device may be revoked.
+	Writer *Writer `protobuf:"bytes,12,opt,name=writer,proto3" json:"writer,omitempty"`
 	// Selects the rules by which the command is applied, so that a replay after an upgrade has the same result.
 	// It is zero in a command of release 0.2.0, and in an entry of the ledger.
 	RulesVersion uint32 `protobuf:"varint,70,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
@@ -2196,7 +2259,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2271,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2284,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -2234,6 +2297,13 @@ func (x *Command) GetGroupId() []byte {
 func (x *Command) GetActor() *servicepb.Actor {
 	if x != nil {
 		return x.Actor
+	}
+	return nil
+}
+
+func (x *Command) GetWriter() *Writer {
+	if x != nil {
+		return x.Writer
 	}
 	return nil
 }
@@ -2548,7 +2618,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2630,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2643,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Hint) GetGroupId() []byte {
@@ -2608,7 +2678,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2690,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,10 +2917,17 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\toutbox_id\x18\x01 \x01(\x04R\boutboxId\"K\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12+\n" +
-	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"\xef\t\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\"s\n" +
+	"\x06Writer\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x126\n" +
+	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\x9d\n" +
+	"\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
-	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12#\n" +
+	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12,\n" +
+	"\x06writer\x18\f \x01(\v2\x14.korvel.group.WriterR\x06writer\x12#\n" +
 	"\rrules_version\x18F \x01(\rR\frulesVersion\x12(\n" +
 	"\x05hints\x18P \x03(\v2\x12.korvel.group.HintR\x05hints\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.korvel.group.CommitH\x00R\x06commit\x12G\n" +
@@ -2891,7 +2968,7 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                  // 0: korvel.group.Group
 	(*Rebuild)(nil),                // 1: korvel.group.Rebuild
@@ -2919,65 +2996,67 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Refuse)(nil),                 // 23: korvel.group.Refuse
 	(*AcknowledgeReports)(nil),     // 24: korvel.group.AcknowledgeReports
 	(*Expire)(nil),                 // 25: korvel.group.Expire
-	(*Command)(nil),                // 26: korvel.group.Command
-	(*Hint)(nil),                   // 27: korvel.group.Hint
-	(*PendingDeposit_User)(nil),    // 28: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),       // 29: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 30: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 31: korvel.v1.Record
-	(*servicepb.Actor)(nil),        // 32: korvel.service.Actor
-	(*servicepb.JoinAttempt)(nil),  // 33: korvel.service.JoinAttempt
-	(*v1.CancelRejoinRequest)(nil), // 34: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),  // 35: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),  // 36: korvel.service.SealRequest
+	(*Writer)(nil),                 // 26: korvel.group.Writer
+	(*Command)(nil),                // 27: korvel.group.Command
+	(*Hint)(nil),                   // 28: korvel.group.Hint
+	(*PendingDeposit_User)(nil),    // 29: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),       // 30: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),   // 31: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),              // 32: korvel.v1.Record
+	(*servicepb.Actor)(nil),        // 33: korvel.service.Actor
+	(*servicepb.JoinAttempt)(nil),  // 34: korvel.service.JoinAttempt
+	(*v1.CancelRejoinRequest)(nil), // 35: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),  // 36: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),  // 37: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	29, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	30, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	8,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
 	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
-	30, // 6: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	28, // 7: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	29, // 8: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	30, // 9: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	31, // 10: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	31, // 6: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	29, // 7: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	30, // 8: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	31, // 9: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	32, // 10: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	2,  // 11: korvel.group.Commit.next:type_name -> korvel.group.Epoch
 	14, // 12: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
 	9,  // 13: korvel.group.Commit.removals:type_name -> korvel.group.Removal
 	5,  // 14: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
 	16, // 15: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	32, // 16: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	33, // 16: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
 	9,  // 17: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
 	9,  // 18: korvel.group.Expel.removals:type_name -> korvel.group.Removal
 	9,  // 19: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
 	11, // 20: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	33, // 21: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	32, // 22: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	27, // 23: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	15, // 24: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	17, // 25: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	34, // 26: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	22, // 27: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	23, // 28: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	24, // 29: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	25, // 30: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	35, // 31: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	36, // 32: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	20, // 33: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	12, // 34: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	21, // 35: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 36: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	6,  // 37: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	7,  // 38: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	18, // 39: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	19, // 40: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	34, // 21: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	33, // 22: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	26, // 23: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	28, // 24: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	15, // 25: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	17, // 26: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	35, // 27: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	22, // 28: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	23, // 29: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	24, // 30: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	25, // 31: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	36, // 32: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	37, // 33: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	20, // 34: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	12, // 35: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	21, // 36: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 37: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	6,  // 38: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	7,  // 39: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	18, // 40: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	19, // 41: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -2985,7 +3064,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[26].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[27].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -3011,7 +3090,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

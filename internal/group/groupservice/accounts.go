@@ -65,6 +65,15 @@ func (c *call) listDevices(users []string) (map[string][]*korvelv1.Device, error
 	return devices, nil
 }
 
+func listActiveKeys(devices []*korvelv1.Device) (keys [][]byte) {
+	for _, device := range devices {
+		if device.State == korvelv1.Device_ACTIVE {
+			keys = append(keys, device.Key)
+		}
+	}
+	return keys
+}
+
 func (s *service) resolveJoins(ctx context.Context, request *servicepb.ResolveJoinRequest) (*servicepb.MembershipReports, error) {
 	result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Resolve{Resolve: &grouppb.Resolve{Attempts: request.Attempts}}})
 	if err != nil {

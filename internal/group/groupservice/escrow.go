@@ -118,7 +118,7 @@ func (c *call) depositEscrow(request *korvelv1.DepositEscrowRequest) error {
 		return err
 	}
 	defer c.depositLeases.releaseLease(depositKey{c.id, request.Epoch})
-	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	_, err = c.proposeWrite(&grouppb.Command{Body: body})
 	return err
 }
 

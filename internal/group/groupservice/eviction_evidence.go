@@ -27,7 +27,7 @@ func (c *call) storeAttestation(request *korvelv1.DepositEscrowRequest) error {
 		return err
 	})
 	if err == nil && body.StoreAttestation != nil {
-		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+		_, err = c.proposeWrite(&grouppb.Command{Body: body})
 	}
 	return err
 }

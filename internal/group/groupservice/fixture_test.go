@@ -118,6 +118,7 @@ type deposableReplica struct {
 	shard.Replica
 	isDeposed         *atomic.Bool
 	onMessageProposal *atomic.Pointer[func()]
+	onCommandProposal *atomic.Pointer[func()]
 }
 
 func (r deposableReplica) ReadBarrier(ctx context.Context) error {
@@ -149,6 +150,8 @@ type fixture struct {
 	gateway   gatewayStub
 	// onMessageProposal, if set, runs once before a message enters the log.
 	onMessageProposal atomic.Pointer[func()]
+	// onCommandProposal is the same for any other command.
+	onCommandProposal atomic.Pointer[func()]
 	events            []*servicepb.GroupEvent
 	// expectedRefreshCount is the sum of the arguments of Config.ExpectRefreshes.
 	expectedRefreshCount atomic.Int64
@@ -189,7 +192,7 @@ func runWithRepairLimit(t *testing.T, memberCount, maxRepairedMembers int, test 
 		f.cluster = shardtest.NewCluster(t, testLayout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: func(shard.Replica, shard.Router) shard.Service { return f.accounts },
 			shard.KindGroup: func(replica shard.Replica, router shard.Router) shard.Service {
-				return factory(deposableReplica{replica, &f.isDeposed, &f.onMessageProposal}, router)
+				return factory(deposableReplica{replica, &f.isDeposed, &f.onMessageProposal, &f.onCommandProposal}, router)
 			},
 		})
 		for index := range memberCount {
@@ -217,7 +220,7 @@ func wrapRequest(id group.ID, body proto.Message) *korvelv1.Request {
 
 func (f *fixture) submitRequest(sender *grouptest.Member, body proto.Message) *korvelv1.Response {
 	caller := &servicepb.Caller{User: sender.User, DeviceKey: []byte(sender.User), RevocationCount: sender.RevocationCount}
-	caller.HandlesDeposits = sender != f.foreignMember
+	caller.HandlesDeposits, caller.ActiveRevocationCount = sender != f.foreignMember, sender.RevocationCount
 	request := wrapRequest(f.id, body)
 	request.FollowsConflict = request.GetSend().GetDepositVersion() != 0
 	response, err := servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.DeviceRequest{Caller: caller, Request: request})

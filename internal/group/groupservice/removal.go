@@ -42,6 +42,22 @@ func (c *call) requestLeave(request *korvelv1.LeaveRequest) error {
 	return c.proposeRemoval(removal, c.buildActor())
 }
 
+// cancelRevokedLeave turns removal into an eviction if devices shows that each leaving device is revoked. The account's
+// seal may still be in flight, so it first stores the surviving devices as the recipients of deposits (P8).
+func (c *call) cancelRevokedLeave(removal *grouppb.Removal, devices []*korvelv1.Device) error {
+	wasLeaving := len(removal.LeavingDevices) > 0
+	group.DropRevokedLeavers(removal, devices)
+	if !wasLeaving || len(removal.LeavingDevices) > 0 {
+		return nil
+	}
+	seal := &servicepb.SealRequest{User: removal.User, GroupIds: [][]byte{c.id[:]}, DeviceKeys: listActiveKeys(devices)}
+	for _, device := range devices {
+		seal.RevocationCount = max(seal.RevocationCount, device.RevocationCount)
+	}
+	_, err := c.sealGroups(c.ctx, seal)
+	return err
+}
+
 func (s *service) evictUser(ctx context.Context, request *servicepb.EvictRequest) (*servicepb.Empty, error) {
 	if err := s.replica.ReadBarrier(ctx); err != nil { // A repeated request writes nothing.
 		return nil, err
@@ -98,7 +114,7 @@ func (c *call) proposeRemoval(removal *grouppb.Removal, actor *servicepb.Actor) 
 	}
 	if err == nil {
 		body := &grouppb.Command_RequestRemoval{RequestRemoval: command}
-		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Actor: actor, Body: body})
+		_, err = c.proposeWrite(&grouppb.Command{Actor: actor, Body: body})
 	}
 	return err
 }
@@ -122,6 +138,6 @@ func (c *call) cancelRejoin(request *korvelv1.CancelRejoinRequest) error {
 
 func (c *call) proposeCancelRejoin(user string, actor *servicepb.Actor) error {
 	body := &grouppb.Command_CancelRejoin{CancelRejoin: &korvelv1.CancelRejoinRequest{User: user}}
-	_, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Actor: actor, Body: body})
+	_, err := c.proposeWrite(&grouppb.Command{Actor: actor, Body: body})
 	return err
 }

@@ -158,7 +158,8 @@ func (c *call) evictSkippedUsers(users []string, head uint64) error {
 	var evictions errgroup.Group
 	evictions.SetLimit(maxConcurrentEvictions)
 	for _, user := range users {
-		evictions.Go(func() error { return (&call{service: c.service, ctx: c.ctx, id: c.id}).evictSkippedUser(user, head) })
+		eviction := &call{service: c.service, ctx: c.ctx, id: c.id, caller: c.caller}
+		evictions.Go(func() error { return eviction.evictSkippedUser(user, head) })
 	}
 	return evictions.Wait()
 }

@@ -56,7 +56,7 @@ func (c *call) finishRebuild(restoreSequence uint64) error {
 		return err
 	}
 	body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
-	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	_, err = c.proposeWrite(&grouppb.Command{Body: body})
 	return err
 }
 
@@ -76,11 +76,7 @@ func (c *call) evictSkippedUser(user string, head uint64) error {
 	if err != nil {
 		return err
 	}
-	for _, device := range devices[user] {
-		if device.State == korvelv1.Device_ACTIVE {
-			seal.DeviceKeys = append(seal.DeviceKeys, device.Key)
-		}
-	}
+	seal.DeviceKeys = listActiveKeys(devices[user])
 	if _, err := c.sealGroups(c.ctx, seal); err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func TestSealCoversAJoinInFlight(t *testing.T) {
 func TestSealEndsOnlyWhenEveryLeafMeetsItsMinimum(t *testing.T) {
 	runWithGroup(t, 3, func(f *fixture) {
 		sender, first, second := f.members[0], f.members[1], f.members[2]
-		f.sealMember(first, 2)
+		f.sealMember(first, 2, []byte(first.User))
 		f.sealMember(first, 1) // A delayed copy.
 		f.sealMember(second, 1)
 		f.refreshMember(first, 1)

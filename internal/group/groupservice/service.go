@@ -315,6 +315,17 @@ func (s *service) proposeCommand(ctx context.Context, command *grouppb.Command) 
 	return result, err
 }
 
+// proposeWrite is proposeCommand for the group of c. If c has a caller, that device's revocation stops command.
+func (c *call) proposeWrite(command *grouppb.Command) (*group.Result, error) {
+	command.GroupId = c.id[:]
+	if c.caller != nil {
+		command.Writer = &grouppb.Writer{
+			User: c.caller.User, DeviceKey: c.caller.DeviceKey, ActiveRevocationCount: c.caller.ActiveRevocationCount,
+		}
+	}
+	return c.proposeCommand(c.ctx, command)
+}
+
 // proposeUntilDone repeats a command whose work is bounded until it has no more.
 func (s *service) proposeUntilDone(ctx context.Context, command *grouppb.Command) error {
 	for {

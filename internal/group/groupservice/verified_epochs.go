@@ -22,6 +22,6 @@ func (c *call) reportVerifiedEpochs(request *korvelv1.ReportVerifiedEpochsReques
 		return err
 	}
 	body := &grouppb.Command_VerifiedEpochs{VerifiedEpochs: report}
-	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Hints: hints, Body: body})
+	_, err = c.proposeWrite(&grouppb.Command{Hints: hints, Body: body})
 	return err
 }
