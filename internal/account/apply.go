@@ -178,7 +178,7 @@ func (t *transaction) editAccount(user string) *editor {
 	if account == nil {
 		account = &accountpb.Account{}
 	}
-	e := &editor{transaction: t, Account: account, user: user, wasPending: IsPending(account)}
+	e := &editor{transaction: t, Account: account, user: user, wasPending: t.isListedAsPending(account)}
 	e.change = Change{
 		User: user, Account: account, PreviousSequence: account.HeadSequence, PreviousMembershipVersion: account.MembershipVersion,
 	}
@@ -189,7 +189,7 @@ func (t *transaction) editAccount(user string) *editor {
 func (t *transaction) editShardState() *accountpb.ShardState {
 	if t.shardState == nil {
 		t.shardState = GetShardState(t.store)
-		t.shardState.FormatVersion = FormatVersion
+		t.shardState.FormatVersion = t.getWrittenFormatVersion()
 	}
 	return t.shardState
 }
@@ -208,7 +208,7 @@ func (t *transaction) saveRows() {
 func (e *editor) saveAccount() {
 	e.settleRevocations()
 	e.store.Set(tableAccount.buildKey([]byte(e.user)), encodeRow(e.Account))
-	if isPending := IsPending(e.Account); isPending && !e.wasPending {
+	if isPending := e.isListedAsPending(e.Account); isPending && !e.wasPending {
 		e.store.Set(tablePending.buildKey([]byte(e.user)), nil)
 	} else if !isPending && e.wasPending {
 		e.store.Delete(tablePending.buildKey([]byte(e.user)))

@@ -116,7 +116,7 @@ func (e *editor) setBinding(binding *servicepb.Binding) {
 	}
 	previous := buildDirectoryEntry(e.user, e.Account)
 	if e.change.PreviousSequence > 0 {
-		for _, key := range listIndexKeys(previous) {
+		for _, key := range e.listIndexKeys(previous) {
 			e.store.Delete(key)
 		}
 	}

@@ -43,14 +43,18 @@ func GetDirectoryEntry(reader shard.Reader, user string) *servicepb.DirectoryEnt
 	return buildDirectoryEntry(user, account)
 }
 
-func listIndexKeys(entry *servicepb.DirectoryEntry) [][]byte {
+func (t *transaction) listIndexKeys(entry *servicepb.DirectoryEntry) [][]byte {
+	listTerms := username.ListSearchTerms
+	if t.store.IsLegacyCommand() && !GetShardState(t.store).IsIndexed { // A replay of the ledger may follow the indexing.
+		listTerms = username.ListLegacySearchTerms
+	}
 	keys := [][]byte{buildSearchPrefix(entry.Organization, termEnd)}
 	if digest := entry.Binding.SubjectDigest; len(digest) > 0 {
 		keys = append(keys, tableSubject.buildKey(digest))
 	}
 	for _, name := range slices.Compact([]string{entry.User, entry.Binding.Name}) {
 		keys = append(keys, buildNamePrefix(name))
-		for _, term := range username.ListSearchTerms(name) {
+		for _, term := range listTerms(name) {
 			keys = append(keys, buildSearchPrefix(entry.Organization, term+termEnd))
 		}
 	}
@@ -61,7 +65,7 @@ func listIndexKeys(entry *servicepb.DirectoryEntry) [][]byte {
 }
 
 func (t *transaction) addToIndex(entry *servicepb.DirectoryEntry) {
-	for _, key := range listIndexKeys(entry) {
+	for _, key := range t.listIndexKeys(entry) {
 		t.store.Set(key, []byte(entry.User))
 	}
 }
@@ -69,16 +73,20 @@ func (t *transaction) addToIndex(entry *servicepb.DirectoryEntry) {
 // indexAccounts continues to add the accounts of earlier releases to the index.
 func (t *transaction) indexAccounts() {
 	state := t.editShardState()
-	if state.IsIndexed {
+	isIndexed, cursor := &state.IsIndexed, &state.IndexCursor
+	if t.store.IsLegacyCommand() {
+		isIndexed, cursor = &state.IsLegacyIndexed, &state.LegacyIndexCursor
+	}
+	if *isIndexed {
 		return
 	}
 	var entries []*servicepb.DirectoryEntry
-	t.store.Scan(tableAccount.buildKey(state.IndexCursor), (tableAccount + 1).buildKey(nil), func(key, value []byte) bool {
+	t.store.Scan(tableAccount.buildKey(*cursor), (tableAccount + 1).buildKey(nil), func(key, value []byte) bool {
 		entries = append(entries, buildDirectoryEntry(string(key[1:]), decodeRow[accountpb.Account](value)))
-		state.IndexCursor = slices.Concat(key[1:], []byte{0})
+		*cursor = slices.Concat(key[1:], []byte{0})
 		return len(entries) < maxAccountsPerIndexing
 	})
-	state.IsIndexed = len(entries) < maxAccountsPerIndexing
+	*isIndexed = len(entries) < maxAccountsPerIndexing
 	for _, entry := range entries {
 		t.addToIndex(entry)
 	}

@@ -114,7 +114,9 @@ func (e *editor) chargeLeaves(request *servicepb.ChargeRequest, defaults *servic
 			return err
 		}
 		memberships.takeTokens(request.MembershipCount)
-		replacements.takeTokens(replacementCount)
+		if !e.store.IsLegacyCommand() {
+			replacements.takeTokens(replacementCount)
+		}
 		row.RecentChargeIds = append(row.RecentChargeIds[max(0, len(row.RecentChargeIds)+1-maxRecentCharges):], chargeID)
 		e.setRow(tableQuota, nil, row)
 	}

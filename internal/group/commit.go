@@ -143,7 +143,7 @@ func (t *transaction) changeCommitter(
 		group.LastRemovalSequence = group.head
 		group.removeSender(change.User)
 		t.result.RemovedUsers = append(t.result.RemovedUsers, change.User)
-	case isEvicted(member) && change.State == korvelv1.Membership_REMOVED:
+	case isEvicted(member) && change.State == korvelv1.Membership_REMOVED && !t.store.IsLegacyCommand():
 		member.Spans[len(member.Spans)-1].EvictionEndSequence = group.head
 	}
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head

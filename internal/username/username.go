@@ -52,3 +52,12 @@ func ListSearchTerms(name string) (terms []string) {
 	slices.Sort(terms)
 	return slices.Compact(terms)
 }
+
+// ListLegacySearchTerms is ListSearchTerms as release 0.2.0 computed it.
+func ListLegacySearchTerms(name string) (terms []string) {
+	term := strings.TrimPrefix(separators.ReplaceAllString(Fold(name), " "), " ")
+	for ; term != ""; _, term, _ = strings.Cut(term, " ") {
+		terms = append(terms, term)
+	}
+	return terms
+}

@@ -39,6 +39,9 @@ type ShardState struct {
 	// The name index covers all accounts, or at least those of the users below index_cursor.
 	IsIndexed   bool   `protobuf:"varint,42,opt,name=is_indexed,json=isIndexed,proto3" json:"is_indexed,omitempty"`
 	IndexCursor []byte `protobuf:"bytes,43,opt,name=index_cursor,json=indexCursor,proto3" json:"index_cursor,omitempty"`
+	// The same for the search terms of 0.2.0, whose accounts are indexed again.
+	IsLegacyIndexed   bool   `protobuf:"varint,40,opt,name=is_legacy_indexed,json=isLegacyIndexed,proto3" json:"is_legacy_indexed,omitempty"`
+	LegacyIndexCursor []byte `protobuf:"bytes,41,opt,name=legacy_index_cursor,json=legacyIndexCursor,proto3" json:"legacy_index_cursor,omitempty"`
 	// The clock of the expiry table. It is zero until the first ExpireRows that has one.
 	RetentionClockMs int64 `protobuf:"varint,50,opt,name=retention_clock_ms,json=retentionClockMs,proto3" json:"retention_clock_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -127,6 +130,20 @@ func (x *ShardState) GetIsIndexed() bool {
 func (x *ShardState) GetIndexCursor() []byte {
 	if x != nil {
 		return x.IndexCursor
+	}
+	return nil
+}
+
+func (x *ShardState) GetIsLegacyIndexed() bool {
+	if x != nil {
+		return x.IsLegacyIndexed
+	}
+	return false
+}
+
+func (x *ShardState) GetLegacyIndexCursor() []byte {
+	if x != nil {
+		return x.LegacyIndexCursor
 	}
 	return nil
 }
@@ -2920,7 +2937,7 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a!proto/korvel/v1/replacement.proto\"\xf3\x02\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a!proto/korvel/v1/replacement.proto\"\xc3\x03\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -2932,8 +2949,10 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x14rollback_incarnation\x18\x0f \x01(\x04R\x13rollbackIncarnation\x12\x1d\n" +
 	"\n" +
 	"is_indexed\x18* \x01(\bR\tisIndexed\x12!\n" +
-	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12,\n" +
-	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMsJ\x04\b(\x10)J\x04\b)\x10*\"\xb2\r\n" +
+	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12*\n" +
+	"\x11is_legacy_indexed\x18( \x01(\bR\x0fisLegacyIndexed\x12.\n" +
+	"\x13legacy_index_cursor\x18) \x01(\fR\x11legacyIndexCursor\x12,\n" +
+	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\xb2\r\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +

@@ -33,11 +33,17 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Incarnation = m.Incarnation
 	r.RollbackIncarnation = m.RollbackIncarnation
 	r.IsIndexed = m.IsIndexed
+	r.IsLegacyIndexed = m.IsLegacyIndexed
 	r.RetentionClockMs = m.RetentionClockMs
 	if rhs := m.IndexCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.IndexCursor = tmpBytes
+	}
+	if rhs := m.LegacyIndexCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LegacyIndexCursor = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1353,6 +1359,27 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd0
+	}
+	if len(m.LegacyIndexCursor) > 0 {
+		i -= len(m.LegacyIndexCursor)
+		copy(dAtA[i:], m.LegacyIndexCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LegacyIndexCursor)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.IsLegacyIndexed {
+		i--
+		if m.IsLegacyIndexed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RollbackIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RollbackIncarnation))
@@ -4337,6 +4364,13 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.RollbackIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RollbackIncarnation))
 	}
+	if m.IsLegacyIndexed {
+		n += 3
+	}
+	l = len(m.LegacyIndexCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.IsIndexed {
 		n += 3
 	}
@@ -5789,6 +5823,60 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLegacyIndexed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLegacyIndexed = bool(v != 0)
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyIndexCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LegacyIndexCursor = append(m.LegacyIndexCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.LegacyIndexCursor == nil {
+				m.LegacyIndexCursor = []byte{}
+			}
+			iNdEx = postIndex
 		case 42:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsIndexed", wireType)

@@ -1,0 +1,38 @@
+package account
+
+import (
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/shard"
+)
+
+// legacyFormatVersion is the FormatVersion of release 0.2.0.
+const legacyFormatVersion = 2
+
+// getWrittenFormatVersion returns the FormatVersion of the release that has proposed the command.
+func (t *transaction) getWrittenFormatVersion() uint32 {
+	if t.store.IsLegacyCommand() {
+		return legacyFormatVersion
+	}
+	return FormatVersion
+}
+
+// isListedAsPending reports whether account has a row in tablePending. Release 0.2.0 listed no deactivation.
+func (t *transaction) isListedAsPending(account *accountpb.Account) bool {
+	if t.store.IsLegacyCommand() {
+		return hasPendingRevocation(account)
+	}
+	return IsPending(account)
+}
+
+type legacyStore struct{ shard.Store }
+
+func (legacyStore) IsLegacyCommand() bool { return true }
+
+// selectReplayStore gives a command from the ledger the rules under which it was first applied. With other rules it
+// could be refused, and the replay would then revoke all devices of its user.
+func selectReplayStore(store shard.Store, command *accountpb.Command) shard.Store {
+	if command.FormatVersion <= legacyFormatVersion {
+		return legacyStore{store}
+	}
+	return store
+}
