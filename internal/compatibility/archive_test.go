@@ -52,6 +52,8 @@ type archive struct {
 	Messages map[string][]string
 	// EscrowedMessages is the same for the group from which Abena is evicted.
 	EscrowedMessages map[string][]string
+	// LogMarks maps a node ID to the start of its high-water mark, which the boot ID follows.
+	LogMarks map[int][]byte
 
 	t         *testing.T
 	ctx       context.Context
@@ -66,9 +68,14 @@ func (a *archive) requireNoError(err error) {
 	}
 }
 
-// startArchive starts a node on the archive at path. The node gets new certificates, because stored
-// ones would expire, and no runtime directory, as after a reboot.
+// startArchive starts a node on the archive at path.
 func startArchive(t *testing.T, path string, segmentAge time.Duration) *archive {
+	a := extractArchive(t, path)
+	a.startNodes(localcluster.Options{NodeCount: 1}, 2, segmentAge)
+	return a
+}
+
+func extractArchive(t *testing.T, path string) *archive {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
@@ -78,22 +85,28 @@ func startArchive(t *testing.T, path string, segmentAge time.Duration) *archive 
 	a.requireNoError(errors.Join(os.CopyFS(a.directory, files), files.Close()))
 	manifest, err := os.ReadFile(filepath.Join(a.directory, "manifest.json"))
 	a.requireNoError(errors.Join(err, json.Unmarshal(manifest, a)))
+	return a
+}
 
+// startNodes gives the nodes new certificates, because stored ones would expire. An archive has no runtime
+// directories, as after a reboot.
+func (a *archive) startNodes(options localcluster.Options, shardCount int, segmentAge time.Duration) {
 	secrets := deployment.Directory(a.directory).GetSecrets()
 	a.requireNoError(secrets.Create())
 	storedKeysPath := filepath.Join(a.directory, "service-keys.pem")
 	a.requireNoError(os.Rename(storedKeysPath, filepath.Join(string(secrets), pki.ServiceKeysFile)))
-	options := localcluster.Options{NodeCount: 1, Directory: a.directory, Configure: func(config *node.Config) {
-		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
+	options.Directory = a.directory
+	options.Configure = func(config *node.Config) {
+		config.Cluster.AccountShards, config.Cluster.GroupShards = shardCount, shardCount
 		config.Service.EvictionDelay.Duration, config.Service.Retention.Duration = maxArchiveAge, maxArchiveAge
 		config.Service.SiblingTimeout.Duration = siblingTimeout
 		config.Storage.SegmentAge.Duration = segmentAge
 		config.SignIn.BindingVersion = 2 // The development issuer has a new URL.
-	}}
-	a.cluster, err = localcluster.Start(ctx, options)
+	}
+	var err error
+	a.cluster, err = localcluster.Start(a.ctx, options)
 	a.requireNoError(err)
-	t.Cleanup(func() { a.requireNoError(a.cluster.Close()) })
-	return a
+	a.t.Cleanup(func() { a.requireNoError(a.cluster.Close()) })
 }
 
 func (a *archive) buildConfig(storeName string) device.Config {

@@ -25,6 +25,7 @@ type applier struct {
 	results  []any // of the current batch, one for each command
 	observed []any // the non-nil results
 	isDone   bool
+	digest   digestCache
 
 	// mutex excludes View while the state or the service's caches change.
 	mutex        sync.RWMutex
@@ -105,10 +106,14 @@ func (r *replica) applyEntries(batch *applyBatch) {
 
 func (r *replica) executeBatch(batch *applyBatch) error {
 	a := &r.applier
+	wasCompared := a.state.IsCompared
 	for _, entry := range batch.entries {
+		previous := a.state.Applied
 		a.store.appliedIndex, a.state.Applied = entry.GetIndex()-1, EntryID{entry.GetTerm(), entry.GetIndex()}
 		if entry.GetType() == raftpb.EntryNormal {
-			if err := r.executeCommands(entry.Data); err != nil {
+			if digest, isDigest := bytes.CutPrefix(entry.Data, []byte(digestEntryHeader)); isDigest {
+				r.applyDigestEntry(previous, digest)
+			} else if err := r.executeCommands(entry.Data); err != nil {
 				return err
 			}
 			continue
@@ -123,7 +128,7 @@ func (r *replica) executeBatch(batch *applyBatch) error {
 		}
 	}
 	batch.state, batch.commandCount = a.state, len(a.results)
-	return a.store.commitWrites(a.state, len(batch.changes) > 0)
+	return a.store.commitWrites(a.state, len(batch.changes) > 0 || a.state.IsCompared != wasCompared)
 }
 
 func (r *replica) executeCommands(data []byte) error {
@@ -158,6 +163,11 @@ func (r *replica) finishApply(batch *applyBatch) {
 	}
 	r.applied, r.membership = batch.state.Applied, batch.state.Membership
 	r.log.evictCache(r.applied.Index)
+	if batch.state.HasDiverged && !r.isRestoring {
+		r.markStale("its state differs from the one that the shard has kept after an upgrade")
+		return
+	}
+	r.isCompared.Store(batch.state.IsCompared)
 	if !r.isRestoring { // otherwise Raft already has the snapshot's newer membership
 		for _, change := range batch.changes {
 			r.raft.ApplyConfChange(change)
@@ -170,6 +180,12 @@ func (r *replica) finishApply(batch *applyBatch) {
 	if r.role == raft.StateLeader && r.leadership.Load() == nil && r.isCurrentLeader(r.applied.Term) {
 		r.beginLeadership()
 	}
+}
+
+func (r *replica) getAppliedState() appliedState {
+	r.applier.mutex.RLock()
+	defer r.applier.mutex.RUnlock()
+	return r.applier.state
 }
 
 func (r *replica) View(read func(shard.Reader) error) error {

@@ -79,6 +79,7 @@ func (r *replica) beginLeadership() {
 		if previous != nil {
 			<-previous
 		}
+		r.compareStates(current)
 		r.service.RunLeader(current.ctx)
 	})
 }

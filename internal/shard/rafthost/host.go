@@ -83,6 +83,7 @@ const (
 	methodStoreSegment
 	methodScanSegment
 	methodListMissingSegments
+	methodSummarizeState
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -182,6 +183,7 @@ func (h *Host) Start(initialVoters map[shard.ID][]ReplicaID) error {
 	transport.RegisterHandler(methodCreateReplica, h.handleCreateReplica)
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)
 	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)
+	transport.RegisterHandler(methodSummarizeState, h.handleSummarizeState)
 	transport.RegisterHandler(methodReadSegment, h.buildSegmentHandler(h.serveReadSegment))
 	transport.RegisterHandler(methodScanSegment, h.buildSegmentHandler(h.serveScanSegment))
 	transport.RegisterHandler(methodStoreSegment, h.buildSegmentHandler(h.serveStoreSegment))
@@ -201,6 +203,7 @@ func (h *Host) createInitialReplicas(initialVoters map[shard.ID][]ReplicaID) err
 			if voter.NodeID() == h.nodeID {
 				states[id] = appliedState{
 					ReplicaID: voter, Applied: EntryID{Term: 1, Index: 1}, Membership: Membership{Version: 1, Voters: voters},
+					IsCompared: true,
 				}
 			}
 		}

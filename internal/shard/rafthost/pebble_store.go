@@ -48,6 +48,10 @@ type appliedState struct {
 	ReplicaID  ReplicaID  `json:"replica_id"`
 	Applied    EntryID    `json:"applied"`
 	Membership Membership `json:"membership"`
+	// IsCompared is false in a state of release 0.2.0 or earlier, until the entry of compareStates.
+	IsCompared bool `json:"is_compared,omitempty"`
+	// HasDiverged means that the state had another digest than that entry.
+	HasDiverged bool `json:"has_diverged,omitempty"`
 	// Origin is the only field of an imported shard that has no replica yet.
 	Origin string `json:"origin,omitempty"`
 }

@@ -82,6 +82,8 @@ func (r *replica) enqueueProposal(ctx context.Context, p proposal) error {
 		return shard.ErrTooLarge
 	case r.leadership.Load() == nil:
 		return shard.ErrNotLeader
+	case !r.isCompared.Load():
+		return errComparingStates
 	case ctx.Err() != nil:
 		return fmt.Errorf("%w: %w", shard.ErrNotApplied, context.Cause(ctx))
 	case r.host.disk.isFull.Load():
@@ -182,6 +184,9 @@ func (r *replica) enqueueRead(callback func(error)) error {
 	defer r.intake.mutex.Unlock()
 	if r.leadership.Load() == nil {
 		return shard.ErrNotLeader
+	}
+	if !r.isCompared.Load() {
+		return errComparingStates
 	}
 	if len(r.intake.reads) >= maxQueuedReads {
 		return errQueueFull

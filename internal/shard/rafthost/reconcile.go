@@ -92,6 +92,7 @@ func (r *replica) reconcile(l *leadership) {
 	case r.raft.BasicStatus().LeadTransferee != raft.None:
 	case !r.host.canLead():
 		r.transferToBestVoter(l)
+	case !r.isCompared.Load(): // compareStates selects the leader.
 	case r.transferIfImpaired(l):
 	case len(targets) > 0 && !r.changeMembership(l, targets):
 		r.rebalanceLeadership(l, targets[0])

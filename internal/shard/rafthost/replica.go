@@ -36,6 +36,8 @@ type replica struct {
 	leaderHint atomic.Uint32
 	// isPreferredLeader is updated at each tick.
 	isPreferredLeader atomic.Bool
+	// isCompared is appliedState.IsCompared of a state that has not diverged.
+	isCompared atomic.Bool
 
 	// The event loop owns the remaining fields.
 	loggedState
@@ -70,7 +72,7 @@ type replica struct {
 	lastContactTick    int // of the last message from a leader
 	// leaderContactTime is the latest time at which this replica, or one that voted for it, led or heard a leader.
 	leaderContactTime time.Time
-	// absentVoters are those for which an unverified replica waits.
+	// absentVoters are those for which an unverified replica, or a leader that compares states, waits.
 	absentVoters []ReplicaID
 	// ignoredTickCount is the number of ticks in which an unverified replica has ignored a heartbeat.
 	ignoredTickCount int
@@ -95,6 +97,7 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 		maxSentIndexes: map[ReplicaID]uint64{},
 		createdTick:    h.loop.tickCount, lastContactTick: h.loop.tickCount, replicatedIndex: state.log.base.Index,
 	}
+	r.isCompared.Store(state.IsCompared && !state.HasDiverged)
 	r.service = factory(r, h.config.Router)
 	r.startApplier(state.appliedState)
 	r.startSegmentMaintenance()
@@ -168,6 +171,7 @@ func (r *replica) saveRecord() {
 func (r *replica) resetToState(state appliedState) {
 	r.log.reset(state.Applied)
 	r.applied, r.membership = state.Applied, state.Membership
+	r.isCompared.Store(state.IsCompared && !state.HasDiverged)
 	r.commitIndex, r.dispatchedIndex = state.Applied.Index, state.Applied.Index
 	appendJSONRecord(&r.host.loop.nextWrite.batch, recordReset, r.id, state.Applied)
 }

@@ -69,11 +69,7 @@ func (r *replica) replicateSegment(ctx context.Context, segment shard.Segment) b
 	return neededCount <= 0 && r.getAppliedMembership().Version == membership.Version
 }
 
-func (r *replica) getAppliedMembership() Membership {
-	r.applier.mutex.RLock()
-	defer r.applier.mutex.RUnlock()
-	return r.applier.state.Membership
-}
+func (r *replica) getAppliedMembership() Membership { return r.getAppliedState().Membership }
 
 // buildSegmentHandler returns a peer handler that runs serve in its own goroutine.
 func (h *Host) buildSegmentHandler(serve func(shard.NodeID, segmentRequest) ([]byte, error)) peer.Handler {

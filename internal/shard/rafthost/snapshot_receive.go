@@ -152,6 +152,10 @@ func (s *stagedSnapshot) offerToRaft(header snapshotHeader) {
 		s.release(err)
 		return
 	}
+	if header.IsOverwrite {
+		r.overwriteState(s)
+		return
+	}
 	r.processReady() // so that the snapshot's Ready holds no entries
 	r.offeredSnapshot = s
 	r.stepMessage(&raftpb.Message{
@@ -167,15 +171,21 @@ func (s *stagedSnapshot) offerToRaft(header snapshotHeader) {
 // installOfferedSnapshot suspends the replica until the snapshot is durable,
 // and then delivers Raft's responses.
 func (r *replica) installOfferedSnapshot(responses []*raftpb.Message) {
-	h, staged := r.host, r.offeredSnapshot
+	staged := r.offeredSnapshot
 	r.replaceState(func() (appliedState, error) {
-		_, err := h.storage.db.IngestAndExcise(context.Background(), staged.paths, nil, nil, getKeyRange(r.id))
-		r.applier.store.cache.dropRows()
-		r.service.ResetCaches()
-		h.counters.installedSnapshots.Add(1)
+		err := r.ingestSnapshot(staged)
 		staged.release(err)
 		return staged.state, err
 	}, func() { r.deliverAfterSync(responses) })
+}
+
+// ingestSnapshot runs on the applier, under its exclusive lock.
+func (r *replica) ingestSnapshot(staged *stagedSnapshot) error {
+	_, err := r.host.storage.db.IngestAndExcise(context.Background(), staged.paths, nil, nil, getKeyRange(r.id))
+	r.applier.store.cache.dropRows()
+	r.service.ResetCaches()
+	r.host.counters.installedSnapshots.Add(1)
+	return err
 }
 
 // replaceState runs replace on the applier, which must leave the returned state

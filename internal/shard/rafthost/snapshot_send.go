@@ -26,6 +26,8 @@ type snapshotHeader struct {
 	To       ReplicaID `json:"to"`
 	Term     uint64    `json:"term"`
 	Sequence int       `json:"sequence"`
+	// IsOverwrite means that the snapshot replaces a divergent state of the same entry, without Raft.
+	IsOverwrite bool `json:"is_overwrite,omitempty"`
 	// State is set in the last chunk.
 	State *appliedState `json:"state,omitempty"`
 }

@@ -54,6 +54,8 @@ func (r *replica) forceSoleVoter(record replicaRecord, entries []*raftpb.Entry) 
 		}
 	}
 	membership := Membership{Version: current.Membership.Version + recoveryIncrement, Voters: []ReplicaID{record.ID}}
-	state := appliedState{ReplicaID: record.ID, Applied: EntryID{record.Term, current.Applied.Index + 1}, Membership: membership}
+	state := appliedState{
+		ReplicaID: record.ID, Applied: EntryID{record.Term, current.Applied.Index + 1}, Membership: membership, IsCompared: true,
+	}
 	return state, r.host.storage.persistAppliedStates(map[shard.ID]appliedState{r.id: state})
 }

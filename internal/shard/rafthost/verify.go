@@ -158,7 +158,7 @@ func (r *replica) finishPoll(poll peerPoll) {
 		// acknowledgements may be ahead of the disk.
 		r.record.Term, r.record.Vote = max(poll.maxTerm, r.record.Term)+1, raft.None
 		r.record.VoteFloor = selectLatestEntry(r.record.VoteFloor, poll.bestTail)
-		r.record.Trust, r.createdTick = TrustVerified, r.host.loop.tickCount
+		r.record.Trust, r.createdTick, r.absentVoters = TrustVerified, r.host.loop.tickCount, nil
 		r.saveRecord()
 		r.startRaft()
 	}
@@ -199,6 +199,10 @@ func (r *replica) explainWait() string {
 		return fmt.Sprintf("no leader; waiting for a candidate that has entry %d of term %d", r.record.VoteFloor.Index, r.record.VoteFloor.Term)
 	case r.leader == 0:
 		return fmt.Sprintf("no leader; waiting for a quorum of nodes %v", ListNodes(r.membership.Voters))
+	case !r.isCompared.Load() && r.leadership.Load() != nil && len(r.absentVoters) > 0:
+		return fmt.Sprintf("comparing the replicas after an upgrade; waiting for nodes %v", ListNodes(r.absentVoters))
+	case !r.isCompared.Load():
+		return "comparing the replicas after an upgrade"
 	case r.host.disk.isLow.Load():
 		return "the disk is full, except for its reserve"
 	case missingCount > 0:
