@@ -90,8 +90,12 @@ func (v *View) readGroupWithSenders(id ID, lastKey []byte) (group *groupState) {
 	return group
 }
 
-// isMemberWithLeaf decodes only the state of a member's row, if that is its first field.
 func (v *View) isMemberWithLeaf(row []byte) bool {
+	return v.decodeMemberState(row) == korvelv1.Membership_MEMBER
+}
+
+// decodeMemberState decodes only the state of a member's row, if that is its first field.
+func (v *View) decodeMemberState(row []byte) korvelv1.Membership_State {
 	const stateField = 1
 	if number, _, size := protowire.ConsumeField(row); number == stateField {
 		row = row[:size]
@@ -100,5 +104,5 @@ func (v *View) isMemberWithLeaf(row []byte) bool {
 	if err := member.UnmarshalVT(row); err != nil {
 		v.unmarshalRow(new(grouppb.Member), row) // Only this call allocates, and it records the error.
 	}
-	return member.State == korvelv1.Membership_MEMBER
+	return member.State
 }

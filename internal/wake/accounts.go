@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"korvel.example/korvel/internal/account"
@@ -30,6 +29,8 @@ type accountService struct {
 	// revokedUsers has no interval. revocationSignal is signalled after each addition to it.
 	revokedUsers     *coalescer[string, reasonSet]
 	revocationSignal chan struct{}
+	// failedRevocations holds the users whose revocation wake the webhook has not accepted.
+	failedRevocations *coalescer[string, reasonSet]
 }
 
 // WrapAccountFactory returns a factory whose services post wakes while they lead.
@@ -39,6 +40,7 @@ func (h *Hook) WrapAccountFactory(factory shard.ServiceFactory) shard.ServiceFac
 			Service: factory(replica, router), config: h.config, replica: replica,
 			reasons:      newCoalescer[string](h.config.Interval, mergeReasons),
 			revokedUsers: newCoalescer[string](0, mergeReasons), revocationSignal: make(chan struct{}, 1),
+			failedRevocations: newCoalescer[string](0, mergeReasons),
 		}
 	}
 }
@@ -94,23 +96,26 @@ func classifyChange(change *account.Change) (reasons reasonSet) {
 
 // RunLeader implements shard.Service.
 func (s *accountService) RunLeader(ctx context.Context) {
-	runConcurrently(ctx, s.Service.RunLeader, s.postRevocationWakes, s.postOrdinaryWakes)
+	runConcurrently(ctx, s.Service.RunLeader, s.postRevocationWakes, s.retryRevocationWakes, s.postOrdinaryWakes)
 }
 
 func (s *accountService) postOrdinaryWakes(ctx context.Context) {
+	hasFailed := map[string]bool{}
 	for shard.SleepContext(ctx, flushInterval) {
 		due := s.reasons.takeDue()
-		for users := range slices.Chunk(slices.Collect(maps.Keys(due)), maxBatchSize) {
-			if s.wakeSleepingDevices(ctx, users, due) != nil {
-				shard.SleepContext(ctx, retryDelay)
-				break
-			}
-			for _, user := range users {
-				delete(due, user)
+		var newUsers, retriedUsers []string
+		for user := range due {
+			if hasFailed[user] {
+				retriedUsers = append(retriedUsers, user)
+				delete(hasFailed, user)
+			} else {
+				newUsers = append(newUsers, user)
 			}
 		}
-		for user, reasons := range due {
-			s.reasons.restoreValue(user, reasons)
+		post := func(users []string) error { return s.wakeSleepingDevices(ctx, users, due) }
+		for _, user := range slices.Concat(postBatches(newUsers, post), postBatches(retriedUsers, post)) {
+			s.reasons.restoreValue(user, due[user], retryDelay)
+			hasFailed[user] = true
 		}
 	}
 }
@@ -126,6 +131,9 @@ func (s *accountService) wakeSleepingDevices(ctx context.Context, users []string
 		sleeping := slices.DeleteFunc(accounts[index].GetActiveKeys(), func(key []byte) bool {
 			return slices.ContainsFunc(connected[user], func(other []byte) bool { return bytes.Equal(key, other) })
 		})
+		if len(sleeping) == 0 {
+			s.reasons.endInterval(user)
+		}
 		wakes = appendWake(wakes, user, sleeping, reasons[user])
 	}
 	return s.postWakes(ctx, wakes)

@@ -14,7 +14,7 @@ type coalescer[K comparable, V any] struct {
 	mutex    sync.Mutex
 	incoming map[K]V
 
-	// These belong to the one goroutine that calls takeDue and restoreValue.
+	// These belong to the one goroutine that calls takeDue, endInterval and restoreValue.
 	pending      map[K]V
 	releaseTimes map[K]time.Time
 }
@@ -38,9 +38,12 @@ func (c *coalescer[K, V]) addValue(key K, value V) {
 	c.mergeInto(c.incoming, key, value)
 }
 
-// restoreValue undoes the release of key.
-func (c *coalescer[K, V]) restoreValue(key K, value V) {
-	delete(c.releaseTimes, key)
+// endInterval lets the next value of key be released at once.
+func (c *coalescer[K, V]) endInterval(key K) { delete(c.releaseTimes, key) }
+
+// restoreValue undoes the release of key, which is due again after delay.
+func (c *coalescer[K, V]) restoreValue(key K, value V, delay time.Duration) {
+	c.releaseTimes[key] = time.Now().Add(delay - c.interval)
 	c.mergeInto(c.pending, key, value)
 }
 

@@ -19,7 +19,7 @@ func TestCoalescerReleasesOncePerInterval(t *testing.T) {
 		}
 		c.addValue("kofi", reasonMessage)
 		checkDue(map[string]reasonSet{"kofi": reasonMessage})
-		c.restoreValue("kofi", reasonMessage)
+		c.restoreValue("kofi", reasonMessage, 0)
 		c.addValue("kofi", reasonSibling)
 		checkDue(map[string]reasonSet{"kofi": reasonMessage | reasonSibling})
 

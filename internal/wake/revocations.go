@@ -2,7 +2,9 @@ package wake
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"korvel.example/korvel/internal/account"
@@ -41,6 +43,8 @@ func (s *accountService) resumeRevocations(reader shard.Reader) error {
 func (s *accountService) postRevocationWakes(ctx context.Context) {
 	for s.replica.ViewSnapshot(s.resumeRevocations) != nil && shard.SleepContext(ctx, retryDelay) {
 	}
+	var posts sync.WaitGroup
+	defer posts.Wait()
 	// The zero time marks a first wake, which is posted even if the revocation is done.
 	dueTimes := map[string]time.Time{}
 	for {
@@ -60,36 +64,56 @@ func (s *accountService) postRevocationWakes(ctx context.Context) {
 				dueUsers = append(dueUsers, user)
 			}
 		}
-		for users := range slices.Chunk(dueUsers, maxBatchSize) {
-			if s.wakeSiblings(ctx, users, dueTimes) != nil {
-				break
-			}
+		if users := s.advanceDueTimes(dueUsers, dueTimes); len(users) > 0 {
+			posts.Go(func() { s.wakeSiblings(ctx, users) }) // A slow reply must not delay the next revocation.
 		}
 	}
 }
 
-// wakeSiblings posts the wakes of users and then advances their dueTimes. It includes connected
-// devices, because the connection of a suspended application can stay open.
-func (s *accountService) wakeSiblings(ctx context.Context, users []string, dueTimes map[string]time.Time) error {
-	accounts, err := s.readAccounts(users)
+// advanceDueTimes schedules the next wakes of dueUsers, and returns those who need one now.
+func (s *accountService) advanceDueTimes(dueUsers []string, dueTimes map[string]time.Time) (users []string) {
+	if len(dueUsers) == 0 {
+		return nil
+	}
+	accounts, err := s.readAccounts(dueUsers)
 	if err != nil {
-		return err
+		return nil
 	}
-	var wakes []Wake
-	for index, user := range users {
-		if dueTimes[user].IsZero() || account.IsPending(accounts[index]) {
-			wakes = appendWake(wakes, user, accounts[index].GetActiveKeys(), reasonRevocation)
+	for index, user := range dueUsers {
+		isPending := account.IsPending(accounts[index])
+		if isPending || dueTimes[user].IsZero() {
+			users = append(users, user)
 		}
-	}
-	if err := s.postWakes(ctx, wakes); err != nil {
-		return err
-	}
-	for index, user := range users {
-		if account.IsPending(accounts[index]) {
+		if isPending {
 			dueTimes[user] = time.Now().Add(computeRepeatDelay(accounts[index]))
 		} else {
 			delete(dueTimes, user)
 		}
 	}
-	return nil
+	return users
+}
+
+func (s *accountService) retryRevocationWakes(ctx context.Context) {
+	for shard.SleepContext(ctx, retryDelay) {
+		s.wakeSiblings(ctx, slices.Collect(maps.Keys(s.failedRevocations.takeDue())))
+	}
+}
+
+// wakeSiblings posts the wakes of users, and leaves the failed ones to retryRevocationWakes. It includes connected
+// devices, because the connection of a suspended application can stay open.
+func (s *accountService) wakeSiblings(ctx context.Context, users []string) {
+	failed := postBatches(users, func(batch []string) error {
+		accounts, err := s.readAccounts(batch)
+		if err != nil {
+			return err
+		}
+		var wakes []Wake
+		for index, user := range batch {
+			wakes = appendWake(wakes, user, accounts[index].GetActiveKeys(), reasonRevocation)
+		}
+		return s.postWakes(ctx, wakes)
+	})
+	for _, user := range failed {
+		s.failedRevocations.addValue(user, reasonRevocation)
+	}
 }

@@ -56,6 +56,7 @@ func startHookTest(t *testing.T) *hookTest {
 	h.Fixture = requireValue(fixture.Start(ctx, localcluster.Options{Configure: func(config *node.Config) {
 		config.Service.WakeWebhookURL = "http://korvel:" + webhookPassword + "@" + server.Listener.Addr().String()
 		config.Service.WakeInterval.Duration = time.Second
+		config.Service.SiblingTimeout.Duration = time.Second
 	}}))
 	t.Cleanup(func() {
 		for _, n := range h.Cluster.Nodes() {
@@ -179,5 +180,18 @@ func TestRevocationWakeOvertakesUnansweredPosts(t *testing.T) {
 	requireValue(laptop.Revoke(h.ctx, laptop.ID()))
 	if found, _ := h.waitForWake("kofi", "revocation"); len(found.Reasons) != 1 {
 		t.Errorf("wake is %v, expected no other reason than the revocation", found)
+	}
+}
+
+func TestMessageWakesEvictedUser(t *testing.T) {
+	h := startHookTest(t)
+	laptop, _ := h.enrolWithSleepingPhone("kofi")
+	colleague, _ := h.enrolWithSleepingPhone("ama")
+	group := requireValue(colleague.CreateGroupWith(h.ctx, "kofi"))
+	requireValue(laptop.Revoke(h.ctx, laptop.ID()))
+	// A message evicts Kofi once the group is sealed, which may happen after the first one.
+	for requireValue(colleague.GetGroup(group)).MemberCount > 1 {
+		requireValue(colleague.Send(h.ctx, group, []byte("text")))
+		h.waitForWake("kofi", "message")
 	}
 }
