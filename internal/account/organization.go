@@ -37,9 +37,11 @@ func (e *editor) isHiddenFrom(inviter *servicepb.Inviter, join *servicepb.Prepar
 }
 
 // SelectNamedUser returns the one user in organizations whom name means. entries are those of all shards
-// for name. An active account takes precedence, and then one of the first organization.
+// for name. An active account takes precedence, and then one of the first organization. The precedence never
+// selects a user if name is the ID of another organization's user.
 func SelectNamedUser(entries []*servicepb.DirectoryEntry, name string, organizations []string) (string, error) {
 	var ranks [4][]*servicepb.DirectoryEntry
+	var idMatches []*servicepb.DirectoryEntry
 	for _, entry := range entries {
 		isNamed := HoldsName(entry, name) || username.AreEqual(entry.User, name) ||
 			username.AreEqual(formatUniqueName(entry.User), name)
@@ -50,8 +52,16 @@ func SelectNamedUser(entries []*servicepb.DirectoryEntry, name string, organizat
 			rank += 2
 		}
 		ranks[rank] = append(ranks[rank], entry)
+		if username.AreEqual(entry.User, name) {
+			idMatches = append(idMatches, entry)
+		}
 	}
 	for _, matches := range ranks {
+		for _, entry := range idMatches {
+			if len(matches) == 1 && entry.Organization != matches[0].Organization {
+				matches = append(matches, entry)
+			}
+		}
 		if len(matches) == 1 {
 			return matches[0].User, nil
 		} else if len(matches) > 1 {
