@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -29,14 +28,16 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 	var targets []*revocationTarget
 	var watch bool
 	var timeout time.Duration
-	isPreferred := isUnrevoked
+	selectKey := deviceSelector(selectUnrevokedKey)
 	parseTargets := func(_ *cobra.Command, arguments []string) (err error) {
 		switch {
 		case path == "" && len(arguments) == 2:
 			targets = []*revocationTarget{{user: arguments[0], selector: arguments[1]}}
 		case path != "" && len(arguments) == 0:
 			targets, err = readRevocationFile(path)
-			isPreferred = preferDevicesOlderThan(path)
+			if err == nil {
+				selectKey, err = newFileSelector(path)
+			}
 		default:
 			err = errors.New("expected either USER and DEVICE, or --file")
 		}
@@ -46,8 +47,9 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 		"Revoke devices, by name or ID, and wait until they are locked out", parseTargets,
 		func(ctx context.Context, _ []string) error {
 			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
-				return s.revokeTarget(ctx, target, isPreferred)
+				return s.revokeTarget(ctx, target, selectKey)
 			})
+			markRecoveryNeeds(targets)
 			goal := (*korvelv1.RevocationStatus).GetAcknowledged
 			if watch {
 				goal = (*korvelv1.RevocationStatus).GetDone
@@ -65,24 +67,35 @@ func addWatchFlags(command *cobra.Command, watch *bool, timeout *time.Duration) 
 }
 
 func (s *adminSession) revokeTarget(
-	ctx context.Context, target *revocationTarget, isPreferred devicePredicate,
+	ctx context.Context, target *revocationTarget, selectKey deviceSelector,
 ) (*korvelv1.RevocationStatus, error) {
 	summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: target.user})
 	if err != nil {
 		return nil, err
 	}
-	key, err := selectDeviceKey(summary.Devices, target.selector, isPreferred)
+	key, err := selectKey(summary.Devices, target.selector)
 	if err != nil {
 		return nil, err
 	}
-	target.needsRecovery = needsRecovery(summary, key)
+	target.account = summary
 	return s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, DeviceKey: key})
 }
 
-// needsRecovery reports whether the account is in use and has no active device besides revokedKey.
-func needsRecovery(summary *korvelv1.AccountSummary, revokedKey []byte) bool {
+// markRecoveryNeeds sets needsRecovery, taking into account all the revocations among targets.
+func markRecoveryNeeds(targets []*revocationTarget) {
+	revokedKeys := map[string]bool{}
+	for _, target := range targets {
+		revokedKeys[string(target.status.GetDeviceKey())] = true
+	}
+	for _, target := range targets {
+		target.needsRecovery = target.status != nil && needsRecovery(target.account, revokedKeys)
+	}
+}
+
+// needsRecovery reports whether the account is in use and has no active device besides revokedKeys.
+func needsRecovery(summary *korvelv1.AccountSummary, revokedKeys map[string]bool) bool {
 	return !summary.Deactivated && !slices.ContainsFunc(summary.Devices, func(device *korvelv1.Device) bool {
-		return device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, revokedKey)
+		return isActive(device) && !revokedKeys[string(device.Key)]
 	})
 }
 
@@ -223,17 +236,24 @@ func summarizeTargets(targets []*revocationTarget) string {
 		acknowledged, len(targets), refreshed, evicted, pending, unsealed)
 }
 
+// checkTargets puts unknown devices last, because the first failure chooses the exit code.
 func checkTargets(targets []*revocationTarget, goal revocationGoal) error {
-	var failures []error
+	var failures, notFound []error
 	for _, target := range targets {
-		if target.err != nil {
-			failures = append(failures, fmt.Errorf("user %q, device %q: %w", target.user, target.selector, target.err))
+		if target.err == nil {
+			continue
+		}
+		err := fmt.Errorf("user %q, device %q: %w", target.user, target.selector, target.err)
+		if failure, _ := errors.AsType[adminError](err); failure.exitCode == adminExitNotFound {
+			notFound = append(notFound, err)
+		} else {
+			failures = append(failures, err)
 		}
 	}
 	if waiting := selectWaitingTargets(targets, goal); len(waiting) > 0 {
 		failures = append(failures, newAdminError(adminExitIncomplete, "%d of %d revocations are pending", len(waiting), len(targets)))
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, notFound...)...)
 }
 
 func (t *revocationTarget) describeState() string {

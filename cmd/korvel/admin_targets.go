@@ -32,6 +32,8 @@ type revocationTarget struct {
 	// status is the latest one received, and err is the failure of the latest call.
 	status *korvelv1.RevocationStatus
 	err    error
+	// account is the user's account before the command revoked the device.
+	account *korvelv1.AccountSummary
 	// needsRecovery is set if the user has no other active device.
 	needsRecovery bool
 }
@@ -126,9 +128,8 @@ func parseRevocationList(input io.Reader) (targets []*revocationTarget, err erro
 	if !utf8.Valid(text) {
 		return nil, errors.New(`the text is not UTF-8; save it as "CSV UTF-8"`)
 	}
-	if !bytes.Contains(text, []byte("\n")) { // The spreadsheet format "CSV (Macintosh)".
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
+	// The spreadsheet format "CSV (Macintosh)" ends rows with a lone carriage return.
+	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
 	reader, columns := openRevocationList(text)
 	for {
 		fields, err := readFields(reader)
@@ -153,12 +154,35 @@ func isRevoked(device *korvelv1.Device) bool { return device.State == korvelv1.D
 
 func isUnrevoked(device *korvelv1.Device) bool { return !isRevoked(device) }
 
-// preferDevicesOlderThan keeps a second run of the file at path from revoking replacements of the same names.
-func preferDevicesOlderThan(path string) devicePredicate {
+func isActive(device *korvelv1.Device) bool { return device.State == korvelv1.Device_ACTIVE }
+
+func isLinking(device *korvelv1.Device) bool { return device.State == korvelv1.Device_LINKING }
+
+// deviceSelector returns the key of the device that selector means.
+type deviceSelector func(devices []*korvelv1.Device, selector string) ([]byte, error)
+
+func selectUnrevokedKey(devices []*korvelv1.Device, selector string) ([]byte, error) {
+	return selectDeviceKey(devices, selector, isUnrevoked)
+}
+
+// newFileSelector refuses a name that may mean a replacement: one that several devices have, or whose device is
+// newer than the file at path. A file may be corrected and run again at any time.
+func newFileSelector(path string) (deviceSelector, error) {
 	info, err := os.Stat(path)
-	return func(device *korvelv1.Device) bool {
-		return err == nil && isUnrevoked(device) && device.CreatedUnixMs <= info.ModTime().UnixMilli()
-	}
+	return func(devices []*korvelv1.Device, selector string) ([]byte, error) {
+		key, err := selectDeviceKey(devices, selector, func(*korvelv1.Device) bool { return true })
+		for _, device := range devices {
+			if bytes.Equal(device.Key, key) && !hasIDPrefix(device, selector) && device.CreatedUnixMs > info.ModTime().UnixMilli() {
+				return nil, newAdminError(adminExitInvalid, "%q was added %s, after the file was saved; to revoke it, use the ID %x",
+					selector, formatUnixMilliseconds(device.CreatedUnixMs), key)
+			}
+		}
+		return key, err
+	}, err
+}
+
+func hasIDPrefix(device *korvelv1.Device, selector string) bool {
+	return len(selector) >= minDeviceIDPrefixLength && strings.HasPrefix(hex.EncodeToString(device.Key), strings.ToLower(selector))
 }
 
 // selectDeviceKey returns the key of the device whose name is selector or whose ID starts with it. Of
@@ -168,8 +192,7 @@ func selectDeviceKey(devices []*korvelv1.Device, selector string, isPreferred de
 	var descriptions []string
 	hasIDMatch := false
 	for _, device := range devices {
-		hasPrefix := len(selector) >= minDeviceIDPrefixLength &&
-			strings.HasPrefix(hex.EncodeToString(device.Key), strings.ToLower(selector))
+		hasPrefix := hasIDPrefix(device, selector)
 		if hasPrefix && len(selector) == hex.EncodedLen(len(device.Key)) {
 			return device.Key, nil
 		}
@@ -183,6 +206,9 @@ func selectDeviceKey(devices []*korvelv1.Device, selector string, isPreferred de
 		return nil, newAdminError(adminExitNotFound, "no device has the name or ID %q", selector)
 	}
 	if len(matches) > 1 && !hasIDMatch {
+		if slices.ContainsFunc(matches, isActive) {
+			matches = slices.DeleteFunc(matches, isLinking)
+		}
 		matches = slices.DeleteFunc(matches, func(device *korvelv1.Device) bool { return !isPreferred(device) })
 	}
 	if len(matches) != 1 {

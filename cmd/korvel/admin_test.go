@@ -153,6 +153,7 @@ func (h adminHarness) checkTheftCommands(colleague *fixture.Device) {
 	h.requireNoError(err)
 	h.runAdmin(0, "Nothing is left", "undo", "esi", "laptop", "--all", "--since", "2020-01-01 09:30")
 	h.runAdmin(adminExitInvalid, "failed", "revoke", "--file", path)
+	h.runAdmin(adminExitInvalid, "esi.*failed", "revoke", "--file", writeRevocationFile(h.T, "absent,laptop\nesi,laptop\n"))
 	h.runAdmin(0, replacement.ID().String()[:12], "revoke", "esi", "laptop")
 }
 
@@ -160,7 +161,7 @@ func TestRevocationFileFormats(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("kofi,laptop\r\n")
 	for _, content := range []string{
 		"kofi,laptop", "\ufeffUser,Device\r\n\r\n  \r\nkofi , \"laptop\"\r\n,\r\n", utf16, "kofi,laptop,\n",
-		"ticket,device,user\n7,laptop,kofi", "kofi;laptop\r\n", "user,device\rkofi,laptop\r",
+		"ticket,device,user\n7,laptop,kofi", "kofi;laptop\r\n", "user,device\rkofi,laptop\r", "user,device,note\rkofi,laptop,stolen\n",
 		"Note, internal;User;Device\nlost, Monday;kofi;laptop",
 		"sep=;\nStolen, January;;\n\nuser;device\nkofi;laptop", "ticket\tuser\tdevice\n\tkofi\tlaptop",
 	} {
@@ -191,7 +192,8 @@ func TestUnknownSubcommandFails(t *testing.T) {
 func TestDeviceSelectorMustBeUnambiguous(t *testing.T) {
 	devices := []*korvelv1.Device{
 		{Key: []byte("jjjjj"), Name: "laptop", State: korvelv1.Device_REVOKED},
-		{Key: []byte("kkkkk"), Name: "Laptop"},
+		{Key: []byte("kkkkk"), Name: "Laptop", State: korvelv1.Device_ACTIVE},
+		{Key: []byte("ooooo"), Name: "laptop", State: korvelv1.Device_LINKING},
 		{Key: []byte("lllll"), Name: "6b6b6b6b6b"},
 		{Key: []byte("mmmmm"), Name: "phone"}, {Key: []byte("nnnnn"), Name: "phone"},
 	}
@@ -206,5 +208,33 @@ func TestSignInNamesAMissingProfileKey(t *testing.T) {
 	_, err := newProfileSignIn(profile.Profile{}, "kofi", t.Output())(t.Context(), "nonce")
 	if err == nil || !strings.Contains(err.Error(), `client_id ""`) {
 		t.Errorf("the error is %v, expected one that names client_id", err)
+	}
+}
+
+func TestFileSelectsNewerDeviceOnlyByID(t *testing.T) {
+	selectKey, err := newFileSelector(writeRevocationFile(t, "kofi,laptop"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	devices := []*korvelv1.Device{{Key: []byte("kkkkk"), Name: "laptop", CreatedUnixMs: time.Now().Add(time.Second).UnixMilli()}}
+	for selector, expected := range map[string]int{"laptop": adminExitInvalid, "6b6b6b6b": 0} {
+		if _, err := selectKey(devices, selector); getAdminExitCode(err) != expected {
+			t.Errorf("selector %q gave error %v, expected exit code %d", selector, err, expected)
+		}
+	}
+}
+
+func TestRevokingAllDevicesTogetherNeedsRecovery(t *testing.T) {
+	summary := &korvelv1.AccountSummary{}
+	var targets []*revocationTarget
+	for _, key := range []string{"laptop", "phone"} {
+		summary.Devices = append(summary.Devices, &korvelv1.Device{Key: []byte(key), State: korvelv1.Device_ACTIVE})
+		targets = append(targets, &revocationTarget{account: summary, status: &korvelv1.RevocationStatus{DeviceKey: []byte(key)}})
+	}
+	for count, expected := range map[int]bool{1: false, 2: true} {
+		markRecoveryNeeds(targets[:count])
+		if targets[0].needsRecovery != expected {
+			t.Errorf("after %d of 2 revocations, needsRecovery is %t", count, !expected)
+		}
 	}
 }

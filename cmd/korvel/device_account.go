@@ -137,7 +137,7 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 		return err
 	}
 	if target == s.device.ID() {
-		return s.printRevocation(status)
+		return s.printSelfRevocation(status)
 	}
 	progress := rate.Sometimes{Interval: time.Second}
 	_, err = s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
@@ -149,6 +149,15 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 		return fmt.Errorf("the device is revoked, but some groups may still be pending: %w", err)
 	}
 	return s.showRevocation(ctx, target)
+}
+
+// printSelfRevocation omits the stages and group counts, which the service no longer tells this device.
+func (s *deviceSession) printSelfRevocation(status *korvelv1.RevocationStatus) error {
+	if s.useJSON {
+		object := convertProtoMessage(status)
+		return s.printJSON(map[string]any{"device_key": object["device_key"], "revocation_count": object["revocation_count"]})
+	}
+	return s.printTable([][]any{{"revoked", true}, {"pending", "unknown; ask a sibling or the help desk"}})
 }
 
 func (s *deviceSession) showRevocation(ctx context.Context, target device.ID) error {

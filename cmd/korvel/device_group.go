@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -128,20 +129,26 @@ func (s *deviceSession) printUnreadEvents(ctx context.Context, _ []string) error
 		return err
 	}
 	// With a cancelled context, Receive returns stored events and never waits.
-	ctx, cancel := context.WithCancel(ctx)
+	waitContext, cancel := context.WithCancel(ctx)
 	cancel()
-	return s.printEvents(ctx, nil)
+	return s.printEventBatches(ctx, waitContext)
 }
 
 func (s *deviceSession) printEvents(ctx context.Context, _ []string) error {
+	return s.printEventBatches(ctx, ctx)
+}
+
+// printEventBatches prints stored events until ctx ends, and waits for further ones until waitContext ends.
+func (s *deviceSession) printEventBatches(ctx, waitContext context.Context) error {
 	for {
-		printed, err := s.printEventBatch(ctx)
+		printed, err := s.printEventBatch(waitContext)
+		err = cmp.Or(err, context.Cause(ctx))
 		if len(printed) > 0 {
 			if err := s.device.Acknowledge(printed...); err != nil {
 				return err
 			}
 		}
-		if errors.Is(ctx.Err(), context.Canceled) && errors.Is(err, context.Cause(ctx)) {
+		if errors.Is(waitContext.Err(), context.Canceled) && errors.Is(err, context.Cause(waitContext)) {
 			return nil
 		} else if err != nil {
 			return err

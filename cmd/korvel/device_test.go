@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -10,6 +11,9 @@ import (
 	"testing"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
 )
 
@@ -110,5 +114,34 @@ func TestDeviceCommands(t *testing.T) {
 	runCommand("ama", "leave", group)
 	if output := runCommand("ama", "groups"); output != "" {
 		t.Fatalf("groups printed %q after the last member left", output)
+	}
+	requireSubstring(runCommand("ama", "revoke", "desktop"), "pending  unknown")
+}
+
+func TestReceiveEndsAtItsDeadline(t *testing.T) {
+	running, err := fixture.Start(t.Context(), localcluster.Options{})
+	h := adminHarness{t, running, t.Context()}
+	h.requireNoError(err)
+	defer func() { h.requireNoError(h.Close()) }()
+	client := transport.Dial(transport.Config{Addresses: h.Cluster.ClientAddresses(), TLS: h.Cluster.ClientTLSConfig()})
+	defer client.Close()
+	reader, err := device.Enrol(h.ctx,
+		device.Config{User: "ama", Name: "phone", Client: client, Store: store.NewMemory(), SignIn: h.Cluster.SignIn("ama")})
+	h.requireNoError(err)
+	defer reader.Close()
+	sender := h.createUser("kofi")
+	group, err := sender.CreateGroupWith(h.ctx, "ama")
+	h.requireNoError(err)
+	_, err = sender.Send(h.ctx, group, []byte("unread"))
+	h.requireNoError(errors.Join(err, reader.SyncGroup(h.ctx, group)))
+
+	session := &deviceSession{device: reader}
+	session.output = io.Discard
+	expired, cancel := context.WithTimeout(h.ctx, 0)
+	defer cancel()
+	cancelled, cancelWait := context.WithCancel(h.ctx)
+	cancelWait()
+	if err := session.printEventBatches(expired, cancelled); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("printing stored events after the deadline returned %v, expected context.DeadlineExceeded", err)
 	}
 }

@@ -133,7 +133,7 @@ func (d Directory) loadConfigs() (configs []*node.Config, err error) {
 		return nil, fmt.Errorf("%s is not a cluster directory: it has no node-*/%s", d, configFileName)
 	}
 	for _, path := range paths {
-		config, err := node.LoadConfig(d.joinPath(path))
+		config, err := node.ReadConfig(d.joinPath(path))
 		if err != nil {
 			return nil, err
 		}

@@ -108,3 +108,18 @@ func TestParseHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAddNodeKeepsRelativePaths(t *testing.T) {
+	directory, template := Directory(filepath.Join(t.TempDir(), "cluster")), testTemplate
+	template.DataDirectory = "data"
+	if err := directory.Create(testHosts, template); err != nil {
+		t.Fatal(err)
+	}
+	id, err := directory.AddNode(Host{Name: "c.example.com", Port: DefaultPort}, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if config, err := node.ReadConfig(directory.GetConfigPath(id)); err != nil || config.DataDirectory != "data" {
+		t.Errorf("the new configuration is %+v with error %v, expected data_directory %q", config, err, "data")
+	}
+}

@@ -144,9 +144,8 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// LoadConfig reads and validates a configuration file, and resolves its relative paths against the
-// file's directory.
-func LoadConfig(path string) (*Config, error) {
+// ReadConfig reads and validates a configuration file. Its paths stay as they are written.
+func ReadConfig(path string) (*Config, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -155,6 +154,16 @@ func LoadConfig(path string) (*Config, error) {
 	config, err := decodeConfig(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// LoadConfig reads and validates a configuration file, and resolves its relative paths against the
+// file's directory.
+func LoadConfig(path string) (*Config, error) {
+	config, err := ReadConfig(path)
+	if err != nil {
+		return nil, err
 	}
 	config.SecretsDirectory = filepath.Clean(config.SecretsDirectory)
 	for _, field := range []*string{&config.DataDirectory, &config.RuntimeDirectory, &config.LedgerDirectory, &config.SecretsDirectory,
