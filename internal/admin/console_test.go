@@ -28,6 +28,13 @@ func TestConsole(t *testing.T) {
 		{"focus after a dialog", testClosedDialogDoesNotTakeFocus},
 		{"focus after a late reply", testLatePanelDoesNotTakeFocus},
 		{"click during an update", testUpdateDoesNotCancelClick},
+		{"selection after a failed undo", testUndoAfterFailureFollowsCheckboxes},
+		{"undo with the previous time", testUndoIsUnavailableWithPreviousTime},
+		{"review of another user", testReviewIsHiddenForAnotherUser},
+		{"double tap", testSecondTapCannotConfirm},
+		{"unanswered panel", testUnansweredPanelIsMarked},
+		{"slow search", testSlowSearchDoesNotDelayAccount},
+		{"bidirectional override", testDialogHasNoBidirectionalOverride},
 		{"keyboard in a narrow window", testKeyboardInNarrowWindow},
 		{"errors", testErrorsSayWhatToDo},
 		{"stopped nodes", testStoppedNodesAreShown}, // It ends the console.

@@ -39,11 +39,13 @@ type Server struct {
 	korvelgrpc.UnimplementedAdminServer
 	config    Config
 	listSlots *semaphore.Weighted
+	// healthSlots is separate, because lists hold their slots for seconds while a shard is unavailable.
+	healthSlots *semaphore.Weighted
 }
 
 // NewServer returns a Server.
 func NewServer(config Config) *Server {
-	s := &Server{config: config, listSlots: semaphore.NewWeighted(maxConcurrentLists)}
+	s := &Server{config: config, listSlots: semaphore.NewWeighted(maxConcurrentLists), healthSlots: semaphore.NewWeighted(maxConcurrentLists)}
 	if config.Metrics != nil {
 		s.serveMetrics()
 	}
@@ -107,10 +109,10 @@ func (s *Server) GetClusterHealth(ctx context.Context, request *korvelv1.GetClus
 	if _, err := s.admitCall(ctx, request); err != nil {
 		return nil, err
 	}
-	if err := s.listSlots.Acquire(ctx, 1); err != nil {
+	if err := s.healthSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.listSlots.Release(1)
+	defer s.healthSlots.Release(1)
 	clusterStatus := s.config.GetClusterStatus(ctx)
 	health := &korvelv1.ClusterHealth{Healthy: clusterStatus.Healthy}
 	for _, node := range clusterStatus.Nodes {

@@ -46,9 +46,10 @@ export function confirmAction(action) {
     const isFocusLost = document.activeElement === document.body || dialog.contains(document.activeElement);
     if (currentAction === action && isFocusLost) getElement(openerId)?.focus();
   };
-  getElement("confirmation-title").textContent = `${action.title}?`;
-  getElement("confirmation-text").textContent = action.text;
-  getElement("confirmation-warning").textContent = action.warning;
+  for (const [part, text = ""] of [["title", `${action.title}?`], ["text", action.text], ["warning", action.warning]]) {
+    // A bidirectional control character in a name would reorder the rest of the sentence.
+    getElement(`confirmation-${part}`).textContent = text.replace(/\p{Bidi_Control}/gu, "\ufffd");
+  }
   getElement("cancel").textContent = "Cancel";
   Object.assign(getElement("confirm"), { textContent: action.buttonText, onclick: () => runAction(action) });
   showError("confirmation-error");

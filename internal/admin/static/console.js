@@ -1,7 +1,7 @@
 // Routes between the views and keeps the visible one current by polling.
 
 import { closeConfirmation, confirmAction } from "./confirmation.js";
-import { formatDeviceId, formatTime, getElement, showError, updateElement, waitUntilReleased } from "./elements.js";
+import { createNote, formatDeviceId, formatTime, getElement, showError, updateElement, waitUntilReleased } from "./elements.js";
 import {
   describeHolder, listActiveDevices, recoveryAdvice, renderAuditLog, renderCluster, renderDevices, renderRevocation,
   renderUsers,
@@ -11,13 +11,14 @@ import { beginSignIn, callApi, endSession, finishSignIn, getSession } from "./se
 
 const idlePollMs = 2000;
 const pendingPollMs = 300;
+const staleAfterMs = idlePollMs + 3000;
 const pageSize = 30;
 const views = ["users", "audit", "cluster"];
 
 // changeCounts is by device and stage of its revocation, because counting asks every group shard.
 const changeCounts = new Map();
 let refreshNumber = 0;
-let pollTimer;
+const staleTimers = new Map();
 // A panel that loads late does not take the focus from a user who has typed or clicked in the meantime.
 let hasInputSinceNavigation = false;
 let searchCursor = "";
@@ -29,7 +30,7 @@ function revokeDevice(account, device) {
     title: `Report device ${formatDeviceId(device.key)} as stolen`, buttonText: "Report", nextFocusId: "user",
     text: `The device has revoked itself. For a week, recovering the account of ${account.user} will need approval.`, run,
   } : {
-    title: `Revoke device ${formatDeviceId(device.key)}`, buttonText: "Revoke", nextFocusId: "user",
+    title: `Revoke device ${formatDeviceId(device.key)} of ${account.user}`, buttonText: "Revoke", nextFocusId: "user",
     text: `This cannot be undone. User ${account.user} loses the device "${device.name}". ${describeHolder(account)}`,
     warning: isLastDevice ? `This is the user's only device. ${recoveryAdvice}` : "",
     run,
@@ -40,7 +41,7 @@ function deactivateAccount(account) {
   const { user } = account;
   confirmAction({
     title: `Deactivate ${user}`, buttonText: "Deactivate", nextFocusId: "user",
-    text: "This cannot be undone. Every device is revoked, the user is removed from every group, and the name cannot enrol again.",
+    text: "This cannot be undone. Every device is revoked, the user is removed from every group, and this person cannot enrol again.",
     warning: describeHolder(account),
     run: () => callApi("DeactivateAccount", { user }),
   });
@@ -135,7 +136,7 @@ function listPanels(view, { user, before, review }) {
     view === "users" && { id: "search", load: () => loadUsers(user) },
     view === "users" && user && { id: "account", subject: user, headingId: "user", load: () => loadAccount(user, before) },
     view === "users" && user && review &&
-      { id: "review", subject: review, headingId: "review-title", load: () => loadReview(user, review) },
+      { id: "review", subject: `${review} ${user}`, headingId: "review-title", load: () => loadReview(user, review) },
     view === "audit" && { id: "audit-view", load: () => loadAuditLog(before) },
     view === "cluster" && { id: "cluster-view", load: loadCluster },
   ].filter(Boolean);
@@ -149,9 +150,10 @@ function showRoute() {
   for (const name of views) getElement(`${name}-link`).ariaCurrent = name === view ? "page" : null;
   document.querySelector("nav").hidden = view === "sign-in";
   getElement("administrator").textContent = getSession()?.user;
-  for (const [id, subject] of [["account", route.user], ["review", route.review]]) {
+  for (const [id, subject] of [["account", route.user], ["review", `${route.review} ${route.user}`]]) {
     if (getElement(id).dataset.subject !== subject) getElement(id).hidden = true;
   }
+  if (view !== "cluster") updateElement("cluster-view", null, () => [createNote("Loading the cluster's health.")]);
   if (view === "sign-in") {
     closeConfirmation();
     getElement("sign-in").focus();
@@ -159,13 +161,24 @@ function showRoute() {
   return listPanels(view, route);
 }
 
+function scheduleStaleMark(panel) {
+  clearTimeout(staleTimers.get(panel));
+  const timer = setTimeout(async () => {
+    await waitUntilReleased();
+    if (staleTimers.get(panel) === timer) panel.classList.add("stale");
+  }, staleAfterMs);
+  staleTimers.set(panel, timer);
+}
+
 // showPanel marks the panel's data as stale if update is undefined. It returns a poll interval.
 function showPanel({ id, subject, headingId }, update) {
   const panel = getElement(id);
   panel.classList.toggle("stale", !update);
   const pollMs = update?.() ?? idlePollMs;
-  if (update) Object.assign(panel.dataset, { subject, updateTime: formatTime(Date.now()) });
-  if (update && headingId && panel.hidden) {
+  if (!update) return pollMs;
+  Object.assign(panel.dataset, { subject, updateTime: formatTime(Date.now()) });
+  scheduleStaleMark(panel);
+  if (headingId && panel.hidden) {
     panel.hidden = false;
     if (hasInputSinceNavigation) return pollMs;
     getElement(headingId).focus();
@@ -174,17 +187,22 @@ function showPanel({ id, subject, headingId }, update) {
   return pollMs;
 }
 
-async function refreshView() {
+// refreshView polls each panel separately, so that an unavailable shard delays only the panels that need it.
+function refreshView() {
   const number = ++refreshNumber;
-  clearTimeout(pollTimer);
-  const panels = showRoute();
-  const results = await Promise.allSettled(panels.map((panel) => panel.load()));
-  await waitUntilReleased();
-  if (number !== refreshNumber || results.length === 0) return;
-  const errors = results.map((result) => result.reason).filter(Boolean);
-  showError("error", errors.find((error) => error.needsSignIn) ?? errors[0]);
-  const pollMs = Math.min(...panels.map((panel, index) => showPanel(panel, results[index].value)));
-  pollTimer = setTimeout(refreshView, getSession() ? pollMs : 0);
+  const errors = [];
+  showRoute().forEach(async (panel, index) => {
+    while (number === refreshNumber) {
+      const [result] = await Promise.allSettled([panel.load()]);
+      await waitUntilReleased();
+      if (number !== refreshNumber) return;
+      errors[index] = result.reason;
+      showError("error", errors.find((error) => error?.needsSignIn) ?? errors.find(Boolean));
+      const pollMs = showPanel(panel, result.value);
+      if (result.reason?.needsSignIn) refreshView();
+      await new Promise((resolve) => setTimeout(resolve, pollMs));
+    }
+  });
 }
 
 const showSignInError = (error) => showError("error", error);
@@ -196,7 +214,10 @@ getElement("sign-out").onclick = () => {
 };
 for (const id of ["prefix", "pending-only"]) getElement(id).oninput = () => showSearchPage("");
 for (const id of ["since-date", "since-time"]) getElement(id).oninput = refreshView;
-addEventListener("actionend", refreshView);
+addEventListener("actionend", () => {
+  getElement("account").classList.add("stale");
+  refreshView();
+});
 addEventListener("pagehide", closeConfirmation);
 for (const type of ["input", "pointerdown"]) addEventListener(type, () => { hasInputSinceNavigation = true; });
 addEventListener("hashchange", () => {

@@ -27,6 +27,7 @@ const undoableRemovalLabel = ["bad", "The group was emptied. An undo lets this u
 const isAddition = (change) => change.kind === "ADDED";
 
 let cachedList;
+let currentQueryKey;
 const selectedIds = new Set();
 
 async function fetchChanges(query) {
@@ -82,8 +83,9 @@ function renderChanges({ query, changes }) {
   const createCheckbox = (change) => createElement("input", {
     type: "checkbox", id: `change-${change.id}`, ariaLabel: `Undo the ${isAddition(change) ? "addition" : "removal"} of ${change.user}`,
     checked: selectedIds.has(change.id),
-    onchange: () => {
-      if (!selectedIds.delete(change.id)) selectedIds.add(change.id);
+    onchange: ({ target }) => {
+      if (target.checked) selectedIds.add(change.id);
+      else selectedIds.delete(change.id);
       undoSelected.disabled = listSelected().length === 0;
     },
   });
@@ -122,7 +124,11 @@ function describeTheftTime(unixMs) {
 export async function loadReview(user, deviceKey) {
   const query = { user, deviceKey, sinceUnixMs: syncTheftTime(deviceKey) };
   const key = JSON.stringify(query);
-  if (cachedList?.key !== key) selectedIds.clear();
+  if (currentQueryKey !== key) { // The previous list's buttons would act on the previous query.
+    currentQueryKey = key;
+    selectedIds.clear();
+    updateElement("changes", null, () => [createNote("Loading the changes.")]);
+  }
   if (cachedList?.key !== key || Date.now() > cachedList.expiryUnixMs) {
     cachedList = { key, expiryUnixMs: Date.now() + listLifetimeMs, changes: fetchChanges(query) };
   }

@@ -1,0 +1,87 @@
+package admin_test
+
+import (
+	"fmt"
+)
+
+const pendingPromise = "new Promise(() => {})"
+
+// openReview shows a revoked laptop of user that has added the users USER-first and USER-second.
+func (p consolePage) openReview(user string) {
+	p.Helper()
+	laptop := p.enrolUser(user)
+	p.requireSuccess(laptop.CreateGroupWith(p.ctx, p.enrolUser(user+"-first").User(), p.enrolUser(user+"-second").User()))
+	p.requireSuccess(laptop.Revoke(p.ctx, laptop.ID()))
+	p.openUser(user)
+	p.ClickElement("#revocations a")
+	p.waitForRowCount("#changes", 2)
+}
+
+func testUndoAfterFailureFollowsCheckboxes(p consolePage) {
+	p.openReview("selector")
+	p.ClickElement("#changes input[aria-label$=first]")
+	p.ClickElement("#changes input[aria-label$=second]")
+	p.interceptCalls("UndoMembershipChanges", "Promise.reject(new TypeError('Failed to fetch'))")
+	p.ClickElement("#undo-selected")
+	p.ClickElement("#confirm")
+	p.WaitForText("#confirmation-error", "may have taken effect")
+	p.ClickElement("#cancel")
+	p.ClickElement("#changes input[aria-label$=first]:checked")
+	p.ClickElement("#undo-selected")
+	p.WaitUntil("document.querySelector('#confirmation-text').textContent.endsWith('again: selector-second')")
+}
+
+func testUndoIsUnavailableWithPreviousTime(p consolePage) {
+	p.openReview("corrector")
+	p.enterTheftDate("2020-01-01")
+	p.WaitForText("#undo-all:enabled", "")
+	p.interceptCalls("ListMembershipChanges", pendingPromise)
+	p.enterTheftDate("2021-01-01")
+	p.waitUntilHidden("#undo-all:enabled")
+}
+
+func testReviewIsHiddenForAnotherUser(p consolePage) {
+	p.openReview("reviewed")
+	p.EvaluateScript("location.hash = location.hash.replace('user=reviewed', 'user=reviewed-first')")
+	p.WaitForText("#user", "reviewed-first")
+	p.waitUntilHidden("#review")
+}
+
+func testSecondTapCannotConfirm(p consolePage) {
+	laptop := p.enrolUser("tapper")
+	p.openUser("tapper")
+	targetID := p.EvaluateScript(fmt.Sprintf(`(document.querySelector(%q).click(),
+		(box => document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2).id)(
+			document.querySelector("#confirm").getBoundingClientRect()))`, buildRevokeSelector(laptop)))
+	if targetID == "confirm" {
+		p.Fatal("the confirm button accepts a tap as soon as the dialog opens")
+	}
+	p.ClickElement("#confirm")
+	p.WaitForText("#devices", "revoked")
+}
+
+func testUnansweredPanelIsMarked(p consolePage) {
+	p.ClickElement("#cluster-link")
+	p.WaitForText("#cluster-view", "Cluster healthy")
+	p.interceptCalls("GetClusterHealth", pendingPromise)
+	p.WaitForText("#cluster-view.stale", "Cluster unreachable")
+	p.ClickElement("#users-link")
+	p.WaitUntil("!document.querySelector('#cluster-view table')")
+}
+
+func testSlowSearchDoesNotDelayAccount(p consolePage) {
+	laptop := p.enrolUser("delayed")
+	p.openUser("delayed")
+	p.interceptCalls("FindUsers", pendingPromise)
+	p.ClickElement(buildRevokeSelector(laptop))
+	p.ClickElement("#confirm")
+	p.WaitForText("#devices", "revoked")
+}
+
+func testDialogHasNoBidirectionalOverride(p consolePage) {
+	laptop := p.enrolUser("reversed")
+	phone := p.startDevice(laptop.LinkSibling, "reversed", "phone\u202e")
+	p.openUser("reversed")
+	p.ClickElement(buildRevokeSelector(phone))
+	p.WaitForText("#confirmation-text", "phone\ufffd")
+}
