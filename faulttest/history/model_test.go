@@ -1,0 +1,266 @@
+//go:build faulttest
+
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// checker uses no server code. It rebuilds each group's members from the public part of its final log.
+type checker struct {
+	*history
+	logs map[device.GroupID]*groupLog
+	// copies holds the transmissions of each message or commit.
+	copies      map[string][]*attempt
+	revocations map[device.ID]*revocation
+	// events holds each device's events without the repetitions after a restart.
+	events     map[*client]map[device.GroupID][]*delivery
+	recoveries []*attempt
+	lostSends  []*attempt
+	counts     map[string]int
+	violations map[string][]string
+}
+
+type groupLog struct {
+	id         device.GroupID
+	entries    []*logEntry
+	bySequence map[uint64]*logEntry
+}
+
+type logEntry struct {
+	*korvelv1.Record
+	// before and after map each user with a leaf to its revocation count.
+	before, after map[string]uint64
+	// evicted holds the users without a leaf who rejoin later.
+	evicted       map[string]bool
+	changes       []device.MemberChange
+	removedUser   string
+	rejoinedUsers []string
+	submitter     *client
+	// The record was first sent at start, and first seen in a response at end.
+	interval
+}
+
+type revocation struct {
+	user                                                 string
+	count                                                uint64
+	recordedTime, acknowledgedTime, sealedTime, doneTime time.Duration
+	groupSealTimes                                       map[device.GroupID]time.Duration
+	reads                                                []*statusRead
+}
+
+// expect counts one application of the rule name.
+func (k *checker) expect(name string, holds bool, format string, values ...any) bool {
+	if k.counts[name]++; !holds {
+		k.violations[name] = append(k.violations[name], fmt.Sprintf(format, values...))
+	}
+	return holds
+}
+
+func (l *groupLog) String() string { return fmt.Sprintf("group=%.3x", l.id[:]) }
+
+func hasLeaf(members map[string]uint64, user string) bool {
+	_, found := members[user]
+	return found
+}
+
+func readLeafCredential(leaf *mls.LeafNode) *credential.Credential {
+	parsed, _ := credential.Parse(leaf.Credential.Identity)
+	return parsed
+}
+
+func listLeaves(public *mls.PublicGroup) map[string]uint64 {
+	members := map[string]uint64{}
+	_ = public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
+		parsed := readLeafCredential(leaf)
+		members[parsed.User] = parsed.RevocationCount
+		return nil
+	})
+	return members
+}
+
+func (k *checker) overlapsFault(kind string, span interval) bool {
+	return slices.ContainsFunc(k.faults, func(f *fault) bool {
+		return (kind == "" || f.kind == kind) && span.start <= f.end && f.start <= span.end
+	})
+}
+
+func (k *checker) findEntry(id device.GroupID, sequence uint64) *logEntry {
+	if log := k.logs[id]; log != nil {
+		return log.bySequence[sequence]
+	}
+	return nil
+}
+
+// isUnreadable reports a record that no surviving user may fetch, or that a restore may have lost.
+func (k *checker) isUnreadable(id device.GroupID, sequence uint64, user string, span interval) bool {
+	return k.findEntry(id, sequence) == nil && (k.accounts[user].Deactivated || k.overlapsFault("restore", span))
+}
+
+func (k *checker) buildLogs() {
+	creations := map[device.GroupID]*korvelv1.CreateGroupRequest{}
+	for _, a := range k.attempts {
+		if body := a.getBody(); body != nil {
+			k.copies[string(body)] = append(k.copies[string(body)], a)
+		} else if a.request.GetEnrol().GetRecover() && len(a.response.GetAccount().GetRecords()) > 0 && a.start < a.client.readyTime {
+			k.recoveries = append(k.recoveries, a)
+		} else if creation := a.request.GetCreateGroup(); creation != nil {
+			creations[a.getGroup()] = creation
+		} else if a.request.GetFetch().GetMaxBytes() == finalFetchBytes {
+			for _, record := range a.getRecords() {
+				k.logs[a.getGroup()] = cmp.Or(k.logs[a.getGroup()], &groupLog{id: a.getGroup(), bySequence: map[uint64]*logEntry{}})
+				k.logs[a.getGroup()].bySequence[record.Sequence] = &logEntry{Record: record, evicted: map[string]bool{}, interval: interval{0, never}}
+			}
+		}
+	}
+	for id, log := range k.logs {
+		log.entries = slices.SortedFunc(maps.Values(log.bySequence), func(a, b *logEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		err := k.replayLog(log, creations[id])
+		// Nobody can fetch the records of a period in which all members were users who are deactivated now.
+		hasHoles := slices.ContainsFunc(log.entries, func(e *logEntry) bool {
+			return e.Kind != korvelv1.Record_CREATION && e.Kind != korvelv1.Record_RESTORE && log.bySequence[e.Sequence-1] == nil
+		}) && slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" })
+		if hasHoles || !k.expect("P4 the log is one chain of valid commits", err == nil, "%s: %v", log, err) {
+			log.entries = nil
+		}
+	}
+	for _, a := range k.attempts {
+		if entry := k.findEntry(a.getGroup(), a.getSequence()); entry != nil {
+			entry.end = min(entry.end, a.end)
+		}
+		if entry := k.findEntry(a.getGroup(), a.response.GetFetch().GetHeadSequence()); entry != nil {
+			entry.end = min(entry.end, a.end)
+		}
+		if join := a.response.GetJoin(); join.GetEvictionSequence() != 0 && k.findEntry(a.getGroup(), join.Sequence) != nil {
+			rejoin := k.findEntry(a.getGroup(), join.Sequence)
+			rejoin.rejoinedUsers = append(rejoin.rejoinedUsers, a.client.user)
+			for _, entry := range k.logs[a.getGroup()].entries {
+				if join.EvictionSequence < entry.Sequence && entry.Sequence < join.Sequence {
+					entry.evicted[a.client.user] = true
+				}
+			}
+		}
+	}
+	for _, log := range k.logs {
+		for index := len(log.entries) - 2; index >= 0; index-- {
+			log.entries[index].end = min(log.entries[index].end, log.entries[index+1].end)
+		}
+	}
+}
+
+func (k *checker) replayLog(log *groupLog, creation *korvelv1.CreateGroupRequest) error {
+	config := &mls.Config{Identity: func(c mls.Credential) []byte { return []byte(readLeafCredential(&mls.LeafNode{Credential: c}).User) }}
+	info, err := mls.ParseGroupInfo(creation.GetGroupInfo())
+	if err != nil {
+		return err
+	}
+	tree, err := mls.ParseTree(config, &info.Context, creation.Tree)
+	if err != nil {
+		return err
+	}
+	public, err := mls.NewPublicGroup(config, info, tree)
+	if err != nil {
+		return err
+	}
+	members := map[string]uint64{}
+	var proposals []*mls.Message
+	for _, entry := range log.entries {
+		if copies := k.copies[string(entry.Body)]; len(copies) > 0 {
+			entry.submitter, entry.start = copies[0].client, slices.MinFunc(copies, func(a, b *attempt) int { return cmp.Compare(a.start, b.start) }).start
+		}
+		message, _ := mls.ParseMessage(entry.Body)
+		switch entry.before = members; entry.Kind {
+		case korvelv1.Record_CREATION:
+			members = listLeaves(public)
+		case korvelv1.Record_PROPOSAL:
+			leaf, _ := public.Tree().Leaf(message.Public.Proposal.Removed)
+			proposals, entry.removedUser = append(proposals, message), readLeafCredential(leaf).User
+		case korvelv1.Record_COMMIT:
+			for _, body := range entry.Proposals {
+				proposal, _ := mls.ParseMessage(body)
+				proposals = append(proposals, proposal)
+			}
+			var summary *mls.CommitSummary
+			if public, summary, err = public.ProcessCommit(message, proposals); err != nil {
+				return fmt.Errorf("sequence %d: %w", entry.Sequence, err)
+			}
+			members, proposals = listLeaves(public), nil
+			entry.changes = listChanges(summary, entry.before, members)
+		}
+		entry.after = members
+	}
+	return nil
+}
+
+func listChanges(summary *mls.CommitSummary, before, after map[string]uint64) (changes []device.MemberChange) {
+	if user := readLeafCredential(summary.CommitterLeaf).User; summary.External && hasLeaf(before, user) {
+		return []device.MemberChange{{User: user, Kind: device.MemberResynced}}
+	} else if summary.External {
+		return []device.MemberChange{{User: user, Kind: device.MemberJoinedExternally}}
+	}
+	for _, removal := range summary.Removed {
+		change := device.MemberChange{User: readLeafCredential(removal.Old).User, Kind: device.MemberRemoved}
+		if hasLeaf(after, change.User) {
+			change.Kind = device.MemberReplaced
+		} else if slices.ContainsFunc(summary.Proposals, func(p mls.VerifiedProposal) bool {
+			return p.Sender.Type == mls.SenderExternal && p.Proposal.Removed == removal.Index
+		}) {
+			change.Kind = device.MemberRemovedByService
+		}
+		changes = append(changes, change)
+	}
+	for _, addition := range summary.Added {
+		if user := readLeafCredential(addition.New).User; !hasLeaf(before, user) {
+			changes = append(changes, device.MemberChange{User: user, Kind: device.MemberAdded})
+		}
+	}
+	return changes
+}
+
+func (k *checker) buildRevocations() {
+	for _, read := range k.statuses {
+		id, status := device.ID(read.status.DeviceKey), read.status
+		r := cmp.Or(k.revocations[id], &revocation{read.user, status.RevocationCount, never, never, never, never, map[device.GroupID]time.Duration{}, nil})
+		k.revocations[id], r.reads = r, append(r.reads, read)
+		for field, isSet := range map[*time.Duration]bool{&r.recordedTime: true, &r.acknowledgedTime: status.Acknowledged, &r.sealedTime: status.Sealed, &r.doneTime: status.Done} {
+			if isSet {
+				*field = min(*field, read.end)
+			}
+		}
+		for _, pending := range status.Pending {
+			if id := device.GroupID(pending.GroupId); pending.Sealed {
+				r.groupSealTimes[id] = min(cmp.Or(r.groupSealTimes[id], never), read.end)
+			}
+		}
+	}
+}
+
+// getAcknowledgedCount returns the highest revocation count of user that was acknowledged before now.
+func (k *checker) getAcknowledgedCount(user string, now time.Duration) (count uint64) {
+	for _, r := range k.revocations {
+		if r.user == user && r.acknowledgedTime < now {
+			count = max(count, r.count)
+		}
+	}
+	return count
+}
+
+// findKnownEntry returns the last record that any client had seen before now, or nil.
+func (l *groupLog) findKnownEntry(now time.Duration) *logEntry {
+	if l == nil {
+		return nil
+	}
+	if index, _ := slices.BinarySearchFunc(l.entries, now, func(entry *logEntry, now time.Duration) int { return cmp.Compare(entry.end, now) }); index > 0 {
+		return l.entries[index-1]
+	}
+	return nil
+}

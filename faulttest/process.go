@@ -1,0 +1,69 @@
+//go:build faulttest
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// firstRelease is the commit from which the upgrade tests start.
+const firstRelease = "169307f"
+
+// buildTests builds the programs and test binaries into directory, and returns each test's PACKAGE/TEST name.
+func buildTests(ctx context.Context, directory string) (names []string, err error) {
+	const script = `chmod 755 "$1" # One test runs a node as another user.
+		go build -o "$1/korvel" ./cmd/korvel
+		go test -tags faulttest -c -o "$1/tests/" $(go list -tags faulttest ./faulttest/... | grep /faulttest/)
+		git archive --prefix=previous/ "$2" | tar -x -C "$1"
+		go build -C "$1/previous" -o "$1/korvel-previous" ./cmd/korvel`
+	output, err := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script, "bash", directory, firstRelease).CombinedOutput()
+	if err != nil {
+		return nil, fmt.Errorf("build in the root of a git checkout: %w\n%s", err, output)
+	}
+	paths, err := filepath.Glob(filepath.Join(directory, "tests/*.test"))
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		listing, err := exec.CommandContext(ctx, path, "-test.list", "^Test").Output()
+		if err != nil {
+			return nil, fmt.Errorf("list the tests of %s: %w", filepath.Base(path), err)
+		}
+		for test := range strings.FieldsSeq(string(listing)) {
+			names = append(names, strings.TrimSuffix(filepath.Base(path), ".test")+"/"+test)
+		}
+	}
+	return names, nil
+}
+
+// runTest returns the verbose output of one test. The end of its PID namespace ends all that it has started.
+func runTest(ctx context.Context, binaryDirectory, name string) (string, error) {
+	packageName, test, _ := strings.Cut(name, "/")
+	const script = `mount -t proc proc /proc && ip link set lo up && "$@"; exit`
+	command := exec.CommandContext(ctx, "bash", "-c", script, "bash", filepath.Join(binaryDirectory, "tests", packageName+".test"),
+		"-test.v", "-test.run", "^"+test+"$", "-test.timeout", testTimeout.String())
+	command.Dir = filepath.Join("faulttest", packageName)
+	command.Env = append(command.Environ(), "KORVEL_BINARY="+filepath.Join(binaryDirectory, "korvel"),
+		"KORVEL_PREVIOUS_BINARY="+filepath.Join(binaryDirectory, "korvel-previous"))
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS,
+	}
+	output, err := command.CombinedOutput()
+	if err != nil {
+		output = fmt.Appendln(output, err)
+	}
+	return string(output), err
+}
+
+func saveOutput(name, output string) error {
+	if *outputDirectory == "" {
+		return nil
+	}
+	return os.WriteFile(filepath.Join(*outputDirectory, strings.ReplaceAll(name, "/", ".")+".log"), []byte(output), 0o644)
+}
