@@ -136,6 +136,8 @@ func (t *transaction) changeCommitter(
 		if member.State == korvelv1.Membership_REMOVED && t.rulesVersion > 0 {
 			member.ReadmissionSequence = group.head
 		}
+	case isMember && change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED && t.store.IsLegacyCommand():
+		group.LastRejoinSequence = group.head
 	case wasMember && !isMember:
 		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]

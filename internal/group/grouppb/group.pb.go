@@ -49,6 +49,8 @@ type Group struct {
 	RecipientsVersion uint64 `protobuf:"varint,13,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
 	// The highest epoch that has had an Escrow.
 	LastEscrowEpoch uint64 `protobuf:"varint,14,opt,name=last_escrow_epoch,json=lastEscrowEpoch,proto3" json:"last_escrow_epoch,omitempty"`
+	// Nothing reads it. Only the commands of release 0.2.0 set it, as they did there.
+	LastRejoinSequence uint64 `protobuf:"varint,15,opt,name=last_rejoin_sequence,json=lastRejoinSequence,proto3" json:"last_rejoin_sequence,omitempty"`
 	// Set from a restore until a member has rebuilt the group.
 	Rebuild *Rebuild `protobuf:"bytes,30,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// The number of the latest entry of the change log.
@@ -189,6 +191,13 @@ func (x *Group) GetRecipientsVersion() uint64 {
 func (x *Group) GetLastEscrowEpoch() uint64 {
 	if x != nil {
 		return x.LastEscrowEpoch
+	}
+	return 0
+}
+
+func (x *Group) GetLastRejoinSequence() uint64 {
+	if x != nil {
+		return x.LastRejoinSequence
 	}
 	return 0
 }
@@ -2731,7 +2740,7 @@ var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x81\a\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xad\a\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -2749,13 +2758,14 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10stale_leaf_count\x18\v \x01(\rR\x0estaleLeafCount\x12*\n" +
 	"\x11escrow_user_count\x18\f \x01(\rR\x0fescrowUserCount\x12-\n" +
 	"\x12recipients_version\x18\r \x01(\x04R\x11recipientsVersion\x12*\n" +
-	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x12/\n" +
+	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x120\n" +
+	"\x14last_rejoin_sequence\x18\x0f \x01(\x04R\x12lastRejoinSequence\x12/\n" +
 	"\arebuild\x18\x1e \x01(\v2\x15.korvel.group.RebuildR\arebuild\x12,\n" +
 	"\x12last_change_number\x18\x1f \x01(\x04R\x10lastChangeNumber\x12;\n" +
 	"\x1alast_pending_deposit_epoch\x18( \x01(\x04R\x17lastPendingDepositEpoch\x12.\n" +
 	"\x13last_evidence_epoch\x18< \x01(\x04R\x11lastEvidenceEpoch\x12(\n" +
 	"\x10held_epoch_count\x18= \x01(\x04R\x0eheldEpochCount\x12D\n" +
-	"\x0frevoked_commits\x18> \x01(\v2\x1b.korvel.group.DeviceCommitsR\x0erevokedCommitsJ\x04\b\x0f\x10\x10\"o\n" +
+	"\x0frevoked_commits\x18> \x01(\v2\x1b.korvel.group.DeviceCommitsR\x0erevokedCommits\"o\n" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +

@@ -41,6 +41,7 @@ func (m *Group) CloneVT() *Group {
 	r.EscrowUserCount = m.EscrowUserCount
 	r.RecipientsVersion = m.RecipientsVersion
 	r.LastEscrowEpoch = m.LastEscrowEpoch
+	r.LastRejoinSequence = m.LastRejoinSequence
 	r.Rebuild = m.Rebuild.CloneVT()
 	r.LastChangeNumber = m.LastChangeNumber
 	r.LastPendingDepositEpoch = m.LastPendingDepositEpoch
@@ -1152,6 +1153,11 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.LastRejoinSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRejoinSequence))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.LastEscrowEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEscrowEpoch))
@@ -3680,6 +3686,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.LastEscrowEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEscrowEpoch))
 	}
+	if m.LastRejoinSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRejoinSequence))
+	}
 	if m.Rebuild != nil {
 		l = m.Rebuild.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5051,6 +5060,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastEscrowEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRejoinSequence", wireType)
+			}
+			m.LastRejoinSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRejoinSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
