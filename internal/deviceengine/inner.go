@@ -110,7 +110,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	a.sealEpochForBackups(transition, record.Credential, issued != nil)
 	a.applyInnerRollback(transition.Inner)
 	a.inner = transition.Inner
-	a.stored.PendingTransition, a.stored.InnerIsLost = nil, false
+	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.ExpectedInnerGroupId = nil, false, nil
 	a.trimRevokedKeys()
 	if epoch != nil {
 		d.keyring.AddEpoch(epoch)
@@ -261,7 +261,11 @@ func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.Inner
 	if err := a.waitForPending(ctx); err != nil {
 		return false, err
 	}
-	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}})
+	call := a.call
+	if len(request.Welcome) > 0 { // A link's transfer must not share the priority of a revocation (P3).
+		call = a.device.call
+	}
+	response, err := call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}})
 	if hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL) {
 		return false, a.sync(ctx)
 	} else if err != nil {

@@ -64,7 +64,11 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	}
 	err = a.update(func() error {
 		known := a.inner.Group().Context()
-		if !bytes.Equal(known.GroupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch && !a.mayRollBackInnerGroup() {
+		groupID := known.GroupID
+		if len(a.stored.ExpectedInnerGroupId) > 0 {
+			groupID = a.stored.ExpectedInnerGroupId
+		}
+		if !bytes.Equal(groupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch && !a.mayRollBackInnerGroup() {
 			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse,
 				info.Context.Epoch, known.Epoch)
 		}

@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -135,6 +136,19 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 	return errors.Join(d.waitUntilResumed(ctx), d.writer.Flush(ctx))
 }
 
+// detectForkedWelcome makes a new device resync if its inner epoch is not the one that the commit in record started.
+// The service refuses the device's first commit after any other difference. The caller holds the mutex.
+func (a *account) detectForkedWelcome(record *korvelv1.AccountRecord) {
+	message, err := mls.ParseMessage(record.Body)
+	if err != nil || message.Public == nil {
+		return
+	}
+	if joined := a.inner.Group().Context(); !bytes.Equal(joined.GroupID, message.Public.GroupID) || joined.Epoch != message.Public.Epoch+1 {
+		a.skipInnerCommit(record, fmt.Errorf("%w: it leads to epoch %d of group %x", mls.ErrInvalidWelcome, joined.Epoch, joined.GroupID))
+		a.stored.ExpectedInnerGroupId = message.Public.GroupID
+	}
+}
+
 // ApproveLink adds the device that shows code, and transfers the state of every group to it.
 func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	keyPackage, err := d.findLinkRequest(ctx, code)
@@ -164,6 +178,8 @@ func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage)
 
 func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
 	key := keyPackage.Leaf.SignatureKey
+	ctx, cancel := a.withCancelOnRevocation(ctx)
+	defer cancel(nil)
 	if err := a.operationMutex.lock(ctx); err != nil {
 		return err
 	}

@@ -15,6 +15,19 @@ import (
 // errEvictable reports that a revocation or a restore has followed endEvictions.
 var errEvictable = errors.New("device: a group may evict the user")
 
+// withCancelOnRevocation returns a context that ends with errEvictable at the next revocation, whose refresh needs
+// operationMutex and the uplink (P3).
+func (a *account) withCancelOnRevocation(parent context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	initialCount := a.revocationCount.Load()
+	go func() {
+		if a.changed.waitUntil(ctx, func() bool { return a.revocationCount.Load() > initialCount }) == nil {
+			cancel(errEvictable)
+		}
+	}()
+	return ctx, cancel
+}
+
 func (g *group) isEvictable() bool {
 	view := g.getView()
 	return view.IsStale(g.device.account.revocationCount.Load()) || view.MayBeSkippedByRebuild() ||

@@ -34,9 +34,11 @@ func (a *account) applyRestoreRecord(record *korvelv1.AccountRecord) {
 }
 
 // mayRollBackInnerGroup reports that the device must resync, and has no credential from after the
-// account's latest rollback. It uses no derivation epoch until the issuer has certified it (I1).
+// account's latest rollback or has never been in the account's inner group. It uses no derivation epoch until the
+// issuer has certified it (I1).
 func (a *account) mayRollBackInnerGroup() bool {
-	return a.stored.InnerIsLost && korvelv1.GetIncarnation(a.stored.Sequence) > korvelv1.GetIncarnation(a.credential.Epoch)
+	return a.stored.InnerIsLost && (len(a.stored.ExpectedInnerGroupId) > 0 ||
+		korvelv1.GetIncarnation(a.stored.Sequence) > korvelv1.GetIncarnation(a.credential.Epoch))
 }
 
 // applyInnerRollback deletes the derivation epochs whose numbers the inner group will use again, and

@@ -64,8 +64,12 @@ type Account struct {
 	SkippedUploads [][]byte `protobuf:"bytes,72,rep,name=skipped_uploads,json=skippedUploads,proto3" json:"skipped_uploads,omitempty"`
 	// The Ed25519 seeds of the escrow keys of deleted derivation epochs, oldest first.
 	RetiredSigningSeeds []byte `protobuf:"bytes,74,opt,name=retired_signing_seeds,json=retiredSigningSeeds,proto3" json:"retired_signing_seeds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The group_id of the account's inner group, while inner_group is a fork to which the link's Welcome has led.
+	ExpectedInnerGroupId []byte `protobuf:"bytes,75,opt,name=expected_inner_group_id,json=expectedInnerGroupId,proto3" json:"expected_inner_group_id,omitempty"`
+	// An inner resync has made the pool's KeyPackages suspect, and no transfer or upload has followed.
+	MayLackPoolSeeds bool `protobuf:"varint,76,opt,name=may_lack_pool_seeds,json=mayLackPoolSeeds,proto3" json:"may_lack_pool_seeds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -273,6 +277,20 @@ func (x *Account) GetRetiredSigningSeeds() []byte {
 	return nil
 }
 
+func (x *Account) GetExpectedInnerGroupId() []byte {
+	if x != nil {
+		return x.ExpectedInnerGroupId
+	}
+	return nil
+}
+
+func (x *Account) GetMayLackPoolSeeds() bool {
+	if x != nil {
+		return x.MayLackPoolSeeds
+	}
+	return false
+}
+
 // ReplacedLeaf is an inner leaf that only an earlier copy of a sibling's store still holds.
 type ReplacedLeaf struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +353,8 @@ func (x *ReplacedLeaf) GetSealedEpochs() [][]byte {
 	return nil
 }
 
-// EpochTransfer is the application data of the transfer that follows an inner resync.
+// EpochTransfer is the application data of the transfer that follows an inner resync. In a link it follows a varint,
+// the cursor in the account's log.
 type EpochTransfer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedLeaves []*ReplacedLeaf        `protobuf:"bytes,1,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
@@ -1169,7 +1188,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xec\b\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xd2\t\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1202,7 +1221,9 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
 	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x12'\n" +
 	"\x0fskipped_uploads\x18H \x03(\fR\x0eskippedUploads\x122\n" +
-	"\x15retired_signing_seeds\x18J \x01(\fR\x13retiredSigningSeeds\x1aC\n" +
+	"\x15retired_signing_seeds\x18J \x01(\fR\x13retiredSigningSeeds\x125\n" +
+	"\x17expected_inner_group_id\x18K \x01(\fR\x14expectedInnerGroupId\x12-\n" +
+	"\x13may_lack_pool_seeds\x18L \x01(\bR\x10mayLackPoolSeeds\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"y\n" +

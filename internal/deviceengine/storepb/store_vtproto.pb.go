@@ -35,6 +35,7 @@ func (m *Account) CloneVT() *Account {
 	r.RecoveryCount = m.RecoveryCount
 	r.OwesEpochs = m.OwesEpochs
 	r.LacksCredential = m.LacksCredential
+	r.MayLackPoolSeeds = m.MayLackPoolSeeds
 	if rhs := m.DeviceKeySeed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -120,6 +121,11 @@ func (m *Account) CloneVT() *Account {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RetiredSigningSeeds = tmpBytes
+	}
+	if rhs := m.ExpectedInnerGroupId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ExpectedInnerGroupId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -531,6 +537,27 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackPoolSeeds {
+		i--
+		if m.MayLackPoolSeeds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.ExpectedInnerGroupId) > 0 {
+		i -= len(m.ExpectedInnerGroupId)
+		copy(dAtA[i:], m.ExpectedInnerGroupId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpectedInnerGroupId)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xda
 	}
 	if len(m.RetiredSigningSeeds) > 0 {
 		i -= len(m.RetiredSigningSeeds)
@@ -1646,6 +1673,13 @@ func (m *Account) SizeVT() (n int) {
 	l = len(m.RetiredSigningSeeds)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ExpectedInnerGroupId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayLackPoolSeeds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2821,6 +2855,60 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				m.RetiredSigningSeeds = []byte{}
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedInnerGroupId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedInnerGroupId = append(m.ExpectedInnerGroupId[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExpectedInnerGroupId == nil {
+				m.ExpectedInnerGroupId = []byte{}
+			}
+			iNdEx = postIndex
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackPoolSeeds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackPoolSeeds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
