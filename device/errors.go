@@ -20,6 +20,8 @@ var (
 	ErrInvalidArgument    = deviceengine.ErrInvalidArgument
 	ErrApprovalRequired   = deviceengine.ErrApprovalRequired
 	ErrUnknownLinkCode    = deviceengine.ErrUnknownLinkCode
+	// ErrOutcomeUnknown accompanies the error of a call whose session ended before the reply. The call may have taken effect.
+	ErrOutcomeUnknown = deviceengine.ErrOutcomeUnknown
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the
 	// Device; the store keeps its last consistent state.
 	ErrStorage = deviceengine.ErrStorage

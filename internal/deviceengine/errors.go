@@ -25,6 +25,8 @@ var (
 	ErrInvalidArgument    = errors.New("device: invalid argument")
 	ErrApprovalRequired   = errors.New("device: the recovery needs approval")
 	ErrUnknownLinkCode    = errors.New("device: no linking device matches the code")
+	// ErrOutcomeUnknown accompanies the error of a call whose session ended before the reply. The call may have taken effect.
+	ErrOutcomeUnknown = errors.New("device: the call may have taken effect")
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the
 	// Device; the store keeps its last consistent state.
 	ErrStorage = persist.ErrStorage
@@ -51,6 +53,9 @@ func translateError(err error) error {
 	// The transport joins an unknown outcome with the refusal that ended the session.
 	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
 		causes = joined.Unwrap()
+	}
+	if slices.ContainsFunc(causes, func(cause error) bool { return hasCode(cause, korvelv1.Error_OUTCOME_UNKNOWN) }) {
+		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	for _, cause := range causes {
 		if exported := errorsByCode[korvelv1.GetErrorCode(cause)]; exported != nil {

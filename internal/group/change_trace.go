@@ -134,14 +134,14 @@ func (t *changeTrace) applyAddition(actor *servicepb.Actor, user string, isTrace
 		t.setChange(actor, changeKey{user, korvelv1.MembershipChange_ADDED}, korvelv1.MembershipChange_UNDOABLE)
 		return
 	}
-	delete(t.addedUsers, user)
-	if actor == nil {
+	if actor == nil { // The membership keeps its origin, or an added user could end the trace by an undo of their own.
 		wasRemoved := t.settleRemovals(user, korvelv1.MembershipChange_UNDONE)
 		if wasRemoved {
 			t.reinstatedUsers[user] = true
 		}
 		return
 	}
+	delete(t.addedUsers, user)
 	t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
 	if change := t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}]; change != nil {
 		change.State = korvelv1.MembershipChange_SUPERSEDED

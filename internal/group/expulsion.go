@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -38,7 +40,27 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 	}
 	t.proposeRemovals(group, command.Removals[firstCount:])
 	t.logChange(group, &servicepb.ChangeLogEntry{RemovedUsers: command.Users})
-	t.queueReports(reports...)
+	t.queueReports(append(reports, t.expelIfAllDeactivated(group)...)...)
 	t.saveGroup(group)
 	return nil
+}
+
+// expelIfAllDeactivated ends the remaining memberships if no member is left who could commit their removals.
+// The caller saves group.
+func (t *transaction) expelIfAllDeactivated(group *groupState) (reports []*servicepb.MembershipReport) {
+	if t.rulesVersion == 0 {
+		return nil
+	}
+	removals := slices.DeleteFunc(t.ListRemovals(group.id, &group.Group), func(removal *grouppb.Removal) bool {
+		return !removal.IsDeactivated || removal.IsExpelled
+	})
+	if len(removals) < int(group.MemberCount) {
+		return nil
+	}
+	for _, removal := range removals {
+		removal.IsExpelled = true
+		t.saveRemoval(group, removal)
+		reports = append(reports, t.endMembership(group, removal.User, t.GetMember(group.id, removal.User)))
+	}
+	return reports
 }

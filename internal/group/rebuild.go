@@ -52,7 +52,7 @@ func (v *View) ListSkippedUsers(id ID, restoreSequence uint64) (users []string) 
 	return users
 }
 
-// applyFinishRebuild opens the current epoch to messages. No lost message was sent in it.
+// applyFinishRebuild opens the next epoch to messages. The current one may have refused some, and that is final.
 func (t *transaction) applyFinishRebuild(id ID, restoreSequence uint64) error {
 	group := t.loadGroup(id)
 	if group == nil || group.Rebuild.GetRestoreSequence() != restoreSequence {
@@ -62,6 +62,9 @@ func (t *transaction) applyFinishRebuild(id ID, restoreSequence uint64) error {
 		return newRebuildError(group.Rebuild)
 	}
 	group.Rebuild, group.FirstMessageEpoch = nil, max(group.FirstMessageEpoch, group.Epoch)
+	if t.rulesVersion > 0 {
+		group.FirstMessageEpoch = group.Epoch + 1
+	}
 	t.saveGroup(group)
 	return nil
 }

@@ -87,6 +87,8 @@ func (t *transaction) applyRequestRemoval(id ID, command *grouppb.RequestRemoval
 	t.logRemoval(group, removal.User)
 	if command.IsImmediate {
 		t.removeWithoutCommit(group, removal.User, member)
+	} else if removal.IsDeactivated {
+		t.queueReports(t.expelIfAllDeactivated(group)...)
 	}
 	t.saveGroup(group)
 	return nil

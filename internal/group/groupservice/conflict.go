@@ -20,7 +20,7 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	if err := c.catchUp(); err != nil {
 		return nil, err
 	}
-	if c.isInvited {
+	if c.isInvited && c.member.State == korvelv1.Membership_MEMBER { // No other user may learn the current epoch.
 		return &korvelv1.CommitResponse{Conflict: &korvelv1.Conflict{Epoch: c.epoch}}, nil
 	}
 	var turn group.Turn

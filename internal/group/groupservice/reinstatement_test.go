@@ -171,3 +171,22 @@ func TestRemovalOfAColleagueWhomTheDeviceAddedNeedsAnAdd(t *testing.T) {
 		f.requireChangeState(query, removed, korvelv1.MembershipChange_SUPERSEDED)
 	})
 }
+
+func TestReinstatementDoesNotEndTheTraceOfAnAddedUser(t *testing.T) {
+	runWithGroup(t, 1, func(f *fixture) {
+		owner, added, indirect := f.members[0], f.authority.NewMember("added"), f.authority.NewMember("indirect")
+		query := f.startTheft()
+		f.addMembers(owner, added)
+		f.commitProposals(added, owner.BuildRemove())
+		f.requireSuccess(added, &korvelv1.LeaveRequest{})
+		ownQuery := query.CloneVT()
+		ownQuery.User, ownQuery.DeviceKey = added.User, []byte(added.User)
+		ownQuery.Undo = &korvelv1.UndoMembershipChangesRequest{All: true, GroupIds: [][]byte{f.id[:]}}
+		grouptest.Must(servicepb.UndoChanges.Call(f.Context(), f.cluster.Router(1), groupShard, ownQuery))
+		f.joinExternally(added, added.BuildRemove())
+		f.joinExternally(owner)
+		f.addMembers(added, indirect)
+		f.requireUndo(query, 2, added.User, indirect.User)
+		f.requireMembership(indirect, korvelv1.Membership_REMOVED, 0)
+	})
+}

@@ -2,6 +2,7 @@ package groupservice
 
 import (
 	"testing"
+	"time"
 
 	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/internal/servicepb"
@@ -141,6 +142,46 @@ func TestLeafOfLastLeaverIsRemovedAfterARejoin(t *testing.T) {
 		records := f.requireSuccess(evicted, &korvelv1.FetchRequest{AfterSequence: sequence}).GetFetch().Records
 		if len(records) != 1 || records[0].Kind != korvelv1.Record_PROPOSAL {
 			f.Fatalf("the rejoin is followed by %v, expected the proposal to remove the leaver's leaf", records)
+		}
+	})
+}
+
+func TestLastDeactivatedMembersAreRemovedWithoutACommit(t *testing.T) {
+	for _, endsWithUndo := range []bool{false, true} {
+		runWithGroup(t, 3, func(f *fixture) {
+			first, evicted := f.evictSecondMember(generateDeviceKey())
+			time.Sleep(time.Second)
+			start, last := time.Now(), f.authority.NewMember("user3")
+			f.addMembers(first, last)
+			f.evictMember(first, false)
+			f.evictMember(f.members[2], false)
+			f.requireMembership(first, korvelv1.Membership_MEMBER, 0)
+			if endsWithUndo {
+				f.requireUndo(f.buildChangeQuery(start), 1, last.User)
+			} else {
+				f.evictMember(last, false)
+			}
+			for _, member := range []*grouptest.Member{first, f.members[2], last} {
+				f.requireMembership(member, korvelv1.Membership_REMOVED, 0)
+			}
+			f.rejoinGroup(evicted, 1)
+			if unseal := f.requireSuccess(evicted, &korvelv1.AwaitUnsealRequest{}).GetUnseal(); !unseal.CommitRequired {
+				f.Fatal("the group accepts messages while it has the leaves of deactivated users")
+			}
+		})
+	}
+}
+
+func TestInvitedCommitTellsARemovedUserNoLaterEpoch(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		remover, removed := f.members[0], f.members[1]
+		request := removed.BuildCommit(nil)
+		request.Invited = true
+		f.commitProposals(remover, removed.BuildRemove())
+		expected := remover.Group.Epoch()
+		f.commitProposals(remover)
+		if epoch := f.submitRequest(removed, request).GetCommit().GetConflict().GetEpoch(); epoch != expected {
+			f.Fatalf("the conflict has epoch %d, expected %d", epoch, expected)
 		}
 	})
 }

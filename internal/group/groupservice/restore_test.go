@@ -52,8 +52,13 @@ func TestRestoredGroupAcceptsNoMessageUntilRemovedLeavesAreGone(t *testing.T) {
 		f.commitProposals(sender, removed.BuildRemove())
 		f.requireError(sender, sender.BuildCommit(nil, removed.BuildAdd()), korvelv1.Error_REBUILD_REQUIRED)
 		f.requireNoIntents()
+		refused := sender.BuildMessage("refused")
+		f.requireError(sender, refused, korvelv1.Error_REBUILD_REQUIRED)
 		f.requireSuccess(sender, finish)
-		f.requireSequence(f.submitRequest(sender, sender.BuildMessage("later")), restoreSequence+3)
+		f.requireError(sender, refused, korvelv1.Error_GROUP_SEALED) // A delayed copy.
+		f.commitProposals(sender)
+		f.requireError(sender, refused, korvelv1.Error_WRONG_EPOCH)
+		f.requireSequence(f.submitRequest(sender, sender.BuildMessage("later")), restoreSequence+4)
 
 		// A cursor from before the restore means that the epoch is a lost one with the same number.
 		stale := sender.BuildMessage("of a lost epoch")
@@ -85,6 +90,7 @@ func TestRebuildEndsOnlyWhenEachMemberHasJoinedOrIsEvicted(t *testing.T) {
 		f.commitServiceProposals(rebuilder)
 		f.requireMembership(skipped, korvelv1.Membership_EVICTED, 0)
 		f.requireSuccess(rebuilder, finish)
+		f.commitProposals(rebuilder)
 
 		epoch := f.sendWithDeposit(rebuilder).Epoch
 		f.rejoinGroup(skipped, 0)

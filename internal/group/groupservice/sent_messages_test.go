@@ -55,6 +55,7 @@ func TestSentMessagesAreFoundAcrossSegmentsLeadersAndARestore(t *testing.T) {
 					f.resyncMember(member)
 				}
 				f.requireSuccess(f.members[0], &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence})
+				f.commitProposals(f.members[0])
 			case choice == 0:
 				f.syncMembers(f.members[0])
 				f.commitProposals(f.members[0])
