@@ -20,8 +20,7 @@ An unsafe recovery did the same. [docs/restore.md](../docs/restore.md) describes
 | An incarnation in bits 36 and up of every counter | Chosen. Cursors only rise, so every existing comparison, cache key and event position stays valid. A restore looks like a gap |
 
 Until the first restore, no record or push has an extra byte. After it, a sequence is a varint of 8 bytes. No code may loop from a
-cursor to a head. An incarnation is at least the number of hours since 2026, so that it still rises if every ledger is lost, unless
-that happens twice within about an hour.
+cursor to a head. An incarnation [follows the clock](bug-second-restore-reuses-sequences.md), so that it still rises if every ledger is lost.
 
 A restore certificate signed by an offline operator key was dropped. The nodes hold the issuer key, whose holder can already enter
 any group, so the second key would protect nothing. It would be one more thing to lose in a disaster. A credential from the new

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"korvel.example/korvel/internal/backup"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/restore"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -45,7 +48,11 @@ func (o *membershipOptions) newBackupCreateCommand() *cobra.Command {
 			return o.runWithClient(command.Context(), func(client *cluster.Node) error {
 				output, layout := command.OutOrStdout(), client.Router().Layout()
 				printProgress := newProgressPrinter(output, "copied", layout.AccountShardCount+layout.GroupShardCount)
-				if err := client.CreateBackup(command.Context(), arguments[0], printProgress); err != nil {
+				deploymentID, err := restore.FindDeployment(command.Context(), client)
+				if err != nil {
+					return err
+				}
+				if err := client.CreateBackup(command.Context(), arguments[0], deploymentID, printProgress); err != nil {
 					return err
 				}
 				fmt.Fprintf(output, "The backup in %s is complete.\n", arguments[0])
@@ -90,16 +97,23 @@ func (o *membershipOptions) newBackupRestoreCommand() *cobra.Command {
 			return err
 		}
 		config.DataDirectory = cmp.Or(*dataDirectory, config.DataDirectory)
-		return restoreNode(command.Context(), command.OutOrStdout(), config.BuildClusterConfig(), arguments[0], *isOwnOnly)
+		return restoreNode(command.Context(), command.OutOrStdout(), config, arguments[0], *isOwnOnly)
 	}
 	return command
 }
 
-func restoreNode(ctx context.Context, output io.Writer, config cluster.Config, directory string, isOwnOnly bool) error {
+func restoreNode(ctx context.Context, output io.Writer, nodeConfig *node.Config, directory string, isOwnOnly bool) error {
 	source, err := backup.Open(directory)
 	if err != nil {
 		return err
 	}
+	keys, err := pki.LoadServiceKeys(filepath.Join(nodeConfig.SecretsDirectory, pki.ServiceKeysFile))
+	if err != nil {
+		return err
+	} else if err := source.CheckDeployment(keys.ComputeDeploymentID()); err != nil {
+		return err
+	}
+	config := nodeConfig.BuildClusterConfig()
 	ids, err := cluster.ListRestoredShards(config, source)
 	if err == nil && !isOwnOnly {
 		err = verifyBackup(ctx, output, source)

@@ -95,10 +95,16 @@ func (o *membershipOptions) followLedgers(ctx context.Context, output io.Writer,
 	if _, err := node.LoadConfig(o.configPath); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var refusal error
 	wasCurrent, isFirst := false, true
 	restore.FollowLedgers(ctx, o.runWithClient, store, func(err error) {
 		now := time.Now().Format(time.RFC3339)
-		if err == nil && !wasCurrent {
+		if errors.Is(err, ledger.ErrOtherDeployment) {
+			refusal = err
+			cancel()
+		} else if err == nil && !wasCurrent {
 			fmt.Fprintf(output, "%s the copy is current\n", now)
 		} else if err != nil && (wasCurrent || isFirst) {
 			failures := strings.Split(err.Error(), "\n")
@@ -106,5 +112,5 @@ func (o *membershipOptions) followLedgers(ctx context.Context, output io.Writer,
 		}
 		wasCurrent, isFirst = err == nil, false
 	})
-	return nil
+	return refusal
 }

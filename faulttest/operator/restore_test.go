@@ -237,6 +237,10 @@ func TestFaultRestoredDirectoryOfAnotherNodeIsAccepted(t *testing.T) {
 		}
 		c.startNodes(c.listNodes()...)
 		time.Sleep(8 * time.Second) // Leaderships move to their preferred nodes.
+		if log, _ := os.ReadFile(c.buildPath("node-5.log")); strings.Contains(string(log), "restored for another node") {
+			c.signalNodes(syscall.SIGKILL, 5) // The operator follows the advice of the refusal.
+			c.restoreNodes(backupDirectory, 5)
+		}
 		if output, err := c.runOperator("backup", "resume"); err != nil {
 			// All ledgers are intact and no device was revoked, which is the documented condition for this option.
 			t.Log(regexp.MustCompile(`.*may be incomplete.*`).FindString(output))

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	manifestName  = "manifest.json"
 	// maxFieldBytes bounds what a damaged length can allocate.
 	maxFieldBytes = 4 * shard.MaxCommandBytes
@@ -38,6 +38,8 @@ const (
 type Manifest struct {
 	Version int    `json:"version"`
 	ID      string `json:"id"`
+	// DeploymentID is empty in format version 1.
+	DeploymentID string `json:"deployment_id,omitempty"`
 	// StartTime precedes the moment at which each shard was copied.
 	StartTime time.Time    `json:"start_time"`
 	Layout    shard.Layout `json:"layout"`
@@ -91,10 +93,19 @@ func Open(directory string) (*Backup, error) {
 		return nil, err
 	case !found:
 		return nil, fmt.Errorf("%s has no %s, so it is not a backup or is incomplete", directory, manifestName)
-	case b.Version != formatVersion:
-		return nil, fmt.Errorf("the backup has format version %d, expected %d", b.Version, formatVersion)
+	case b.Version < 1 || b.Version > formatVersion:
+		return nil, fmt.Errorf("the backup has format version %d, expected 1 to %d", b.Version, formatVersion)
 	}
 	return b, b.checkShardList()
+}
+
+// CheckDeployment refuses the backup of a deployment with another ID than deploymentID.
+func (m *Manifest) CheckDeployment(deploymentID string) error {
+	if m.DeploymentID != "" && m.DeploymentID != deploymentID {
+		return fmt.Errorf("the backup belongs to another deployment: it has ID %s, and the keys in secrets_directory have %s",
+			m.DeploymentID, deploymentID)
+	}
+	return nil
 }
 
 func (m *Manifest) checkShardList() error {

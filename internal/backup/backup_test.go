@@ -36,13 +36,13 @@ func TestEveryFlippedBitAndTruncationIsRefused(t *testing.T) {
 	directory, layout, store := t.TempDir(), shard.Layout{AccountShardCount: 1, GroupShardCount: 1}, shard.NewMemoryStore()
 	store.Set(nil, nil)
 	store.Set([]byte("key"), []byte("value"))
-	writer, err := Create(directory, layout)
+	writer, err := Create(directory, "", layout)
 	requireNoError(t, err, writer.CopyShard(shard.NewID(shard.KindAccount, 0), store))
 	if writer.Commit() == nil {
 		t.Fatal("a backup without its group shard was committed")
 	}
-	requireNoError(t, writer.CopyShard(shard.NewID(shard.KindGroup, 0), store), writer.Commit())
-	if _, err := Create(directory, layout); err == nil {
+	requireNoError(t, writer.CopyShard(shard.NewID(shard.KindGroup, 0), store), writer.Commit(), writer.Close())
+	if _, err := Create(directory, "", layout); err == nil {
 		t.Error("Create accepted the directory of a complete backup")
 	}
 	for _, name := range []string{manifestName, "group-0.rows"} {
@@ -70,4 +70,17 @@ func TestEveryFlippedBitAndTruncationIsRefused(t *testing.T) {
 	if expected := "=;key=value;=;key=value;"; rows != expected {
 		t.Errorf("the rows are %q, expected %q", rows, expected)
 	}
+}
+
+func TestDirectoryHasOneWriter(t *testing.T) {
+	directory := t.TempDir()
+	first, err := Create(directory, "", shard.Layout{})
+	requireNoError(t, err)
+	if _, err := Create(directory, "", shard.Layout{}); err == nil {
+		t.Fatal("Create accepted the directory of a backup in progress")
+	}
+	requireNoError(t, first.Close())
+	second, err := Create(directory, "", shard.Layout{})
+	requireNoError(t, err)
+	requireNoError(t, second.Close())
 }

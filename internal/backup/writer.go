@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,24 +19,38 @@ import (
 	"korvel.example/korvel/internal/shard/durable"
 )
 
+// lockName is the file that a Writer locks.
+const lockName = "create.lock"
+
 // Writer builds a backup. Different shards may be written concurrently.
 type Writer struct {
+	lock   io.Closer
 	mutex  sync.Mutex
 	backup Backup
 }
 
-// Create starts a backup in directory, which it creates if necessary. It refuses
-// a directory that holds a complete backup, and overwrites an incomplete one.
-func Create(directory string, layout shard.Layout) (*Writer, error) {
-	if _, err := os.Stat(filepath.Join(directory, manifestName)); err == nil {
-		return nil, fmt.Errorf("%s already holds a backup", directory)
+// Create starts a backup in directory, which it creates if necessary. It refuses a directory that holds a complete
+// backup or has another Writer, and overwrites an incomplete one. The caller must close the Writer.
+func Create(directory, deploymentID string, layout shard.Layout) (*Writer, error) {
+	if err := durable.CreateDirectory(vfs.Default, filepath.Clean(directory)); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(directory, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, to which another process may be writing a backup: %w", directory, err)
+	}
+	if _, err := os.Stat(filepath.Join(directory, manifestName)); !errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(cmp.Or(err, fmt.Errorf("%s already holds a backup", directory)), lock.Close())
 	}
 	manifest := Manifest{
-		Version: formatVersion, ID: rand.Text(), StartTime: time.Now().UTC().Truncate(time.Second),
+		Version: formatVersion, ID: rand.Text(), DeploymentID: deploymentID, StartTime: time.Now().UTC().Truncate(time.Second),
 		Layout: layout, Shards: map[string]ShardFiles{},
 	}
-	return &Writer{backup: Backup{manifest, directory}}, durable.CreateDirectory(vfs.Default, filepath.Clean(directory))
+	return &Writer{lock: lock, backup: Backup{manifest, directory}}, nil
 }
+
+// Close releases the directory.
+func (w *Writer) Close() error { return w.lock.Close() }
 
 // WriteShard stores the rows that produceRows passes to its argument, in ascending key order.
 // A repeated call replaces the shard. The caller then writes each of the returned segments.

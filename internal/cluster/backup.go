@@ -27,11 +27,12 @@ const (
 
 // CreateBackup copies every account and group shard of the running cluster to directory.
 // The backup holds all that was acknowledged before the call.
-func (n *Node) CreateBackup(ctx context.Context, directory string, reportProgress backup.ProgressFunc) error {
-	writer, err := backup.Create(directory, n.config.Layout)
+func (n *Node) CreateBackup(ctx context.Context, directory, deploymentID string, reportProgress backup.ProgressFunc) error {
+	writer, err := backup.Create(directory, deploymentID, n.config.Layout)
 	if err != nil {
 		return err
 	}
+	defer writer.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentExports)
 	for _, id := range n.config.Layout.ListShards(shard.KindAccount, shard.KindGroup) {

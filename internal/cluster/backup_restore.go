@@ -117,9 +117,18 @@ func (n *Node) getOrigin() string {
 	return n.host.GetOrigin()
 }
 
+// checkRestoredPlacement keeps a restored node from voting with an empty replica.
 func (n *Node) checkRestoredPlacement() error {
-	if origin := n.getOrigin(); origin != "" && !strings.HasSuffix(origin, n.config.buildOriginSuffix()) {
+	if origin := n.getOrigin(); origin == "" {
+		return nil
+	} else if !strings.HasSuffix(origin, n.config.buildOriginSuffix()) {
 		return errors.New("the initial members, shard counts or replication factor changed after the restore; repeat it")
+	}
+	for id, nodes := range createTopology(&n.config, nil).Targets {
+		if slices.Contains(nodes, n.config.NodeID) && !n.host.HasImportedShard(id) {
+			return fmt.Errorf("the data directory lacks shard %s, so it was restored for another node; "+
+				"repeat the restore with the configuration of node %d", id, n.config.NodeID)
+		}
 	}
 	return nil
 }

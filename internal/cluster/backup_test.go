@@ -22,7 +22,7 @@ func ignoreProgress(shard.ID, int64) {}
 
 func (c *testCluster) createBackup() (source *backup.Backup, directory string) {
 	directory = c.t.TempDir()
-	requireNoError(c.t, c.gateway.CreateBackup(c.t.Context(), directory, ignoreProgress))
+	requireNoError(c.t, c.gateway.CreateBackup(c.t.Context(), directory, "", ignoreProgress))
 	source, err := backup.Open(directory)
 	requireNoError(c.t, err)
 	return source, directory
@@ -132,6 +132,20 @@ func TestRestoredNodesCreateAClusterOnlyTogether(t *testing.T) {
 	c.startWorkload().stopAndVerify()
 }
 
+func TestNodeRefusesTheRestoredShardsOfAnother(t *testing.T) {
+	t.Parallel()
+	source, _ := startTestCluster(t, 1).createBackup()
+	c := newTestCluster(t, 2, func(config *Config) { config.ReplicationFactor = 1 })
+	requireNoError(t, c.restoreNode(1, source))
+	c.machines[2].disk = c.machines[1].disk
+	config := c.buildConfig(2)
+	config.ListenAddress = "127.0.0.1:0"
+	var err error
+	if c.machines[2].node, err = Start(config); err == nil || !strings.Contains(err.Error(), "restored for another node") {
+		t.Fatalf("Start returned %v, expected a refusal", err)
+	}
+}
+
 func TestInterruptedRestoreDoesNotStartEmpty(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
@@ -167,7 +181,7 @@ func BenchmarkRestore(b *testing.B) {
 	for index := range rowCount {
 		state.Set(fmt.Appendf(nil, "%032d", index), make([]byte, rowBytes-32))
 	}
-	writer, err := backup.Create(directory, layout)
+	writer, err := backup.Create(directory, "", layout)
 	for _, id := range ids {
 		requireNoError(b, err, writer.CopyShard(id, state))
 	}

@@ -38,12 +38,14 @@ var ledgerCountKey = []byte("count")
 type ledgerService struct {
 	replica     shard.Replica
 	cachedCount []byte
+	// replicas is that of the machine.
+	replicas *sync.Map
 }
 
 func newLedgerServices(replicas *sync.Map) map[shard.Kind]shard.ServiceFactory {
 	factory := func(replica shard.Replica, _ shard.Router) shard.Service {
 		replicas.Store(replica.ShardID(), replica)
-		return &ledgerService{replica: replica}
+		return &ledgerService{replica: replica, replicas: replicas}
 	}
 	return map[shard.Kind]shard.ServiceFactory{shard.KindAccount: factory, shard.KindGroup: factory}
 }

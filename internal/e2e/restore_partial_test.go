@@ -20,7 +20,7 @@ func (s *restoreScenario) mixBackups(older, newer string, olderKind shard.Kind) 
 	newerBackup, newerErr := backup.Open(newer)
 	s.requireNoError(errors.Join(olderErr, newerErr))
 	directory := s.t.TempDir()
-	writer, err := backup.Create(directory, olderBackup.Layout)
+	writer, err := backup.Create(directory, olderBackup.DeploymentID, olderBackup.Layout)
 	s.requireNoError(err)
 	for _, id := range olderBackup.ListShards() {
 		source := newerBackup
@@ -29,7 +29,7 @@ func (s *restoreScenario) mixBackups(older, newer string, olderKind shard.Kind) 
 		}
 		s.requireSuccess(writer.WriteShard(id, func(visit shard.RowFunc) error { return source.ReadRows(id, visit) }))
 	}
-	s.requireNoError(writer.Commit())
+	s.requireNoError(errors.Join(writer.Commit(), writer.Close()))
 	return directory
 }
 

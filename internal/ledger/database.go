@@ -223,13 +223,20 @@ func (d *database) scanRows(start, end []byte, visit func(key, value []byte) boo
 }
 
 func (d *database) setRow(key []byte, row interface{ MarshalVT() ([]byte, error) }) error {
+	value, err := row.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return d.setValue(key, value)
+}
+
+func (d *database) setValue(key, value []byte) error {
 	previous, readErr := d.getRow(key)
 	if previous != nil {
 		d.summary.RowDigest -= computeRowDigest(key, previous)
 	}
-	value, encodeErr := row.MarshalVT()
 	d.summary.RowDigest += computeRowDigest(key, value)
-	return errors.Join(readErr, encodeErr, d.batch.Set(key, value, nil))
+	return errors.Join(readErr, d.batch.Set(key, value, nil))
 }
 
 func (d *database) deleteRows(start, end []byte) error {

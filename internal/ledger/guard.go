@@ -36,7 +36,7 @@ func NewGuards(secret []byte) *Guards {
 }
 
 // WrapFactory puts the ledger and the fence around the services of factory. The replicas must have the
-// method ListMemberNodes. To the service, a fenced leader is a follower that receives only
+// method GetMembers. To the service, a fenced leader is a follower that receives only
 // servicepb.MethodRestore.
 func (g *Guards) WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) shard.ServiceFactory {
 	return func(replica shard.Replica, router shard.Router) shard.Service {
@@ -51,7 +51,7 @@ func (g *Guards) WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) 
 
 type listingReplica interface {
 	shard.Replica
-	ListMemberNodes() (voters, learners []shard.NodeID)
+	GetMembers() shard.Members
 }
 
 // guard is the shard.Service that the host sees.
@@ -265,13 +265,13 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 // voters to conclude that none has a copy. An empty copy may have been the one that was ahead, so without a
 // majority of copies it waits for the other voters until comparisonTimeout.
 func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ shard.RollbackCause, isDecided bool) {
-	voters, _ := g.replica.ListMemberNodes()
+	voters := g.replica.GetMembers().Voters
 	heads := make(chan *ledgerpb.Head, len(voters))
 	ctx, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Control), comparisonTimeout)
 	defer cancel()
 	for _, voter := range voters {
 		go func() {
-			response, _ := NodeSource{g.router, voter}.ReadLedger(ctx, newHeadRequest(g.replica.ShardID()))
+			response, _ := NodeSource{g.router, voter.NodeID}.ReadLedger(ctx, newHeadRequest(g.replica.ShardID()))
 			heads <- response.GetHead() // It is nil after a failure.
 		}()
 	}
@@ -280,11 +280,17 @@ func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ sh
 		head := <-heads
 		if head == nil {
 			continue
-		} else if head.Position > state.Position {
+		}
+		relation, err := g.compareCopy(head)
+		if err != nil {
+			return "", false
+		} else if relation == copyIsAhead {
 			return shard.CauseBehindLedger, true
 		}
 		answerCount++
-		if head.Position > 0 || !state.IsReplicated {
+		// The replicas of release 0.2.0 could disagree on their entries.
+		isOwn := relation == copyIsPrefix || head.OriginUnixMs == 0
+		if isOwn && head.Position > 0 && isSameIncarnation(head.Position, state.Position) || !state.IsReplicated {
 			copyCount++
 		}
 		if 2*copyCount > len(voters) {
@@ -295,6 +301,24 @@ func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ sh
 		return shard.CauseMissingLedger, true
 	}
 	return "", copyCount > 0 && 2*answerCount > len(voters)
+}
+
+func (g *guard) compareCopy(head *ledgerpb.Head) (relation copyRelation, err error) {
+	err = g.replica.View(func(reader shard.Reader) error {
+		relation = classifyCopy(reader, head)
+		return nil
+	})
+	return relation, err
+}
+
+// HasRecordedVoters tells the host whether it may change voters, the shard's present ones. A majority of any earlier
+// list of voters then includes a copy that names a later list, so a resume cannot take that majority as complete.
+// A fenced shard acknowledges nothing.
+func (g *guard) HasRecordedVoters(voters []shard.Member) bool {
+	if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
+		return current.hasRecordedVoters(voters)
+	}
+	return g.ExplainFence() != ""
 }
 
 // fenceShard has no effect on a deposed leader, whose successor's copies are ahead without any rollback.
@@ -318,8 +342,16 @@ func (g *guard) executeCommand(ctx context.Context, command *ledgerpb.Command) (
 	}
 	if err != nil {
 		return nil, err
+	} else if command.Read == nil {
+		return g.readStatus()
 	}
-	return g.readStatus()
+	var status *ledgerpb.Status
+	err = g.replica.ViewSnapshot(func(reader shard.Reader) error {
+		status = readStatus(reader)
+		status.Ledger = readOwnLedger(reader, status.State, command.Read.AfterIndex)
+		return nil
+	})
+	return status, err
 }
 
 func (g *guard) readStatus() (status *ledgerpb.Status, err error) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -49,11 +50,17 @@ func (s *appendingService) HandleRequest(request shard.Request) {
 	})
 }
 
-type threeVoterReplica struct{ shard.Replica }
-
-func (threeVoterReplica) ListMemberNodes() (voters, learners []shard.NodeID) {
-	return []shard.NodeID{1, 2, 3}, nil
+type threeVoterReplica struct {
+	shard.Replica
+	// changed replaces the three voters once it is set.
+	changed *atomic.Pointer[shard.Members]
 }
+
+func (r threeVoterReplica) GetMembers() shard.Members {
+	return *cmp.Or(r.changed.Load(), &shard.Members{Version: 1, Voters: testVoters})
+}
+
+var testVoters = []shard.Member{{NodeID: 1, ReplicaID: 11}, {NodeID: 2, ReplicaID: 12}, {NodeID: 3, ReplicaID: 13}}
 
 // fixture is one shard with three voters. A node is unreachable until startNode.
 type fixture struct {
@@ -71,7 +78,7 @@ func newFixture(t *testing.T) fixture {
 	}, slog.New(slog.DiscardHandler))
 	return fixture{t, shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
 		shard.KindAccount: func(replica shard.Replica, router shard.Router) shard.Service {
-			return factory(threeVoterReplica{replica}, router)
+			return factory(threeVoterReplica{replica, &atomic.Pointer[shard.Members]{}}, router)
 		},
 	}), serving}
 }
@@ -248,4 +255,25 @@ func TestShardExpectsACopyOnceItHasServedARequest(t *testing.T) {
 	if state := f.readStatus().State; !state.IsReplicated {
 		t.Fatalf("the state is %v, expected is_replicated", state)
 	}
+}
+
+func TestVotersAreRecordedOnlyOnAMajority(t *testing.T) {
+	f := newFixture(t)
+	f.startNode(1)
+	f.startNode(2)
+	requireNoError(t, f.submitEntry(t.Context(), "a"))
+	g := f.replica.Load().guard
+	next := append(slices.Clone(testVoters), shard.Member{NodeID: 4, ReplicaID: 14})
+	if !g.HasRecordedVoters(testVoters) || g.HasRecordedVoters(next) {
+		t.Fatal("expected only the first voters to be recorded")
+	}
+	g.replica.(threeVoterReplica).changed.Store(&shard.Members{Version: 2, Voters: next})
+	f.waitUntil("two nodes have the new voters", func() bool {
+		return !f.findCopies(NodeSource{g.router, 1}, NodeSource{g.router, 2}).HasMajority()
+	})
+	if g.HasRecordedVoters(next) {
+		t.Fatal("two copies count as a majority of four voters")
+	}
+	f.startNode(4)
+	f.waitUntil("the new voters are recorded", func() bool { return g.HasRecordedVoters(next) })
 }

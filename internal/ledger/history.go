@@ -42,7 +42,7 @@ func applyNonce(store shard.Store, state *ledgerpb.State, tick *ledgerpb.Tick) {
 
 // interruptHistory marks the hashes after state.Position as unknown. A replay lacks the nonces of the lost leaders.
 func interruptHistory(store shard.Store, state *ledgerpb.State) {
-	if state.OriginUnixMs != 0 {
+	if !store.IsLegacyCommand() {
 		store.Set(buildHistoryKey(state.Position+1), nil)
 	}
 }
@@ -69,9 +69,13 @@ func recordResume(state *ledgerpb.State, advance *ledgerpb.Advance) {
 		return
 	}
 	kept := state.VerifiedResumes[max(0, len(state.VerifiedResumes)+1-maxVerifiedResumes):]
-	state.VerifiedResumes = append(kept, &ledgerpb.VerifiedResume{
-		DataPosition: state.Position, LedgerPosition: max(state.Position, advance.VerifiedPosition), Incarnation: advance.Incarnation,
-	})
+	resume := &ledgerpb.VerifiedResume{
+		LedgerPosition: max(state.Position, advance.VerifiedPosition), Incarnation: advance.Incarnation,
+	}
+	if !advance.HasBranched {
+		resume.DataPosition = state.Position
+	}
+	state.VerifiedResumes = append(kept, resume)
 }
 
 // isReceiptLost reports whether the shard in reader lacks the history of receipt. A later origin is that of a

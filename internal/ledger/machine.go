@@ -58,6 +58,16 @@ func scanEntries(reader shard.Reader, afterIndex uint64, visit func(*ledgerpb.En
 	})
 }
 
+// readBatch returns the first entries after afterIndex.
+func readBatch(reader shard.Reader, afterIndex uint64) (entries []*ledgerpb.Entry) {
+	byteCount := 0
+	scanEntries(reader, afterIndex, func(entry *ledgerpb.Entry) bool {
+		entries, byteCount = append(entries, entry), byteCount+entry.SizeVT()
+		return byteCount < maxBatchBytes
+	})
+	return entries
+}
+
 // Append adds an entry to the ledger of the shard in store. After a rollback that loses the entry, the
 // service's Apply receives command, which must not call Append.
 func Append(store shard.Store, command []byte) { appendEntry(store, &ledgerpb.Entry{Command: command}) }
@@ -96,6 +106,10 @@ func applyCommand(store shard.Store, machine shard.StateMachine, command *ledger
 		if isFenced {
 			applyReplay(store, machine, body.Replay.Entries)
 		}
+	case *ledgerpb.Command_Merge:
+		if isFenced {
+			applyMerge(store, machine, body.Merge)
+		}
 	case *ledgerpb.Command_Advance:
 		applyAdvance(store, body.Advance)
 	case *ledgerpb.Command_OpenIncarnation:
@@ -116,6 +130,7 @@ func applyTick(store shard.Store, tick *ledgerpb.Tick) {
 	state.Position++
 	state.TickCount++
 	state.IsReplicated = state.IsReplicated || tick.IsReplicated
+	state.ReplicatedPosition = max(state.ReplicatedPosition, tick.ReplicatedPosition)
 	saveRow(store, buildStateKey(), state)
 	if state.TickCount <= retentionTicks {
 		return
@@ -151,12 +166,26 @@ func applyReplay(store shard.Store, machine shard.StateMachine, entries []*ledge
 	}
 }
 
+func applyMerge(store shard.Store, machine shard.StateMachine, merge *ledgerpb.Merge) {
+	state := readState(store)
+	if state.LastIndex != merge.AfterIndex {
+		return
+	}
+	state.HasLostEntries = state.HasLostEntries || merge.FollowsLoss
+	saveRow(store, buildStateKey(), state)
+	for _, command := range merge.Commands {
+		machine.Apply(store, command)
+		appendEntry(store, &ledgerpb.Entry{Command: command})
+	}
+}
+
 func applyAdvance(store shard.Store, advance *ledgerpb.Advance) {
 	state, start := readState(store), korvelv1.ComputeIncarnationStart(advance.Incarnation)
 	if state.Position >= start {
 		return
 	}
 	recordResume(state, advance)
+	state.CoveredPositions = mergeCoveredPositions(state.CoveredPositions, advance.CoveredPositions)
 	// The shard may now be on nodes that have no copy.
 	state.Position, state.IsReplicated = start, false
 	state.HasLostEntries = state.HasLostEntries || advance.FollowsLoss

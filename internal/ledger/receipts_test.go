@@ -74,6 +74,21 @@ func TestReceiptBeyondTheLedgerOfAVerifiedResumeIsLost(t *testing.T) {
 	}
 }
 
+func TestReplayOnDataOfRelease020LosesNoReceipt(t *testing.T) {
+	upgraded := shard.NewMemoryStore()
+	applyTick(upgraded, &ledgerpb.Tick{})
+	restored := upgraded.Clone()
+	applyTick(upgraded, newFirstTick())
+	Append(upgraded, nil)
+	receipt := readReceipt(upgraded)
+	receipt.Mac = []byte{1}
+	applyReplay(restored, nullMachine{}, readBatch(upgraded, 0))
+	applyAdvance(restored, &ledgerpb.Advance{Incarnation: 1, VerifiedPosition: receipt.Position})
+	if isReceiptLost(restored, readState(restored), receipt) {
+		t.Fatalf("the receipt %v of a replayed entry is lost", receipt)
+	}
+}
+
 func TestOnlyAnAuthenticReceiptFences(t *testing.T) {
 	f := newFixture(t)
 	f.startNode(1)

@@ -37,19 +37,21 @@ type replicator struct {
 	receipt atomic.Pointer[korvelv1.HistoryReceipt]
 
 	mutex   sync.Mutex
-	voters  []shard.NodeID
-	senders map[shard.NodeID]*sender
-	// progressed is closed and replaced whenever voters or a sender's head changes.
+	members shard.Members
+	senders map[shard.Member]*sender
+	// progressed is closed and replaced whenever members or a sender's head changes.
 	progressed chan struct{}
 }
 
 // sender keeps one node's copy current.
 type sender struct {
 	*replicator
-	node   NodeSource
-	wake   chan struct{}
-	cancel context.CancelFunc
-	// head is the node's latest reply, and durable there. Writes hold the replicator's mutex.
+	node      NodeSource
+	replicaID uint64
+	wake      chan struct{}
+	cancel    context.CancelFunc
+	// head is the node's latest reply, and durable there. It is nil unless the copy is a prefix of the shard's ledger.
+	// Writes hold the replicator's mutex.
 	head *ledgerpb.Head
 	// needsProbe makes the next request an empty one, which only obtains the head.
 	needsProbe bool
@@ -58,7 +60,7 @@ type sender struct {
 }
 
 func newReplicator(ctx context.Context, g *guard) *replicator {
-	return &replicator{guard: g, ctx: ctx, senders: map[shard.NodeID]*sender{}, progressed: make(chan struct{})}
+	return &replicator{guard: g, ctx: ctx, senders: map[shard.Member]*sender{}, progressed: make(chan struct{})}
 }
 
 // waitForMajority returns once a majority of the voters have stored the last applied entry.
@@ -99,7 +101,7 @@ func (r *replicator) waitForPosition(ctx context.Context, position uint64) error
 func (r *replicator) requestPosition(position uint64) (isOnMajority bool, progressed <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, voter := range r.voters {
+	for _, voter := range r.members.Voters {
 		if s := r.senders[voter]; s.head.GetPosition() < position {
 			sendSignal(s.wake)
 		}
@@ -109,13 +111,49 @@ func (r *replicator) requestPosition(position uint64) (isOnMajority bool, progre
 
 // isOnMajority requires the mutex.
 func (r *replicator) isOnMajority(position uint64) bool {
+	return r.hasMajority(func(head *ledgerpb.Head) bool { return head.GetPosition() >= position })
+}
+
+// hasMajority reports whether the heads of most voters match. It requires the mutex.
+func (r *replicator) hasMajority(matches func(*ledgerpb.Head) bool) bool {
 	count := 0
-	for _, voter := range r.voters {
-		if r.senders[voter].head.GetPosition() >= position {
+	for _, voter := range r.members.Voters {
+		if matches(r.senders[voter].head) {
 			count++
 		}
 	}
-	return 2*count > len(r.voters)
+	return 2*count > len(r.members.Voters)
+}
+
+// getReplicatedPosition returns the highest position that a majority has stored.
+func (r *replicator) getReplicatedPosition() (position uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.senders {
+		if r.isOnMajority(s.head.GetPosition()) {
+			position = max(position, s.head.GetPosition())
+		}
+	}
+	return position
+}
+
+func (r *replicator) hasRecordedVoters(voters []shard.Member) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Equal(r.members.Voters, voters) &&
+		r.hasMajority(func(head *ledgerpb.Head) bool { return listsVoters(head, voters) })
+}
+
+func listsVoters(head *ledgerpb.Head, voters []shard.Member) bool {
+	return slices.EqualFunc(head.GetVoterReplicaIds(), voters, func(id uint64, voter shard.Member) bool {
+		return id == voter.ReplicaID
+	})
+}
+
+func (r *replicator) getMembers() shard.Members {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.members
 }
 
 // recordProgress runs change under the mutex and wakes waitForMajority.
@@ -154,7 +192,7 @@ func (r *replicator) runTicks() {
 		if tick.Nonce == 0 && !r.guard.needsTick.Load() {
 			continue
 		}
-		delay = tickInterval
+		delay, tick.ReplicatedPosition = tickInterval, r.getReplicatedPosition()
 		if status, err := r.guard.executeTick(r.ctx, tick); err == nil {
 			tick = &ledgerpb.Tick{}
 			r.requestPosition(status.State.Position)
@@ -166,26 +204,26 @@ func (r *replicator) runTicks() {
 func (r *replicator) runSenders() {
 	var tasks sync.WaitGroup
 	for isActive := true; isActive; isActive = shard.SleepContext(r.ctx, pollInterval) {
-		voters, learners := r.guard.replica.ListMemberNodes()
-		members := slices.Concat(voters, learners)
+		current := r.guard.replica.GetMembers()
+		members := slices.Concat(current.Voters, current.Learners)
 		r.recordProgress(func() {
-			if r.voters != nil && !slices.Equal(r.voters, voters) {
-				r.guard.needsTick.Store(true) // The copies learn the voters with the next position.
-			}
-			r.voters = voters
-			for node, s := range r.senders {
-				if !slices.Contains(members, node) {
+			for member, s := range r.senders {
+				if !slices.Contains(members, member) {
 					s.cancel()
-					delete(r.senders, node)
+					delete(r.senders, member)
+				} else if current.Version != r.members.Version {
+					sendSignal(s.wake)
 				}
 			}
-			for _, node := range members {
-				if r.senders[node] == nil {
+			r.members = current
+			for _, member := range members {
+				if r.senders[member] == nil {
 					ctx, cancel := context.WithCancel(r.ctx)
 					s := &sender{
-						replicator: r, node: NodeSource{r.guard.router, node}, wake: make(chan struct{}, 1), cancel: cancel,
+						replicator: r, node: NodeSource{r.guard.router, member.NodeID}, replicaID: member.ReplicaID,
+						wake: make(chan struct{}, 1), cancel: cancel,
 					}
-					r.senders[node] = s
+					r.senders[member] = s
 					tasks.Go(func() { s.sendEntries(ctx) })
 				}
 			}
@@ -215,35 +253,55 @@ func (s *sender) sendEntries(ctx context.Context) {
 }
 
 func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
-	request := &ledgerpb.AppendRequest{ShardId: uint32(s.guard.replica.ShardID()), AfterIndex: s.head.GetLastIndex()}
+	request := newAppendRequest(s.guard.replica.ShardID(), s.head)
 	class := traffic.Revocation
 	if s.head != nil && !s.needsProbe {
 		var state *ledgerpb.State
 		err := s.guard.replica.ViewSnapshot(func(reader shard.Reader) error {
-			if state = readState(reader); state.Position > s.head.Position {
+			state = readState(reader)
+			if isCurrent = state.Position == s.head.Position && listsVoters(s.head, s.getMembers().Voters); !isCurrent {
 				s.fillRequest(request, reader, state)
 			}
 			return nil
 		})
 		switch {
-		case err != nil || state.Position == s.head.Position:
+		case err != nil || isCurrent:
 			return true, err
-		case state.Position < s.head.Position: // This node was not among those that the leader first heard.
-			s.guard.fenceShard(ctx, shard.CauseBehindLedger)
-			return false, fmt.Errorf("the copy has position %d, the shard only %d", s.head.Position, state.Position)
+		case request.Head != nil && compareHeads(request.Head, s.head) < 0: // The copy accepts the next position.
+			return true, nil
 		case request.Head == nil && !s.isNeededForMajority(state.LastIndex):
 			class = traffic.Bulk
 		}
 	}
-	head, err := s.node.appendEntries(traffic.WithClass(ctx, class), request)
-	if err == nil {
-		s.needsProbe = false
-		s.recordProgress(func() {
-			s.head = head
-			s.renewReceipt(request.Head)
-		})
+	ctx = traffic.WithClass(ctx, class)
+	head, err := s.node.appendEntries(ctx, request)
+	if err != nil {
+		return false, err
 	}
-	return false, err
+	return false, s.acceptHead(ctx, head, request.Head)
+}
+
+// acceptHead takes the node's reply to a request with the Head sent, which may be nil.
+func (s *sender) acceptHead(ctx context.Context, head, sent *ledgerpb.Head) error {
+	relation, err := s.guard.compareCopy(head)
+	if err != nil {
+		return err
+	}
+	s.needsProbe = false
+	s.recordProgress(func() {
+		if s.head = nil; relation == copyIsPrefix {
+			s.head = head
+			s.renewReceipt(sent)
+		}
+	})
+	switch relation {
+	case copyIsAhead: // This node was not among those that the leader first heard.
+		s.guard.fenceShard(ctx, shard.CauseBehindLedger)
+		return fmt.Errorf("the shard's history lacks position %d of the copy", head.Position)
+	case copyIsObsolete:
+		_, err = s.node.appendEntries(ctx, newArchiveRequest(s.guard.replica.ShardID(), head))
+	}
+	return err
 }
 
 func (s *sender) isNeededForMajority(position uint64) bool {
@@ -260,23 +318,17 @@ func (s *sender) fillRequest(request *ledgerpb.AppendRequest, reader shard.Reade
 			return false
 		})
 	}
-	lastIndex, byteCount := request.AfterIndex, 0
-	if lastIndex < state.LastIndex {
-		scanEntries(reader, lastIndex, func(entry *ledgerpb.Entry) bool {
-			request.Entries, lastIndex, byteCount = append(request.Entries, entry), entry.Index, byteCount+entry.SizeVT()
-			return byteCount < maxBatchBytes
-		})
+	if request.AfterIndex < state.LastIndex {
+		request.Entries = readBatch(reader, request.AfterIndex)
+		if request.Entries[len(request.Entries)-1].Index < state.LastIndex {
+			return
+		}
 	}
-	if lastIndex < state.LastIndex {
-		return
+	head, members := buildHead(state), s.getMembers()
+	head.CurrentUnixMs, head.ReplicaId, head.MembershipVersion = time.Now().UnixMilli(), s.replicaID, members.Version
+	for _, voter := range members.Voters {
+		head.VoterNodeIds = append(head.VoterNodeIds, uint64(voter.NodeID))
+		head.VoterReplicaIds = append(head.VoterReplicaIds, voter.ReplicaID)
 	}
-	request.Head = &ledgerpb.Head{
-		Position: state.Position, OriginUnixMs: state.OriginUnixMs, HistoryHash: state.HistoryHash,
-		CurrentUnixMs: time.Now().UnixMilli(),
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, voter := range s.voters {
-		request.Head.VoterNodeIds = append(request.Head.VoterNodeIds, uint64(voter))
-	}
+	request.Head = head
 }

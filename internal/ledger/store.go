@@ -32,7 +32,10 @@ var errStoreClosed = fmt.Errorf("%w: the ledger directory is closed", shard.ErrN
 // One goroutine runs all operations, and commits concurrent ones together. No reply shows a write that is not
 // durable. After a disk error, it opens and verifies the files again.
 type Store struct {
-	directory    string
+	fileSystem vfs.FS
+	directory  string
+	// archiveName is the subdirectory for the copies that this process replaces.
+	archiveName  string
 	nodeID       shard.NodeID
 	logger       *slog.Logger
 	openDatabase func() (*database, error)
@@ -64,9 +67,11 @@ func OpenStore(fileSystem vfs.FS, directory string, nodeID shard.NodeID, logger 
 	if err := durable.CreateDirectory(fileSystem, fileSystem.PathJoin(directory, databaseName)); err != nil {
 		return nil, fmt.Errorf("create the ledger directory: %w", err)
 	}
-	return startStore(&Store{directory: directory, nodeID: nodeID, logger: logger, openDatabase: func() (*database, error) {
-		return openWritable(fileSystem, directory, logger)
-	}})
+	return startStore(&Store{
+		fileSystem: fileSystem, directory: directory, nodeID: nodeID, logger: logger,
+		archiveName:  fmt.Sprint("replaced-", time.Now().UnixNano()),
+		openDatabase: func() (*database, error) { return openWritable(fileSystem, directory, logger) },
+	})
 }
 
 // OpenStoreForReading opens an existing store as it is now, even if another process writes to it, and changes
@@ -171,7 +176,19 @@ func buildStoreKey(shardID uint32, index uint64) []byte {
 func readHead(d *database, shardID uint32) (*ledgerpb.Head, error) {
 	head := &ledgerpb.Head{}
 	value, err := d.getRow(buildStoreKey(shardID, headIndex))
-	return head, errors.Join(err, head.UnmarshalVT(value))
+	if err = errors.Join(err, head.UnmarshalVT(value)); err == nil {
+		head.LastDigest, err = readStoredDigest(d, shardID, head.LastIndex)
+	}
+	return head, err
+}
+
+// readStoredDigest returns zero if the copy has no entry at index.
+func readStoredDigest(d *database, shardID uint32, index uint64) (uint64, error) {
+	if index == headIndex {
+		return 0, nil
+	}
+	value, err := d.getRow(buildStoreKey(shardID, index))
+	return computeEntryDigest(value), err
 }
 
 // ReadLedger implements Source.
@@ -201,7 +218,13 @@ func (s *Store) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (
 func (s *Store) readEntries(request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
 	response := &ledgerpb.ReadResponse{}
 	err := s.executeOperation(false, func(d *database) (err error) {
-		if response.Head, err = readHead(d, request.ShardId); err != nil || request.AfterIndex >= response.Head.LastIndex {
+		if response.Head, err = readHead(d, request.ShardId); err != nil {
+			return err
+		}
+		deploymentID, readErr := d.getRow(deploymentKey)
+		response.DeploymentId = string(deploymentID)
+		response.AfterDigest, err = readStoredDigest(d, request.ShardId, request.AfterIndex)
+		if err = errors.Join(err, readErr); err != nil || request.AfterIndex >= response.Head.LastIndex {
 			return err
 		}
 		start := buildStoreKey(request.ShardId, request.AfterIndex+1)
@@ -220,13 +243,24 @@ func (s *Store) readEntries(request *ledgerpb.ReadRequest) (*ledgerpb.ReadRespon
 	return response, nil
 }
 
-// AppendEntries makes the request durable and returns the copy's Head, which never moves back.
+// AppendEntries makes the request durable and returns the copy's Head, which moves back only by archives_copy.
 func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest) (head *ledgerpb.Head, _ error) {
 	err := s.executeOperation(len(request.Entries) > 0, func(d *database) (err error) {
 		if head, err = readHead(d, request.ShardId); err != nil {
 			return err
 		}
-		return s.extendCopy(d, head, request)
+		switch {
+		case request.ExpectedDigest != nil && *request.ExpectedDigest != head.LastDigest:
+			return nil
+		case request.ArchivesCopy:
+			err = s.archiveCopy(d, head, request)
+		default:
+			err = s.extendCopy(d, head, request)
+		}
+		if err == nil {
+			head, err = readHead(d, request.ShardId)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -240,7 +274,7 @@ func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest
 // extendCopy applies request to d and to head.
 func (s *Store) extendCopy(d *database, head *ledgerpb.Head, request *ledgerpb.AppendRequest) (err error) {
 	isEmpty := request.Head == nil && len(request.Entries) == 0
-	isOutdated := request.Head != nil && request.Head.Position < head.Position
+	isOutdated := request.Head != nil && compareHeads(request.Head, head) < 0
 	if isEmpty || isOutdated || head.LastIndex < request.AfterIndex {
 		return nil
 	}
@@ -250,9 +284,9 @@ func (s *Store) extendCopy(d *database, head *ledgerpb.Head, request *ledgerpb.A
 			head.LastIndex = entry.Index
 		}
 	}
-	if next := request.Head; next != nil {
-		head.NodeId, head.Position, head.VoterNodeIds = uint64(s.nodeID), next.Position, next.VoterNodeIds
-		head.OriginUnixMs, head.HistoryHash, head.CurrentUnixMs = next.OriginUnixMs, next.HistoryHash, next.CurrentUnixMs
+	if next := request.Head.CloneVT(); next != nil {
+		next.NodeId, next.LastIndex = uint64(s.nodeID), head.LastIndex
+		head = next
 	}
 	if request.FirstIndex > headIndex+1 {
 		start, end := buildStoreKey(request.ShardId, headIndex+1), buildStoreKey(request.ShardId, request.FirstIndex)
@@ -261,7 +295,49 @@ func (s *Store) extendCopy(d *database, head *ledgerpb.Head, request *ledgerpb.A
 	return errors.Join(err, d.setRow(buildStoreKey(request.ShardId, headIndex), head))
 }
 
+// archiveCopy moves the rows of one shard to another store, which a resume can read.
+func (s *Store) archiveCopy(d *database, head *ledgerpb.Head, request *ledgerpb.AppendRequest) error {
+	start, end := buildStoreKey(request.ShardId, headIndex), buildStoreKey(request.ShardId, math.MaxUint64)
+	if head.LastIndex == 0 {
+		return d.deleteRows(start, end)
+	}
+	directory := s.fileSystem.PathJoin(s.directory, s.archiveName)
+	s.logger.Warn("replacing the ledger of another history", "shard", shard.ID(request.ShardId).String(), "path", directory)
+	if err := durable.CreateDirectory(s.fileSystem, s.fileSystem.PathJoin(directory, databaseName)); err != nil {
+		return err
+	}
+	archive, err := openWritable(s.fileSystem, directory, s.logger)
+	if err != nil {
+		return err
+	}
+	err = archive.deleteRows(start, end)
+	scanErr := d.scanRows(start, end, func(key, value []byte) bool {
+		err = errors.Join(err, archive.setValue(key, value))
+		return err == nil
+	})
+	if err = errors.Join(err, scanErr); err == nil {
+		err = archive.commitWrites(true)
+	}
+	if err = errors.Join(err, archive.close()); err != nil {
+		return err
+	}
+	return d.deleteRows(start, end)
+}
+
 // newHeadRequest returns the request for a Head and no entries.
 func newHeadRequest(id shard.ID) *ledgerpb.ReadRequest {
 	return &ledgerpb.ReadRequest{ShardId: uint32(id), AfterIndex: math.MaxUint64}
+}
+
+// newAppendRequest returns a request that affects only a copy whose last entry is that of head.
+func newAppendRequest(id shard.ID, head *ledgerpb.Head) *ledgerpb.AppendRequest {
+	return &ledgerpb.AppendRequest{
+		ShardId: uint32(id), AfterIndex: head.GetLastIndex(), ExpectedDigest: new(head.GetLastDigest()),
+	}
+}
+
+func newArchiveRequest(id shard.ID, head *ledgerpb.Head) *ledgerpb.AppendRequest {
+	request := newAppendRequest(id, head)
+	request.ArchivesCopy = true
+	return request
 }

@@ -67,7 +67,11 @@ func (n *Node) EraseLedger() error {
 // CreateBackup does what korvel backup create does.
 func (c *Cluster) CreateBackup(ctx context.Context, directory string) error {
 	return c.RunAsOperator(ctx, func(client *cluster.Node) error {
-		return client.CreateBackup(ctx, directory, func(shard.ID, int64) {})
+		deploymentID, err := restore.FindDeployment(ctx, client)
+		if err != nil {
+			return err
+		}
+		return client.CreateBackup(ctx, directory, deploymentID, func(shard.ID, int64) {})
 	})
 }
 

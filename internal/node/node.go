@@ -116,7 +116,17 @@ func (n *node) openLedgers() (*ledger.Store, error) {
 	if relative, err := filepath.Rel(n.config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
 		return nil, fmt.Errorf("%s is inside data_directory, where a restore would roll it back", directory)
 	}
-	return ledger.OpenStore(n.environment.FS, directory, n.config.NodeID, n.logger)
+	store, err := ledger.OpenStore(n.environment.FS, directory, n.config.NodeID, n.logger)
+	if err != nil {
+		return nil, err
+	}
+	if err = store.BindDeployment(n.secrets.Load().keys.ComputeDeploymentID()); errors.Is(err, ledger.ErrOtherDeployment) {
+		err = fmt.Errorf("%w; empty that directory, or correct secrets_directory", err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
 }
 
 func (n *node) waitForExit(ctx context.Context, reloads <-chan os.Signal) error {

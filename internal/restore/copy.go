@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -37,18 +36,19 @@ func copyShards(
 	ctx context.Context, cluster Cluster, destination *ledger.Store, visitVoter func(shard.ID, shard.NodeID),
 ) error {
 	sources, router := listNodeSources(cluster), cluster.Router()
-	err := visitShards(router.Layout().ListShards(shard.KindAccount, shard.KindGroup), func(id shard.ID) error {
-		copies := ledger.FindCopies(ctx, id, sources)
-		if err := copies.CheckContinuation(ctx, router, destination); err != nil {
-			return err
+	deploymentID, err := ledger.FindDeployment(ctx, sources)
+	if err == nil {
+		err = destination.BindDeployment(deploymentID)
+	}
+	if err != nil {
+		return err
+	}
+	err = visitShards(router.Layout().ListShards(shard.KindAccount, shard.KindGroup), func(id shard.ID) error {
+		voters, err := destination.CopyLedger(ctx, router, id, sources)
+		for _, voter := range voters {
+			visitVoter(id, shard.NodeID(voter))
 		}
-		for _, voter := range copies.GetNewestHead().GetVoterNodeIds() {
-			defer visitVoter(id, shard.NodeID(voter))
-		}
-		if err := copies.UpdateStore(ctx, destination); err != nil || copies.HasMajority() {
-			return err
-		}
-		return errors.New("a majority of the copies is unreachable")
+		return err
 	})
 	if err == nil {
 		ledger.ReportCurrentCopy(ctx, sources)

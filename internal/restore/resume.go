@@ -29,10 +29,6 @@ const (
 	retryDelay   = 100 * time.Millisecond
 )
 
-// An incarnation is at least the number of hours since incarnationOrigin. It then also exceeds those of
-// earlier restores of which neither the backup nor a ledger knows.
-var incarnationOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-
 // LedgerPolicy says what to do about a ledger that may be incomplete.
 type LedgerPolicy int
 
@@ -66,6 +62,8 @@ type resumption struct {
 	router      shard.Router
 	layout      shard.Layout
 	incarnation uint64
+	// openTime is the earliest at which a shard may serve in incarnation.
+	openTime time.Time
 
 	// mutex guards the remaining fields and Progress while the shards of a step run concurrently.
 	mutex sync.Mutex
@@ -76,15 +74,16 @@ type resumption struct {
 }
 
 type rolledBackShard struct {
-	state         *ledgerpb.State
+	plan          *ledger.ReplayPlan
 	hasLostLedger bool
-	// verifiedPosition is as in ledgerpb.Advance.
-	verifiedPosition uint64
 }
 
 // Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
 // Every shard needs a leader. It returns the new incarnation, or zero if no shard is fenced.
 func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
+	if err := checkDeployments(ctx, cluster, options.Sources); err != nil {
+		return 0, err
+	}
 	options.Sources = append(listNodeSources(cluster), options.Sources...)
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	r := &resumption{
@@ -99,13 +98,26 @@ func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation 
 	}
 	for _, step := range []func(context.Context) error{
 		r.printCopyAges, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
-		r.rebuildIndexes, r.restoreAccounts, r.liftFences,
+		r.rebuildIndexes, r.restoreAccounts, r.liftFences, r.waitForCopies,
 	} {
 		if err := step(ctx); err != nil {
 			return 0, err
 		}
 	}
 	return r.incarnation, nil
+}
+
+func checkDeployments(ctx context.Context, cluster Cluster, sources []ledger.Source) error {
+	deploymentID, err := FindDeployment(ctx, cluster)
+	for index := 0; err == nil && index < len(sources); index++ {
+		err = ledger.CheckDeployment(ctx, sources[index], deploymentID)
+	}
+	return err
+}
+
+// FindDeployment returns the deployment ID of the cluster's nodes.
+func FindDeployment(ctx context.Context, cluster Cluster) (string, error) {
+	return retryCall(ctx, func() (string, error) { return ledger.FindDeployment(ctx, listNodeSources(cluster)) })
 }
 
 func (r *resumption) printProgress(format string, arguments ...any) {
@@ -159,7 +171,7 @@ func (r *resumption) findRolledBackShards(ctx context.Context) error {
 			position := max(status.GetState().GetPosition(), status.GetState().GetLostPosition())
 			r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(position))
 			if cause := shard.RollbackCause(status.GetRollbackCause()); cause != "" {
-				r.rolledBack[id] = &rolledBackShard{state: status.State}
+				r.rolledBack[id] = &rolledBackShard{}
 				r.hasLostHistory = r.hasLostHistory || cause == shard.CauseLostHistory
 				isManualCopy = isManualCopy || cause == shard.CauseBehindLedger || cause == shard.CauseMissingLedger
 			}
@@ -188,7 +200,9 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.incarnation = max(r.incarnation+1, uint64(max(0, time.Since(incarnationOrigin)/time.Hour)))
+	if r.incarnation, r.openTime, err = chooseIncarnation(r.incarnation, time.Now()); err != nil {
+		return err
+	}
 	r.printProgress("Starting incarnation %d for %d rolled-back shards", r.incarnation, len(r.rolledBack))
 	return visitShards(r.layout.ListShards(shard.KindAccount), func(id shard.ID) error {
 		step := r.newStep(servicepb.RestoreStep_BEGIN)
@@ -200,6 +214,9 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 
 // liftFences opens the groups first, because a gateway serves no device before its account's shard opens.
 func (r *resumption) liftFences(ctx context.Context) error {
+	if !shard.SleepContext(ctx, time.Until(r.openTime)) {
+		return ctx.Err()
+	}
 	for _, kind := range []shard.Kind{shard.KindGroup, shard.KindAccount} {
 		err := visitShards(r.listRolledBack(kind), func(id shard.ID) error {
 			command := &ledgerpb.Command{Body: &ledgerpb.Command_OpenIncarnation{OpenIncarnation: r.incarnation}}
@@ -213,6 +230,27 @@ func (r *resumption) liftFences(ctx context.Context) error {
 			return err
 		}
 	}
-	r.printProgress("All shards are serving")
 	return nil
+}
+
+// waitForCopies returns once a majority of each shard's nodes have a copy in the new incarnation, which the next resume
+// needs. A shard serves only then.
+func (r *resumption) waitForCopies(ctx context.Context) error {
+	err := visitShards(r.listRolledBack(shard.KindAccount, shard.KindGroup), func(id shard.ID) error {
+		_, err := retryCall(ctx, func() (*ledgerpb.Status, error) {
+			status, err := ledger.Control.Call(ctx, r.router, id, &ledgerpb.Command{})
+			switch {
+			case err != nil || status.State.IsReplicated:
+				return status, err
+			case status.RollbackCause != "":
+				return nil, fmt.Errorf("the shard is fenced again: %s", status.RollbackCause)
+			}
+			return nil, fmt.Errorf("%w: a majority of the shard's nodes have yet to store its ledger", shard.ErrOutcomeUnknown)
+		})
+		return err
+	})
+	if err == nil {
+		r.printProgress("All shards are serving")
+	}
+	return err
 }

@@ -114,7 +114,7 @@ type State struct {
 	TickCount uint64 `protobuf:"varint,3,opt,name=tick_count,json=tickCount,proto3" json:"tick_count,omitempty"`
 	// A majority of the replicas' nodes have stored a Head of the shard.
 	IsReplicated bool `protobuf:"varint,4,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
-	// Set from an Advance with follows_loss until the fence is lifted.
+	// Set from a Merge or an Advance with follows_loss until the fence is lifted.
 	HasLostEntries bool `protobuf:"varint,5,opt,name=has_lost_entries,json=hasLostEntries,proto3" json:"has_lost_entries,omitempty"`
 	// As in korvel.v1.HistoryReceipt. Both are zero until the first Tick with a nonce.
 	OriginUnixMs int64  `protobuf:"varint,6,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
@@ -123,8 +123,13 @@ type State struct {
 	LostPosition uint64 `protobuf:"varint,8,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"`
 	// The latest resumes that took the nodes' ledgers as complete, since the latest that did not. Oldest first.
 	VerifiedResumes []*VerifiedResume `protobuf:"bytes,9,rep,name=verified_resumes,json=verifiedResumes,proto3" json:"verified_resumes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For each of the latest incarnations that a resume has ended, the highest position that it has seen in the data
+	// or in a copy. Ascending.
+	CoveredPositions []uint64 `protobuf:"varint,20,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
+	// The highest of all ticks.
+	ReplicatedPosition uint64 `protobuf:"varint,21,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -220,6 +225,20 @@ func (x *State) GetVerifiedResumes() []*VerifiedResume {
 	return nil
 }
 
+func (x *State) GetCoveredPositions() []uint64 {
+	if x != nil {
+		return x.CoveredPositions
+	}
+	return nil
+}
+
+func (x *State) GetReplicatedPosition() uint64 {
+	if x != nil {
+		return x.ReplicatedPosition
+	}
+	return 0
+}
+
 // VerifiedResume says that no receipt has a position between ledger_position and the start of incarnation.
 type VerifiedResume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -295,8 +314,17 @@ type Head struct {
 	HistoryHash  uint64 `protobuf:"fixed64,6,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// When the copy was last known to be current. It is only shown to the operator.
 	CurrentUnixMs int64 `protobuf:"varint,7,opt,name=current_unix_ms,json=currentUnixMs,proto3" json:"current_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Identifies the entry at last_index. It is derived from that entry at each read.
+	LastDigest uint64 `protobuf:"fixed64,8,opt,name=last_digest,json=lastDigest,proto3" json:"last_digest,omitempty"`
+	// That of the State at position.
+	CoveredPositions []uint64 `protobuf:"varint,9,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
+	// The Raft IDs of the replica on node_id and of the voters. Release 0.2.0 wrote none.
+	ReplicaId       uint64   `protobuf:"varint,10,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	VoterReplicaIds []uint64 `protobuf:"varint,11,rep,packed,name=voter_replica_ids,json=voterReplicaIds,proto3" json:"voter_replica_ids,omitempty"`
+	// Orders the lists of voters within an incarnation.
+	MembershipVersion uint64 `protobuf:"varint,12,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -378,6 +406,41 @@ func (x *Head) GetCurrentUnixMs() int64 {
 	return 0
 }
 
+func (x *Head) GetLastDigest() uint64 {
+	if x != nil {
+		return x.LastDigest
+	}
+	return 0
+}
+
+func (x *Head) GetCoveredPositions() []uint64 {
+	if x != nil {
+		return x.CoveredPositions
+	}
+	return nil
+}
+
+func (x *Head) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *Head) GetVoterReplicaIds() []uint64 {
+	if x != nil {
+		return x.VoterReplicaIds
+	}
+	return nil
+}
+
+func (x *Head) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
 // AppendRequest extends a copy. The reply is the copy's Head.
 type AppendRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +451,11 @@ type AppendRequest struct {
 	// Absent if more entries follow.
 	Head *Head `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	// The entries before this index have expired.
-	FirstIndex    uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// If set, the request has no effect on a copy with another last_digest.
+	ExpectedDigest *uint64 `protobuf:"fixed64,6,opt,name=expected_digest,json=expectedDigest,proto3,oneof" json:"expected_digest,omitempty"`
+	// The request only moves the copy to a subdirectory replaced-*.
+	ArchivesCopy  bool `protobuf:"varint,7,opt,name=archives_copy,json=archivesCopy,proto3" json:"archives_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +523,20 @@ func (x *AppendRequest) GetFirstIndex() uint64 {
 		return x.FirstIndex
 	}
 	return 0
+}
+
+func (x *AppendRequest) GetExpectedDigest() uint64 {
+	if x != nil && x.ExpectedDigest != nil {
+		return *x.ExpectedDigest
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetArchivesCopy() bool {
+	if x != nil {
+		return x.ArchivesCopy
+	}
+	return false
 }
 
 type ReadRequest struct {
@@ -532,7 +613,11 @@ type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Head  *Head                  `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
 	// A prefix of the entries after after_index.
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Identifies the entry at after_index. Zero if there is none.
+	AfterDigest uint64 `protobuf:"fixed64,3,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
+	// Empty for a store that only release 0.2.0 has written.
+	DeploymentId  string `protobuf:"bytes,4,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +666,20 @@ func (x *ReadResponse) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *ReadResponse) GetAfterDigest() uint64 {
+	if x != nil {
+		return x.AfterDigest
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetDeploymentId() string {
+	if x != nil {
+		return x.DeploymentId
+	}
+	return ""
+}
+
 // Command is a log command, and a request whose reply is a Status. Without a body it only reads.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -592,11 +691,14 @@ type Command struct {
 	//	*Command_Advance
 	//	*Command_OpenIncarnation
 	//	*Command_LostReceipt
+	//	*Command_Merge
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// If not zero, fence has no effect on a shard whose position has reached this one.
 	FenceBeforePosition uint64 `protobuf:"varint,7,opt,name=fence_before_position,json=fenceBeforePosition,proto3" json:"fence_before_position,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Requests Status.ledger.
+	Read          *ReadRequest `protobuf:"bytes,9,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -690,11 +792,27 @@ func (x *Command) GetLostReceipt() *v1.HistoryReceipt {
 	return nil
 }
 
+func (x *Command) GetMerge() *Merge {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Merge); ok {
+			return x.Merge
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFenceBeforePosition() uint64 {
 	if x != nil {
 		return x.FenceBeforePosition
 	}
 	return 0
+}
+
+func (x *Command) GetRead() *ReadRequest {
+	if x != nil {
+		return x.Read
+	}
+	return nil
 }
 
 type isCommand_Body interface {
@@ -728,6 +846,10 @@ type Command_LostReceipt struct {
 	LostReceipt *v1.HistoryReceipt `protobuf:"bytes,6,opt,name=lost_receipt,json=lostReceipt,proto3,oneof"`
 }
 
+type Command_Merge struct {
+	Merge *Merge `protobuf:"bytes,8,opt,name=merge,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Body() {}
 
 func (*Command_Fence) isCommand_Body() {}
@@ -740,15 +862,19 @@ func (*Command_OpenIncarnation) isCommand_Body() {}
 
 func (*Command_LostReceipt) isCommand_Body() {}
 
+func (*Command_Merge) isCommand_Body() {}
+
 // Tick raises the position after other commands, so that their loss can be detected.
 type Tick struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	IsReplicated bool                   `protobuf:"varint,1,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
 	// Set in a leader's first tick. The nonce is random, so the history differs from any that a rollback has lost.
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	UnixMs        int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nonce  uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	UnixMs int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// A position that a majority of the copies have reached.
+	ReplicatedPosition uint64 `protobuf:"varint,20,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -802,6 +928,13 @@ func (x *Tick) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *Tick) GetReplicatedPosition() uint64 {
+	if x != nil {
+		return x.ReplicatedPosition
+	}
+	return 0
+}
+
 // Replay applies the entries that continue the shard's ledger, up to the first that does not.
 type Replay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -847,6 +980,69 @@ func (x *Replay) GetEntries() []*Entry {
 	return nil
 }
 
+// Merge applies entries of another branch of the shard's history, and appends them under new indexes.
+type Merge struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Commands [][]byte               `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Sets State.has_lost_entries.
+	FollowsLoss bool `protobuf:"varint,2,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	// The command has no effect unless this is the shard's last_index, so it can be repeated.
+	AfterIndex    uint64 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Merge) GetCommands() [][]byte {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+func (x *Merge) GetFollowsLoss() bool {
+	if x != nil {
+		return x.FollowsLoss
+	}
+	return false
+}
+
+func (x *Merge) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
 // Advance ends the replay, and moves the position past that of every copy.
 type Advance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -854,13 +1050,17 @@ type Advance struct {
 	FollowsLoss bool                   `protobuf:"varint,2,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
 	// If a majority of the copies was found and the operator has vouched for none: the position of the newest.
 	VerifiedPosition uint64 `protobuf:"varint,3,opt,name=verified_position,json=verifiedPosition,proto3" json:"verified_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Added to State.covered_positions.
+	CoveredPositions []uint64 `protobuf:"varint,4,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
+	// The data may have used positions that another branch has used too, so its hashes contradict no receipt.
+	HasBranched   bool `protobuf:"varint,5,opt,name=has_branched,json=hasBranched,proto3" json:"has_branched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1072,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1085,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Advance) GetIncarnation() uint64 {
@@ -909,18 +1109,34 @@ func (x *Advance) GetVerifiedPosition() uint64 {
 	return 0
 }
 
+func (x *Advance) GetCoveredPositions() []uint64 {
+	if x != nil {
+		return x.CoveredPositions
+	}
+	return nil
+}
+
+func (x *Advance) GetHasBranched() bool {
+	if x != nil {
+		return x.HasBranched
+	}
+	return false
+}
+
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *State                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Empty unless the shard is fenced.
 	RollbackCause string `protobuf:"bytes,2,opt,name=rollback_cause,json=rollbackCause,proto3" json:"rollback_cause,omitempty"`
+	// The shard's own entries.
+	Ledger        *ReadResponse `protobuf:"bytes,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1148,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1161,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Status) GetState() *State {
@@ -962,6 +1178,13 @@ func (x *Status) GetRollbackCause() string {
 	return ""
 }
 
+func (x *Status) GetLedger() *ReadResponse {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 // CheckRequest makes a shard fence itself if its history lacks one of receipts. The reply is its Status.
 type CheckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -973,7 +1196,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1208,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1221,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckRequest) GetReceipts() []*v1.HistoryReceipt {
@@ -1019,7 +1242,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
-	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xe8\x02\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xc6\x03\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -1031,11 +1254,13 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eorigin_unix_ms\x18\x06 \x01(\x03R\foriginUnixMs\x12!\n" +
 	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\x12#\n" +
 	"\rlost_position\x18\b \x01(\x04R\flostPosition\x12H\n" +
-	"\x10verified_resumes\x18\t \x03(\v2\x1d.korvel.ledger.VerifiedResumeR\x0fverifiedResumes\"\x80\x01\n" +
+	"\x10verified_resumes\x18\t \x03(\v2\x1d.korvel.ledger.VerifiedResumeR\x0fverifiedResumes\x12+\n" +
+	"\x11covered_positions\x18\x14 \x03(\x04R\x10coveredPositions\x12/\n" +
+	"\x13replicated_position\x18\x15 \x01(\x04R\x12replicatedPosition\"\x80\x01\n" +
 	"\x0eVerifiedResume\x12#\n" +
 	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
 	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xf1\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb9\x03\n" +
 	"\x04Head\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
@@ -1044,7 +1269,15 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12$\n" +
 	"\x0eorigin_unix_ms\x18\x05 \x01(\x03R\foriginUnixMs\x12!\n" +
 	"\fhistory_hash\x18\x06 \x01(\x06R\vhistoryHash\x12&\n" +
-	"\x0fcurrent_unix_ms\x18\a \x01(\x03R\rcurrentUnixMs\"\xc5\x01\n" +
+	"\x0fcurrent_unix_ms\x18\a \x01(\x03R\rcurrentUnixMs\x12\x1f\n" +
+	"\vlast_digest\x18\b \x01(\x06R\n" +
+	"lastDigest\x12+\n" +
+	"\x11covered_positions\x18\t \x03(\x04R\x10coveredPositions\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\n" +
+	" \x01(\x04R\treplicaId\x12*\n" +
+	"\x11voter_replica_ids\x18\v \x03(\x04R\x0fvoterReplicaIds\x12-\n" +
+	"\x12membership_version\x18\f \x01(\x04R\x11membershipVersion\"\xac\x02\n" +
 	"\rAppendRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -1052,39 +1285,55 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aentries\x18\x03 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12'\n" +
 	"\x04head\x18\x04 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\x9d\x01\n" +
+	"firstIndex\x12,\n" +
+	"\x0fexpected_digest\x18\x06 \x01(\x06H\x00R\x0eexpectedDigest\x88\x01\x01\x12#\n" +
+	"\rarchives_copy\x18\a \x01(\bR\farchivesCopyB\x12\n" +
+	"\x10_expected_digest\"\x9d\x01\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12 \n" +
 	"\fis_long_poll\x18\x03 \x01(\bR\n" +
 	"isLongPoll\x120\n" +
-	"\x14reports_current_copy\x18\x04 \x01(\bR\x12reportsCurrentCopy\"g\n" +
+	"\x14reports_current_copy\x18\x04 \x01(\bR\x12reportsCurrentCopy\"\xaf\x01\n" +
 	"\fReadResponse\x12'\n" +
 	"\x04head\x18\x01 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12.\n" +
-	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\xda\x02\n" +
+	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12!\n" +
+	"\fafter_digest\x18\x03 \x01(\x06R\vafterDigest\x12#\n" +
+	"\rdeployment_id\x18\x04 \x01(\tR\fdeploymentId\"\xb8\x03\n" +
 	"\aCommand\x12)\n" +
 	"\x04tick\x18\x01 \x01(\v2\x13.korvel.ledger.TickH\x00R\x04tick\x12\x16\n" +
 	"\x05fence\x18\x02 \x01(\tH\x00R\x05fence\x12/\n" +
 	"\x06replay\x18\x03 \x01(\v2\x15.korvel.ledger.ReplayH\x00R\x06replay\x122\n" +
 	"\aadvance\x18\x04 \x01(\v2\x16.korvel.ledger.AdvanceH\x00R\aadvance\x12+\n" +
 	"\x10open_incarnation\x18\x05 \x01(\x04H\x00R\x0fopenIncarnation\x12>\n" +
-	"\flost_receipt\x18\x06 \x01(\v2\x19.korvel.v1.HistoryReceiptH\x00R\vlostReceipt\x122\n" +
-	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePositionB\x06\n" +
-	"\x04body\"Z\n" +
+	"\flost_receipt\x18\x06 \x01(\v2\x19.korvel.v1.HistoryReceiptH\x00R\vlostReceipt\x12,\n" +
+	"\x05merge\x18\b \x01(\v2\x14.korvel.ledger.MergeH\x00R\x05merge\x122\n" +
+	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePosition\x12.\n" +
+	"\x04read\x18\t \x01(\v2\x1a.korvel.ledger.ReadRequestR\x04readB\x06\n" +
+	"\x04body\"\x8b\x01\n" +
 	"\x04Tick\x12#\n" +
 	"\ris_replicated\x18\x01 \x01(\bR\fisReplicated\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"8\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12/\n" +
+	"\x13replicated_position\x18\x14 \x01(\x04R\x12replicatedPosition\"8\n" +
 	"\x06Replay\x12.\n" +
-	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"{\n" +
+	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"g\n" +
+	"\x05Merge\x12\x1a\n" +
+	"\bcommands\x18\x01 \x03(\fR\bcommands\x12!\n" +
+	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12\x1f\n" +
+	"\vafter_index\x18\x03 \x01(\x04R\n" +
+	"afterIndex\"\xcb\x01\n" +
 	"\aAdvance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12+\n" +
-	"\x11verified_position\x18\x03 \x01(\x04R\x10verifiedPosition\"[\n" +
+	"\x11verified_position\x18\x03 \x01(\x04R\x10verifiedPosition\x12+\n" +
+	"\x11covered_positions\x18\x04 \x03(\x04R\x10coveredPositions\x12!\n" +
+	"\fhas_branched\x18\x05 \x01(\bR\vhasBranched\"\x90\x01\n" +
 	"\x06Status\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.korvel.ledger.StateR\x05state\x12%\n" +
-	"\x0erollback_cause\x18\x02 \x01(\tR\rrollbackCause\"E\n" +
+	"\x0erollback_cause\x18\x02 \x01(\tR\rrollbackCause\x123\n" +
+	"\x06ledger\x18\x03 \x01(\v2\x1b.korvel.ledger.ReadResponseR\x06ledger\"E\n" +
 	"\fCheckRequest\x125\n" +
 	"\breceipts\x18\x01 \x03(\v2\x19.korvel.v1.HistoryReceiptR\breceiptsB0Z.korvel.example/korvel/internal/ledger/ledgerpbb\x06proto3"
 
@@ -1100,7 +1349,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: korvel.ledger.Entry
 	(*State)(nil),             // 1: korvel.ledger.State
@@ -1112,10 +1361,11 @@ var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),           // 7: korvel.ledger.Command
 	(*Tick)(nil),              // 8: korvel.ledger.Tick
 	(*Replay)(nil),            // 9: korvel.ledger.Replay
-	(*Advance)(nil),           // 10: korvel.ledger.Advance
-	(*Status)(nil),            // 11: korvel.ledger.Status
-	(*CheckRequest)(nil),      // 12: korvel.ledger.CheckRequest
-	(*v1.HistoryReceipt)(nil), // 13: korvel.v1.HistoryReceipt
+	(*Merge)(nil),             // 10: korvel.ledger.Merge
+	(*Advance)(nil),           // 11: korvel.ledger.Advance
+	(*Status)(nil),            // 12: korvel.ledger.Status
+	(*CheckRequest)(nil),      // 13: korvel.ledger.CheckRequest
+	(*v1.HistoryReceipt)(nil), // 14: korvel.v1.HistoryReceipt
 }
 var file_internal_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: korvel.ledger.State.verified_resumes:type_name -> korvel.ledger.VerifiedResume
@@ -1125,16 +1375,19 @@ var file_internal_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	0,  // 4: korvel.ledger.ReadResponse.entries:type_name -> korvel.ledger.Entry
 	8,  // 5: korvel.ledger.Command.tick:type_name -> korvel.ledger.Tick
 	9,  // 6: korvel.ledger.Command.replay:type_name -> korvel.ledger.Replay
-	10, // 7: korvel.ledger.Command.advance:type_name -> korvel.ledger.Advance
-	13, // 8: korvel.ledger.Command.lost_receipt:type_name -> korvel.v1.HistoryReceipt
-	0,  // 9: korvel.ledger.Replay.entries:type_name -> korvel.ledger.Entry
-	1,  // 10: korvel.ledger.Status.state:type_name -> korvel.ledger.State
-	13, // 11: korvel.ledger.CheckRequest.receipts:type_name -> korvel.v1.HistoryReceipt
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 7: korvel.ledger.Command.advance:type_name -> korvel.ledger.Advance
+	14, // 8: korvel.ledger.Command.lost_receipt:type_name -> korvel.v1.HistoryReceipt
+	10, // 9: korvel.ledger.Command.merge:type_name -> korvel.ledger.Merge
+	5,  // 10: korvel.ledger.Command.read:type_name -> korvel.ledger.ReadRequest
+	0,  // 11: korvel.ledger.Replay.entries:type_name -> korvel.ledger.Entry
+	1,  // 12: korvel.ledger.Status.state:type_name -> korvel.ledger.State
+	6,  // 13: korvel.ledger.Status.ledger:type_name -> korvel.ledger.ReadResponse
+	14, // 14: korvel.ledger.CheckRequest.receipts:type_name -> korvel.v1.HistoryReceipt
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerpb_ledger_proto_init() }
@@ -1142,6 +1395,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 	if File_internal_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
+	file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_ledger_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_Tick)(nil),
 		(*Command_Fence)(nil),
@@ -1149,6 +1403,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_Advance)(nil),
 		(*Command_OpenIncarnation)(nil),
 		(*Command_LostReceipt)(nil),
+		(*Command_Merge)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1156,7 +1411,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -162,6 +162,11 @@ func (s *storage) checkImport() error {
 // GetOrigin returns Import.Origin if the host was opened on imported shards, and otherwise "".
 func (h *Host) GetOrigin() string { return h.storage.origin }
 
+// HasImportedShard reports whether the host was opened on an import that includes the shard id.
+func (h *Host) HasImportedShard(id shard.ID) bool {
+	return slices.Contains(h.storage.importedShards, id)
+}
+
 // finishImport deletes the imported shards for which no replica is about to be created.
 func (s *storage) finishImport(created map[shard.ID]appliedState) error {
 	if s.origin == "" {

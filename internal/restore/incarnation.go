@@ -1,0 +1,27 @@
+package restore
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// incarnationPeriod bounds the wait of a resume. The 28 bits of an incarnation count such periods until 2068.
+const incarnationPeriod = 5 * time.Second
+
+var incarnationOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// chooseIncarnation returns an incarnation above highestKnown that is at least the number of the present period, and
+// the end of that period. No shard opens before then. So a later resume chooses a higher incarnation, even if no data
+// and no ledger of this one remains.
+func chooseIncarnation(highestKnown uint64, now time.Time) (incarnation uint64, openTime time.Time, _ error) {
+	elapsed := max(0, now.Sub(incarnationOrigin))
+	incarnation = max(highestKnown+1, uint64(elapsed/incarnationPeriod))
+	if limit := korvelv1.GetIncarnation(math.MaxUint64); incarnation >= limit {
+		return 0, time.Time{}, fmt.Errorf("the time %s gives incarnation %d, expected less than %d; check this machine's clock",
+			now.Format(time.RFC3339), incarnation, limit)
+	}
+	return incarnation, now.Add(incarnationPeriod - elapsed%incarnationPeriod), nil
+}
