@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"cmp"
+	"sort"
 	"time"
 
 	"korvel.example/korvel/internal/account/accountpb"
@@ -12,6 +13,8 @@ import (
 const (
 	// MaxPoolSize bounds the unclaimed KeyPackages of an account.
 	MaxPoolSize = 16384
+	// maxScannedPoolEntries is the number of unclaimable packages after which a claim uses a binary search.
+	maxScannedPoolEntries = 16
 
 	// A last-resort package is reported as missing from maxLastResortAge after its upload, and from
 	// lastResortRenewalMargin before its expiry. A user who goes offline thus has most of its lifetime left.
@@ -142,18 +145,33 @@ func (e *editor) getPoolEntry(index uint64) (ref []byte, row *accountpb.KeyPacka
 // findPoolHead returns the oldest claimable package and drops the expired ones before it. If there
 // is none, or it is below minCredentialEpoch, it writes nothing.
 func (e *editor) findPoolHead(minCredentialEpoch uint64) (ref []byte, row *accountpb.KeyPackageRow) {
-	for index := e.PoolStart; index < e.PoolEnd; index++ {
+	index := e.PoolStart
+	for ; index < e.PoolEnd; index = e.selectNextPoolIndex(index) {
 		if ref, row = e.getPoolEntry(index); e.isClaimable(row) {
-			if row.CredentialEpoch < minCredentialEpoch {
-				break
-			}
-			for e.PoolStart < index {
-				e.dropPoolHead()
-			}
-			return ref, row
+			break
 		}
 	}
-	return nil, nil
+	if index == e.PoolEnd || row.CredentialEpoch < minCredentialEpoch {
+		return nil, nil
+	}
+	for e.PoolStart < index {
+		e.dropPoolHead()
+	}
+	return ref, row
+}
+
+// selectNextPoolIndex returns the entry to try after the unclaimable one at index. A refused claim drops nothing,
+// since the clock may be wrong, so it must not scan the pool. The binary search ends at a claimable entry or at
+// PoolEnd. It finds the first claimable one if later uploads expire no earlier, as those of the SDK do.
+func (e *editor) selectNextPoolIndex(index uint64) uint64 {
+	next := index + 1
+	if next-e.PoolStart < maxScannedPoolEntries || e.store.IsLegacyCommand() {
+		return next
+	}
+	return next + uint64(sort.Search(int(e.PoolEnd-next), func(offset int) bool {
+		_, row := e.getPoolEntry(next + uint64(offset))
+		return e.isClaimable(row)
+	}))
 }
 
 func (e *editor) dropPoolHead() {
