@@ -58,11 +58,17 @@ func (g *Group) Encrypt(plaintext, authenticatedData []byte, options EncryptOpti
 // Decrypt decrypts and authenticates an application message of the current epoch
 // or a retained past epoch. The returned group cannot decrypt it again.
 func (g *Group) Decrypt(message *Message) (*Group, *Decrypted, error) {
+	return g.DecryptWithBudget(message, nil)
+}
+
+// DecryptWithBudget is Decrypt with bounded work over many messages. It subtracts the generations that it skips
+// from *skipBudget, also if it then fails, and returns ErrGenerationLimit if they exceed it.
+func (g *Group) DecryptWithBudget(message *Message, skipBudget *uint32) (*Group, *Decrypted, error) {
 	if err := checkApplicationMessage(message); err != nil {
 		return nil, nil, err
 	}
 	keys := g.findMessageKeys(message.Private.Epoch)
-	decrypted, err := g.openApplicationMessage(&keys, message.Private)
+	decrypted, err := g.openApplicationMessage(&keys, message.Private, skipBudget)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,11 +83,11 @@ func checkApplicationMessage(message *Message) error {
 }
 
 // openApplicationMessage consumes the message's key in keys, and verifies its signature.
-func (g *Group) openApplicationMessage(keys *messageKeys, message *PrivateMessage) (*Decrypted, error) {
+func (g *Group) openApplicationMessage(keys *messageKeys, message *PrivateMessage, skipBudget *uint32) (*Decrypted, error) {
 	if err := g.public.checkCompleteTree(); err != nil {
 		return nil, err
 	}
-	content, key, err := keys.open(message)
+	content, key, err := keys.open(message, skipBudget)
 	if err != nil {
 		return nil, err
 	}

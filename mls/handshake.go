@@ -52,7 +52,7 @@ func (g *Group) wrapHandshake(content *authenticatedContent, encrypt *EncryptOpt
 func (g *Group) decodeHandshake(message *Message, expected ContentType) (*authenticatedContent, error) {
 	if message != nil && message.Private != nil && message.Private.ContentType == expected {
 		keys := g.currentMessageKeys()
-		content, _, err := keys.open(message.Private)
+		content, _, err := keys.open(message.Private, nil)
 		return content, err
 	}
 	content, err := g.public.unwrapHandshake(message, expected)

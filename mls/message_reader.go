@@ -45,11 +45,16 @@ func (p *PublicGroup) NewMessageReader(exportedKeys []byte) (*MessageReader, err
 
 // Decrypt is [Group.Decrypt]. It consumes the message's key only if checkSender accepts the signer too.
 func (r *MessageReader) Decrypt(message *Message, checkSender func(*LeafNode) error) (*Decrypted, error) {
+	return r.DecryptWithBudget(message, checkSender, nil)
+}
+
+// DecryptWithBudget is Decrypt with the skipBudget of [Group.DecryptWithBudget].
+func (r *MessageReader) DecryptWithBudget(message *Message, checkSender func(*LeafNode) error, skipBudget *uint32) (*Decrypted, error) {
 	if err := checkApplicationMessage(message); err != nil {
 		return nil, err
 	}
 	keys := r.keys
-	decrypted, err := r.public.newNonMember().openApplicationMessage(&keys, message.Private)
+	decrypted, err := r.public.newNonMember().openApplicationMessage(&keys, message.Private, skipBudget)
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,8 @@ func (k *messageKeys) seal(content *authenticatedContent, options EncryptOptions
 }
 
 // open decrypts message and consumes its key. The caller verifies the signature.
-func (k *messageKeys) open(message *PrivateMessage) (_ *authenticatedContent, key messageKey, _ error) {
+// skipBudget is that of Group.DecryptWithBudget, or nil.
+func (k *messageKeys) open(message *PrivateMessage, skipBudget *uint32) (_ *authenticatedContent, key messageKey, _ error) {
 	if err := k.context.checkFraming(message.GroupID, message.Epoch, message.AuthenticatedData); err != nil {
 		return nil, key, err
 	}
@@ -118,6 +119,12 @@ func (k *messageKeys) open(message *PrivateMessage) (_ *authenticatedContent, ke
 		return nil, key, err
 	}
 	err = k.updateRatchet(LeafIndex(sender), message.ContentType, func(r *ratchet) (err error) {
+		if skipCount := max(generation, r.generation) - r.generation; skipBudget != nil && skipCount <= MaxGenerationGap {
+			if skipCount > *skipBudget {
+				return fmt.Errorf("%w: %d generations are skipped, the budget is %d", ErrGenerationLimit, skipCount, *skipBudget)
+			}
+			*skipBudget -= skipCount
+		}
 		key.RetainedKey, err = r.takeKey(suite, generation)
 		key.retainedCount = len(r.retained) / computeRetainedKeySize(suite)
 		return err
