@@ -98,7 +98,12 @@ func (p *UpdatePath) appendTo(dst []byte) []byte {
 
 func readUpdatePath(d *wire.Decoder) *UpdatePath {
 	path := &UpdatePath{Leaf: readLeafNode(d)}
-	d.ReadList(func() { path.Nodes = append(path.Nodes, UpdatePathNode{d.ReadVector(), d.ReadVector()}) })
+	d.ReadList(func() {
+		if len(path.Nodes) == maxTreeDepth {
+			d.Fail(ErrUnsupported, "more than %d path nodes", maxTreeDepth)
+		}
+		path.Nodes = append(path.Nodes, UpdatePathNode{d.ReadVector(), d.ReadVector()})
+	})
 	return path
 }
 

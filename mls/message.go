@@ -67,7 +67,18 @@ func appendMessageHeader(dst []byte, format wireFormat) []byte {
 }
 
 // ParseMessage decodes an MLSMessage without validating it. The result aliases data.
-func ParseMessage(data []byte) (*Message, error) { return wire.Parse("MLSMessage", data, readMessage) }
+//
+// Its lists may have 16,384 elements in total, and one more for each 32 bytes of data. Otherwise an element
+// of 2 bytes would let a sender allocate many times the size of the message.
+func ParseMessage(data []byte) (*Message, error) {
+	return wire.Parse("MLSMessage", data, readBoundedMessage)
+}
+
+func readBoundedMessage(d *wire.Decoder) *Message {
+	const freeListElements, bytesPerListElement = 1 << 14, 32
+	d.MaxListElements = freeListElements + len(d.Input)/bytesPerListElement
+	return readMessage(d)
+}
 
 func readMessage(d *wire.Decoder) *Message {
 	readProtocolVersion(d)

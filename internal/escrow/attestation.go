@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/internal/escrow/escrowpb"
+	"korvel.example/korvel/internal/wirefield"
 )
 
 const attestationLabel = "korvel evictions"
@@ -25,6 +26,8 @@ func VerifyAttestation(encoded, groupID []byte, findSigningKey func(user string)
 	attestation, statement := &escrowpb.Attestation{}, &escrowpb.Statement{}
 	if err := attestation.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("escrow: decoding the attestation: %w", err)
+	} else if err := wirefield.CheckListElements(attestation.Statement, statement); err != nil {
+		return nil, fmt.Errorf("escrow: the attestation's statement: %w", err)
 	} else if err := statement.UnmarshalVT(attestation.Statement); err != nil {
 		return nil, fmt.Errorf("escrow: decoding the attestation's statement: %w", err)
 	} else if !bytes.Equal(statement.GroupId, groupID) {

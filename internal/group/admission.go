@@ -102,6 +102,9 @@ func convertValidationError(field string, err error) error {
 	if errors.Is(err, credential.ErrInvalidSuccessor) && !errors.Is(err, mls.ErrInvalidKeyPackage) {
 		return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "%s: %v", field, err)
 	}
+	if errors.Is(err, wire.ErrListLimit) {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "%s: %v", field, err)
+	}
 	return newInvalidError("%s: %v", field, err)
 }
 

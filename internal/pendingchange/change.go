@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 
+	"korvel.example/korvel/internal/wirefield"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -63,7 +64,7 @@ func EncodeCarried(changes []*korvelv1.PendingChange) []byte {
 func ParseCarried(authenticatedData []byte) []*korvelv1.PendingChange {
 	encoded, found := bytes.CutPrefix(authenticatedData, []byte(carriedLabel))
 	var carried korvelv1.CarriedChanges
-	if !found || carried.UnmarshalVT(encoded) != nil {
+	if !found || wirefield.CheckListElements(encoded, &carried) != nil || carried.UnmarshalVT(encoded) != nil {
 		return nil
 	}
 	return carried.Changes

@@ -12,6 +12,8 @@ import (
 var (
 	ErrMalformed   = errors.New("mls: malformed encoding")
 	ErrUnsupported = errors.New("mls: unsupported value")
+	// ErrListLimit is the ErrUnsupported of Decoder.MaxListElements.
+	ErrListLimit = fmt.Errorf("%w: too many proposals, extensions or other list elements", ErrUnsupported)
 )
 
 // Decoder reads a sequence of fields. It records the first error, after which each
@@ -21,6 +23,9 @@ type Decoder struct {
 	// Input is the unread part of the input. It is empty after an error.
 	Input cryptobyte.String
 	err   error
+	// MaxListElements, unless it is zero, limits the total number of elements of all calls of ReadList.
+	MaxListElements  int
+	listElementCount int
 }
 
 // Parse decodes exactly one structure from data.
@@ -121,6 +126,10 @@ func (d *Decoder) ReadList(readElement func()) {
 	body := d.ReadVector()
 	remainder := d.Input
 	for d.Input = body; len(d.Input) > 0; {
+		if d.listElementCount++; d.MaxListElements > 0 && d.listElementCount > d.MaxListElements {
+			d.Fail(ErrListLimit, "the limit is %d", d.MaxListElements)
+			return
+		}
 		readElement()
 	}
 	if d.err == nil {
