@@ -9,6 +9,9 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 )
 
+// maxFencesPerBatch bounds the work of one command. Each refused request may leave a fence.
+const maxFencesPerBatch = 1024
+
 func buildAttempt(id ID, user string, epoch uint64, intentID []byte) *servicepb.JoinAttempt {
 	return &servicepb.JoinAttempt{User: user, GroupId: id[:], Epoch: epoch, CommitHash: intentID}
 }
@@ -53,11 +56,44 @@ func (t *transaction) fenceAttempt(id ID, epoch uint64, attemptHash []byte) {
 	}
 }
 
-// deleteExpiredFences deletes the fences that were set before cutoff, while the group did not exist.
-func (t *transaction) deleteExpiredFences(id ID, cutoff uint32) {
-	t.deleteRange(fenceTable.buildPrefix(id), (fenceTable + 1).buildPrefix(id), func(clock []byte) bool {
-		return len(clock) == 0 || binary.BigEndian.Uint32(clock) >= cutoff
+// deleteFences deletes all fences of a group. A range deletion slows later reads, so it is used only for many.
+func (t *transaction) deleteFences(id ID) {
+	if next := t.deleteFenceBatch(id, nil, func([]byte) bool { return true }); next != nil {
+		t.store.DeleteRange(fenceTable.buildNameKey(id, string(next)), (fenceTable + 1).buildPrefix(id))
+	}
+}
+
+// deleteExpiredFences deletes the fences that were set before cutoff, while the group did not exist. If one batch
+// does not reach the last fence, it stores expiryKey again, with the attempt hash at which to continue as its value.
+func (t *transaction) deleteExpiredFences(expiryKey, firstHash []byte, cutoff uint32) (isComplete bool) {
+	id, _ := parseExpiryKey(expiryKey)
+	isExpired := func(clock []byte) bool { return len(clock) > 0 && binary.BigEndian.Uint32(clock) < cutoff }
+	next := t.deleteFenceBatch(id, firstHash, isExpired)
+	for next != nil && t.store.IsLegacyCommand() {
+		next = t.deleteFenceBatch(id, next, isExpired)
+	}
+	if next != nil {
+		t.store.Set(expiryKey, next)
+	}
+	return next == nil
+}
+
+// deleteFenceBatch visits up to maxFencesPerBatch fences from firstHash on, and returns the hash of the next, or nil.
+func (t *transaction) deleteFenceBatch(id ID, firstHash []byte, isDeleted func(clock []byte) bool) (nextHash []byte) {
+	var keys []string
+	prefixBytes, visitedCount := len(fenceTable.buildPrefix(id)), 0
+	t.store.Scan(fenceTable.buildNameKey(id, string(firstHash)), (fenceTable + 1).buildPrefix(id), func(key, clock []byte) bool {
+		if visitedCount++; visitedCount > maxFencesPerBatch {
+			nextHash = slices.Clone(key[prefixBytes:])
+		} else if isDeleted(clock) {
+			keys = append(keys, string(key))
+		}
+		return nextHash == nil
 	})
+	for _, key := range keys {
+		t.store.Delete([]byte(key))
+	}
+	return nextHash
 }
 
 // applyResolve reports each user's membership at a point after which the attempt cannot change

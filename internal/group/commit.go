@@ -99,7 +99,7 @@ func (t *transaction) startEpoch(group *groupState, epoch uint64, commit *groupp
 		t.store.Set(buildWelcomeKey(group.id, epoch, index), part)
 	}
 	if group.HasFences {
-		t.deleteRows(fenceTable, group.id)
+		t.deleteFences(group.id)
 		group.HasFences = false
 	}
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/crypto/cryptobyte"
@@ -106,8 +107,10 @@ type fingerprint struct {
 	ratchetHash, generationHash, senderTag uint32
 }
 
+// computeFingerprint uses a secret seed, because Apply reads one record for each collision.
 func (r *storedRecord) computeFingerprint() fingerprint {
-	return fingerprint{uint32(xxhash.Sum64(r.user) + r.epoch), uint32(xxhash.Sum64(r.generationID)), r.senderTag}
+	ratchetHash := maphash.Comparable(senderSeed, hashSender(r.user)+r.epoch)
+	return fingerprint{uint32(ratchetHash), uint32(maphash.Bytes(senderSeed, r.generationID)), r.senderTag}
 }
 
 // mayConflict is true for any two messages of which findCopy takes one as a copy of the other, or as a conflict.

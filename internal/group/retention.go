@@ -44,7 +44,10 @@ func (t *transaction) applyExpire(command *grouppb.Expire) {
 		value, _ := t.store.Get(key)
 		t.store.Delete(key)
 		if id, expiring := parseExpiryKey(key); expiring == fenceTable {
-			t.deleteExpiredFences(id, cutoff)
+			isComplete := t.deleteExpiredFences(key, value, cutoff)
+			if !isComplete {
+				budget = 0
+			}
 		} else if expiring == escrowTable {
 			t.deleteExpiredEscrows(id, value)
 		} else if expiring == changeLogTable {
