@@ -24,7 +24,17 @@ const (
 	// depositChargeDivisor reduces the charge for the part of a deposit whose size the service dictates. It is also
 	// the factor by which deposits let a user exceed the quota. See journal/quotas.md.
 	depositChargeDivisor = 32
+	// fenceChargeBytes is the charge for the log entry and the row that make a refusal final.
+	fenceChargeBytes = 1 << 10
 )
+
+var fieldErrorCode = wirefield.FindNumber(&korvelv1.Error{}, "code")
+
+// mayHaveStoredFence takes the encoded Response with which a shard has refused a request of kind.
+func mayHaveStoredFence(kind *requestKind, response []byte) bool {
+	code := korvelv1.Error_Code(findEncodedField(findEncodedField(response, fieldResponseError).bytes, fieldErrorCode).varint)
+	return (kind.name == "commit" || kind.name == "create_group") && !code.IsRetryable()
+}
 
 var fieldDepositMessageKeys = wirefield.FindNumber(&korvelv1.DepositEscrowRequest{}, "message_keys")
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,9 @@ type clientSession struct {
 	subscriber  *fanout.Subscriber
 	usage       flowcontrol.Usage
 	meter       atomic.Pointer[byteMeter] // nil until getMeter
+	// countOnce adds the session to connection.activeSessionCount, and sets isCounted, unless it has ended.
+	countOnce sync.Once
+	isCounted bool
 }
 
 // openAndFollow opens s, subscribes it to its account if its device is active, and calls finish.
@@ -45,6 +49,10 @@ func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finis
 			finish(response, nil)
 			return
 		}
+		s.countOnce.Do(func() {
+			s.isCounted = true
+			s.connection.activeSessionCount.Add(1)
+		})
 		response.HomeAddresses = s.assignHomes()
 		s.subscriber.FollowAccount(func(err error) { finish(response, err) })
 	})
@@ -62,11 +70,17 @@ func (s *clientSession) SendEnd(cause *korvelv1.Error) {
 	s.connection.outbox.sendField(fieldSessionEnds, end, nil)
 	if cause.GetCode().IsRetryable() {
 		s.connection.unusedTimer.Reset(reauthenticationTimeout)
+	} else {
+		s.connection.unusedTimer.Reset(authenticationTimeout)
 	}
 }
 
 // HandleEnd implements session.Owner.
 func (s *clientSession) HandleEnd() {
+	s.countOnce.Do(func() {})
+	if s.isCounted {
+		s.connection.activeSessionCount.Add(-1)
+	}
 	s.connection.sessionCount.Add(-1)
 	s.subscriber.Close()
 }

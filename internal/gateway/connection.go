@@ -58,7 +58,7 @@ type connection struct {
 	challenge [32]byte
 	outbox    outbox
 	reads     readQueue
-	// unusedTimer ends a connection that opens no session.
+	// unusedTimer ends a connection that has no session.
 	unusedTimer *time.Timer
 	// sessions belongs to the goroutine that reads frames. An ended session stays until its ID is
 	// closed or reused, so that later requests get its cause.
@@ -67,6 +67,8 @@ type connection struct {
 	fragments []byte
 	// sessionCount excludes the ended sessions.
 	sessionCount atomic.Int32
+	// activeSessionCount is the part of sessionCount whose devices are active.
+	activeSessionCount atomic.Int32
 	// shedAuthentication is the latest OVERLOADED refusal of an authentication, at shedTime.
 	shedAuthentication *korvelv1.Error
 	shedTime           time.Duration
@@ -239,6 +241,7 @@ func (c *connection) closeSession(id uint32) {
 	if s := c.sessions[id]; s != nil {
 		s.End(errSessionClosed)
 		delete(c.sessions, id)
+		c.unusedTimer.Reset(authenticationTimeout)
 	}
 }
 
@@ -276,6 +279,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 			s.End(convertReadError(err))
 		}
 		if cause := s.GetEndCause(); cause != nil {
+			c.unusedTimer.Reset(authenticationTimeout)
 			c.outbox.sendError(requestID, cause)
 			return
 		}

@@ -94,10 +94,11 @@ type Gateway struct {
 	generation atomic.Pointer[connectionGeneration]
 	isDraining atomic.Bool
 	// isolation, unless it is nil, accompanies each Hello.
-	isolation   atomic.Pointer[korvelv1.Isolation]
-	socketCount atomic.Int64
-	inputBytes  atomic.Int64
-	outputBytes atomic.Int64
+	isolation    atomic.Pointer[korvelv1.Isolation]
+	socketCount  atomic.Int64
+	inputBytes   atomic.Int64
+	inputCharges inputCharges
+	outputBytes  atomic.Int64
 }
 
 // Start returns a running Gateway.

@@ -70,6 +70,9 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	if refusal != nil {
 		return refusal
 	}
+	if err := wirefield.CheckListElements(r.encoded, (*korvelv1.Request)(nil)); err != nil {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the %s request: %v", r.kind.name, err)
+	}
 	wasOpen := s.IsOpen()
 	flowKind := s.selectFlowKind(r)
 	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, class: flowKind.GetPolicy().Class, finish: finish}
@@ -227,6 +230,8 @@ func (c *forwardedCall) handleReply(response []byte, err error) {
 	c.isServed = err == nil && !findEncodedField(response, fieldResponseError).isBytes
 	if c.isServed && c.storedBytes > 0 {
 		c.session.getMeter().addBytes(c.session.connection.gateway, c.storedBytes)
+	} else if err == nil && c.storedBytes > 0 && mayHaveStoredFence(c.kind, response) {
+		c.session.getMeter().addBytes(c.session.connection.gateway, fenceChargeBytes)
 	}
 	if c.kind.hasPriority {
 		c.session.observeResponse(response)

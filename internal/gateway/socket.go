@@ -58,7 +58,7 @@ func (c *monitoredConn) Read(buffer []byte) (int, error) {
 func (s *socket) Read(buffer []byte) (int, error) {
 	count, err := s.tls.Read(buffer)
 	partialBytes := s.addPartialBytes(count)
-	if !s.gateway.admitInput(partialBytes) {
+	if !s.gateway.admitInput(s, partialBytes) {
 		return 0, errors.Join(errInputExhausted, s.Close())
 	}
 	return count, err
@@ -106,7 +106,7 @@ func (s *socket) addPartialBytes(delta int) int {
 }
 
 func (s *socket) setPartialBytes(count int) {
-	s.gateway.chargeInput(s.partialBytes, count)
+	s.gateway.chargeInput(s, s.partialBytes, count)
 	s.partialBytes = count
 }
 

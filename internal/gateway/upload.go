@@ -32,7 +32,7 @@ func (c *connection) handleFragment(encoded []byte) error {
 		return fmt.Errorf("fragment has offset %d, expected %d", fragment.Offset, len(c.fragments))
 	case size > korvelv1.MaxFrameBytes:
 		return fmt.Errorf("the fragments have %d bytes, the limit is %d", size, korvelv1.MaxFrameBytes)
-	case !c.gateway.admitInput(size):
+	case !c.gateway.admitInput(c, size):
 		c.cancel(errInputExhausted)
 		return nil
 	}
@@ -46,28 +46,8 @@ func (c *connection) handleFragment(encoded []byte) error {
 }
 
 func (c *connection) setFragments(fragments []byte) {
-	c.gateway.chargeInput(len(c.fragments), len(fragments))
+	c.gateway.chargeInput(c, len(c.fragments), len(fragments))
 	c.fragments = fragments
-}
-
-// admitInput reports whether a frame or request of which partialBytes have arrived may be kept. Large
-// ones are refused first, so that they cannot exclude the commits of a refresh.
-func (g *Gateway) admitInput(partialBytes int) bool {
-	limit := g.limits.MaxInputBytes
-	if partialBytes > mediumRequestBytes {
-		limit /= 2
-	}
-	if partialBytes > freeInputBytes && g.inputBytes.Load() > limit {
-		g.metrics.shedRequests.WithLabelValues("input").Inc()
-		return false
-	}
-	return true
-}
-
-func (g *Gateway) chargeInput(previousBytes, partialBytes int) {
-	if delta := max(partialBytes, freeInputBytes) - max(previousBytes, freeInputBytes); delta != 0 {
-		g.inputBytes.Add(int64(delta))
-	}
 }
 
 // uploadMonitor tells a client that its frame is arriving. The client's pings wait behind that frame,
