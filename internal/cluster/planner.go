@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -60,6 +61,18 @@ type plannedNode struct {
 
 func (n *plannedNode) isEligible() bool {
 	return n.liveness == LivenessLive && !n.GatewayOnly && !n.Draining
+}
+
+func (n *plannedNode) isReporting() bool {
+	return n.liveness == LivenessLive || n.liveness == LivenessDiskFull
+}
+
+// rankAsSource is highest for the node from which shard id should move first: one with a low disk, and then by count.
+func (n *plannedNode) rankAsSource(id shard.ID) int {
+	if n.liveness == LivenessDiskFull {
+		return math.MaxInt32/2 + n.replicas[id.Kind()]
+	}
+	return n.replicas[id.Kind()]
 }
 
 func (n *plannedNode) mustBeEvacuated() bool {
@@ -183,10 +196,10 @@ func (p *planner) findMinimumReplicas() (minimum nodeLoad) {
 // keeps it and evens out the replica counts.
 func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 	sources := slices.Clone(p.topology.Targets[id])
-	if !p.areEligible(sources) {
+	if slices.ContainsFunc(sources, func(node shard.NodeID) bool { return !p.nodes[node].isReporting() }) {
 		return
 	}
-	slices.SortStableFunc(sources, func(a, b shard.NodeID) int { return p.nodes[b].replicas[id.Kind()] - p.nodes[a].replicas[id.Kind()] })
+	slices.SortStableFunc(sources, func(a, b shard.NodeID) int { return p.nodes[b].rankAsSource(id) - p.nodes[a].rankAsSource(id) })
 	for _, node := range sources {
 		source, zones := p.nodes[node], p.listOtherZones(id, node)
 		if countZone(zones, source.Zone) == 0 && computeGain(id, source.replicas, minimum) <= 0 {
@@ -199,10 +212,6 @@ func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 			return
 		}
 	}
-}
-
-func (p *planner) areEligible(nodes []shard.NodeID) bool {
-	return !slices.ContainsFunc(nodes, func(node shard.NodeID) bool { return !p.nodes[node].isEligible() })
 }
 
 // computeGain is positive if moving shard id from source to destination evens

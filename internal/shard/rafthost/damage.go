@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -22,15 +23,24 @@ const corruptionSuffix = "-corrupt.json"
 // isDamage reports whether err, from reading a file that must exist, shows that the file is damaged.
 func isDamage(err error) bool {
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok && pathError.Op == "read" {
-		return errors.Is(err, syscall.EIO)
+		return isMediaError(err)
 	}
 	return pebble.IsCorruptionError(err) || errors.Is(err, durable.ErrDamaged) || errors.Is(err, wal.ErrCorrupt) ||
 		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
-// classifyDamage adds corruption, which is pebble.ErrCorruption or wal.ErrCorrupt, to an err that shows damage.
+// isReadDamage is isDamage for an operation that creates no file, so that a failure of open or stat counts too.
+func isReadDamage(err error) bool { return isDamage(err) || isMediaError(err) }
+
+// isMediaError reports whether the device failed, or the file system found a wrong checksum or structure.
+func isMediaError(err error) bool {
+	const linuxEUCLEAN = syscall.Errno(117) // Package syscall defines it only on Linux.
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || runtime.GOOS == "linux" && errors.Is(err, linuxEUCLEAN)
+}
+
+// classifyDamage adds corruption, which is pebble.ErrCorruption or wal.ErrCorrupt, to the error of a read that shows damage.
 func classifyDamage(err, corruption error) error {
-	if !isDamage(err) || errors.Is(err, corruption) {
+	if !isReadDamage(err) || errors.Is(err, corruption) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", corruption, err)

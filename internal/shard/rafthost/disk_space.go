@@ -60,18 +60,20 @@ func (r *replica) CheckDiskSpace() error {
 }
 
 // updateReserveUse decides whether a commit would need the reserve of some voter.
-// A minority of low disks does not stop a shard.
+// A minority of low disks does not stop a shard, unless another shard needs the reserve of one.
 func (r *replica) updateReserveUse(l *leadership) {
-	lowCount, spareCount := 0, 0
+	lowCount, spareCount, sharesNeededReserve := 0, 0, false
 	for _, voter := range r.membership.Voters {
 		f := r.describeVoter(l, voter)
+		sharesNeededReserve = sharesNeededReserve || f.impairments&impairmentNeededReserve != 0 && f.isActive()
 		if f.impairments&impairmentLowDisk != 0 {
 			lowCount++
 		} else if f.isActive() {
 			spareCount++
 		}
 	}
-	l.isUsingReserve.Store(lowCount > 0 && 2*spareCount <= len(r.membership.Voters))
+	r.needsReserve = lowCount > 0 && 2*spareCount <= len(r.membership.Voters)
+	l.isUsingReserve.Store(r.needsReserve || sharesNeededReserve)
 }
 
 // reclaimDiskSpace frees the space of deleted rows and moved shards. Pebble compacts

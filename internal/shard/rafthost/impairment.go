@@ -18,6 +18,8 @@ const (
 	impairmentLowDisk
 	impairmentUninitialized
 	impairmentSlowNode
+	// impairmentNeededReserve means that the revocations of some shard need the reserve of the node's low disk.
+	impairmentNeededReserve
 )
 
 // hasSegmentsFlag accompanies the impairments of a replica that has every segment. One that lacks some reads them
@@ -30,6 +32,9 @@ func (r *replica) getImpairments() (set impairments) {
 	}
 	if r.host.disk.isLow.Load() {
 		set |= impairmentLowDisk
+	}
+	if r.host.loop.isReserveNeeded {
+		set |= impairmentNeededReserve
 	}
 	if r.membership.Version == 0 {
 		set |= impairmentUninitialized
@@ -47,6 +52,19 @@ func (r *replica) hasAllSegments() bool {
 
 // SetSlow makes the host give its leaderships to healthy voters while isSlow is true.
 func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }
+
+// annotateHeartbeat uses fields that Raft leaves unused in a MsgHeartbeat.
+func (r *replica) annotateHeartbeat(heartbeat *raftpb.Message) {
+	heartbeat.Index, heartbeat.Reject = new(r.replicatedIndex), new(r.needsReserve)
+	heartbeat.LogTerm = new(r.segments.firstNumber.Load())
+}
+
+func (r *replica) observeHeartbeat(heartbeat *raftpb.Message) {
+	r.replicatedIndex, r.needsReserve = max(r.replicatedIndex, heartbeat.GetIndex()), heartbeat.GetReject()
+	if r.host.disk.isFull.Load() { // It cannot store the entries that remove segments.
+		r.segments.expireBefore(heartbeat.GetLogTerm())
+	}
+}
 
 // annotateHeartbeatResponse uses fields that Raft leaves unused in a MsgHeartbeatResp.
 func (r *replica) annotateHeartbeatResponse(response *raftpb.Message) {

@@ -61,7 +61,7 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 		// Sharing a frame with the appends of other shards halves the system calls.
 		r.queueMessage(peer.LaneReplication, message)
 	case messageType == raftpb.MsgHeartbeat:
-		message.Index = new(r.replicatedIndex) // Raft leaves this field of a heartbeat unused
+		r.annotateHeartbeat(message)
 		r.queueMessage(peer.LaneControl, message)
 	case messageType == raftpb.MsgVoteResp:
 		r.sendVote(message)

@@ -61,6 +61,8 @@ type replica struct {
 	// entries too, because any of them may be the leader when an absent voter returns.
 	// After a restart it is the base of the log, until a leader reports a higher index.
 	replicatedIndex uint64
+	// needsReserve means that the shard has no quorum without the voters whose disks are low.
+	needsReserve bool
 	// transferContext covers a leader's outgoing snapshots. It is separate from
 	// leadership, whose first entry may need a snapshot to reach a quorum.
 	transferContext context.Context
@@ -223,7 +225,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		r.recordLeaderContact()
-		r.replicatedIndex = max(r.replicatedIndex, message.GetIndex())
+		r.observeHeartbeat(message)
 		// Verification has deposed the leader of an earlier term, which Raft's response tells it.
 		isDeposed := message.GetTerm() < r.record.Term
 		if isAccepted = isDeposed || message.GetCommit() <= r.log.getLastIndex(); !isAccepted {

@@ -79,8 +79,8 @@ func scanTable(table *sstable.Reader, start, end []byte, visit func(key, value [
 func (r *replica) verifySegment(segment shard.Segment) error {
 	config := &r.host.config
 	path := config.getSegmentPath(r.id, segment)
-	err := durable.VerifyFile(config.DataFS, path, durable.GetSegmentDigest(segment))
-	if isDamage(err) {
+	err := durable.VerifySegment(config.DataFS, path, segment)
+	if isReadDamage(err) {
 		r.segments.reportDamage(segment)
 		return nil
 	}

@@ -27,6 +27,8 @@ type segmentInventory struct {
 	cancel  context.CancelFunc
 	// lastSource is the node that last served a scan.
 	lastSource atomic.Uint64
+	// firstNumber is a number below which the state has removed every segment.
+	firstNumber atomic.Uint64
 
 	mutex  sync.Mutex
 	listed []shard.Segment // immutable
@@ -35,6 +37,8 @@ type segmentInventory struct {
 	// stateVersion counts the times that the whole state was loaded or replaced.
 	// The inventory is unknown unless checkedVersion equals it.
 	stateVersion, checkedVersion int
+	// leaderFirstNumber is the firstNumber of a leader whose entries this replica could not store.
+	leaderFirstNumber uint64
 }
 
 func (s *segmentInventory) signalChange() {
@@ -48,7 +52,18 @@ func (s *segmentInventory) invalidateList() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stateVersion++
+	s.leaderFirstNumber = 0 // An unsafe recovery uses the numbers again.
 	s.signalChange()
+}
+
+// expireBefore deletes the segments below firstNumber, although the state may still list them.
+func (s *segmentInventory) expireBefore(firstNumber uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if firstNumber > s.leaderFirstNumber {
+		s.leaderFirstNumber = firstNumber
+		s.signalChange()
+	}
 }
 
 func (s *segmentInventory) reportDamage(segment shard.Segment) {
@@ -87,10 +102,10 @@ func (s *segmentInventory) markPresent(segment shard.Segment) {
 	delete(s.missing, segment.Number)
 }
 
-func (s *segmentInventory) getStateVersion() int {
+func (s *segmentInventory) getStateVersion() (stateVersion int, leaderFirstNumber uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.stateVersion
+	return s.stateVersion, s.leaderFirstNumber
 }
 
 func (s *segmentInventory) replaceList(stateVersion int, listed []shard.Segment, absent map[uint64]bool) {
@@ -154,11 +169,17 @@ func (r *replica) listSegmentFiles() (map[string]bool, error) {
 
 // updateInventory finds the absent files, and deletes those that will never be listed.
 func (r *replica) updateInventory() error {
-	stateVersion := r.segments.getStateVersion()
+	stateVersion, leaderFirstNumber := r.segments.getStateVersion()
 	listed, lastNumber, err := r.readSegmentList()
 	if err != nil {
 		return err
 	}
+	firstNumber := lastNumber + 1
+	if len(listed) > 0 {
+		firstNumber = listed[0].Number
+	}
+	r.segments.firstNumber.Store(firstNumber)
+	listed = slices.DeleteFunc(listed, func(segment shard.Segment) bool { return segment.Number < leaderFirstNumber })
 	unlisted, err := r.listSegmentFiles()
 	if err != nil {
 		return err
@@ -173,7 +194,7 @@ func (r *replica) updateInventory() error {
 	}
 	r.segments.replaceList(stateVersion, listed, absent)
 	// A file with a later number may be listed by an entry or a snapshot that has not been applied yet.
-	firstKeptName := shard.Segment{Number: lastNumber + 1}.FileName()
+	firstKeptName := shard.Segment{Number: max(lastNumber+1, leaderFirstNumber)}.FileName()
 	for name := range unlisted {
 		if name < firstKeptName {
 			if err := disk.RemoveAll(disk.PathJoin(directory, name)); err != nil {

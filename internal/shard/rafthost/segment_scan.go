@@ -72,7 +72,7 @@ func (h *Host) scanSegmentFile(id shard.ID, segment shard.Segment, start, end []
 	if err == nil {
 		err = errors.Join(scanTable(table, start, end, visit), table.Close())
 	}
-	if r := h.getReplicas()[id]; r != nil && isDamage(err) {
+	if r := h.getReplicas()[id]; r != nil && isReadDamage(err) {
 		r.segments.reportDamage(segment)
 	}
 	if err != nil {

@@ -115,7 +115,7 @@ func (h *Host) serveReadSegment(_ shard.NodeID, request segmentRequest) ([]byte,
 func (r *replica) copySegment(ctx context.Context, segment shard.Segment, sources *[]shard.NodeID) error {
 	config := r.host.config
 	path := config.getSegmentPath(r.id, segment)
-	localErr := durable.VerifyFile(config.DataFS, path, durable.GetSegmentDigest(segment))
+	localErr := durable.VerifySegment(config.DataFS, path, segment)
 	if localErr == nil {
 		return durable.SyncDirectory(config.DataFS, config.getSegmentDirectory(r.id))
 	}
