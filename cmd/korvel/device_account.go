@@ -88,7 +88,10 @@ func (s *deviceSession) recoverAccount(ctx context.Context, arguments []string) 
 	if err := s.startWith(device.Recover)(ctx, arguments); err != nil {
 		return err
 	}
-	return s.finishRevocations(ctx)
+	if err := s.finishRevocations(ctx); err != nil {
+		return err
+	}
+	return s.device.Sync(ctx) // A revocation is also done in a group that has evicted the user.
 }
 
 func (s *deviceSession) approveRecovery(ctx context.Context, arguments []string) error {

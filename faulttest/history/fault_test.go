@@ -58,8 +58,8 @@ func prepareEviction(phone *client) {
 	laptop.revokeAsAdministrator()
 }
 
-// S6, C5. docs/sdk.md tells applications to deduplicate on (Group, Sequence, Kind), which discards MemberEvicted.
-// The control also compares Changes.
+// S6, C5. docs/sdk.md tells applications to deduplicate on (Group, Sequence, Kind) and the first change, which must
+// not discard MemberEvicted. The control compares all changes.
 func TestFaultDocumentedDeduplicationDropsMemberEvicted(t *testing.T) {
 	runWithControl(t, defaultCluster, func(t *testing.T, c *cluster, hasTrigger bool) {
 		alice, bob := c.enrolUser("alice"), c.enrolUser("bob")
@@ -70,7 +70,7 @@ func TestFaultDocumentedDeduplicationDropsMemberEvicted(t *testing.T) {
 
 		isSeen := map[string]bool{}
 		shown := slices.DeleteFunc(bob.listEvents(), func(event device.Event) bool {
-			key := fmt.Sprint(event.Group, event.Sequence, event.Kind)
+			key := fmt.Sprint(event.Group, event.Sequence, event.Kind, event.Changes[:min(1, len(event.Changes))])
 			if !hasTrigger {
 				key += fmt.Sprint(event.Changes)
 			}

@@ -31,7 +31,7 @@ func TestFaultRecoverExitsBeforeRejoin(t *testing.T) {
 		}
 
 		replacement := c.createApplication("kofi", "replacement")
-		replacement.runDeviceCommand("recover", "kofi", "replacement")
+		replacement.runApprovedRecovery()
 		time.Sleep(3 * time.Second)
 		if count := ama.countGroupsWithMember(groups, "kofi"); count != groupCount {
 			t.Errorf("recover exited 0 with a leaf in %d of %d groups", count, groupCount)

@@ -56,7 +56,7 @@ func TestFaultRecoveredKeyIsForgottenAtLeaderChange(t *testing.T) {
 		replacement := c.createApplication("kofi", "replacement")
 		_ = c.nodes[groupIndex].Process.Signal(syscall.SIGKILL)
 		start := time.Now()
-		replacement.runDeviceCommand("recover", "kofi", "replacement")
+		replacement.runApprovedRecovery()
 		t.Logf("recover took %s", time.Since(start))
 		if restartsAccountLeader {
 			c.killNode(accountIndex)

@@ -68,9 +68,11 @@ func TestFaultUploadGenerationsExhaustSiblingMemory(t *testing.T) {
 				Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(),
 				Credential: &korvelv1.CredentialRequest{EpochId: transition.Epoch.ID(), SigningKey: transition.Epoch.SigningPublicKey()},
 			}}})
-			for leaf := range uint32(leafCount) {
+			for index := range uint32(leafCount) {
 				callService(&korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: &korvelv1.UploadKeyPackagesRequest{
-					Upload: encodeEmptyUpload(transition.Epoch.ID(), leaf, generation), KeyPackages: [][]byte{keyPackages[0].Marshal()},
+					// The service refuses a sibling's leaf.
+					Upload:      encodeEmptyUpload(transition.Epoch.ID(), uint32(transition.Epoch.OwnIndex()), generation^index),
+					KeyPackages: [][]byte{keyPackages[0].Marshal()},
 				}}})
 				keyPackages = keyPackages[1:]
 			}

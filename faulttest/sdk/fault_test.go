@@ -155,7 +155,7 @@ func TestFaultRepeatEnrolAfterTimeout(t *testing.T) {
 	})
 }
 
-// C5, S6: MemberEvicted has the (Group, Sequence, Kind) of the preceding event, on which docs/sdk.md tells
+// C5, S6: MemberEvicted must differ from the preceding event in (Group, Sequence, Kind, first change), on which docs/sdk.md tells
 // applications to deduplicate. In the control the member leaves instead.
 func TestFaultEvictedEventRepeatsDeduplicationKey(t *testing.T) {
 	runWithControl(t, func(t *testing.T, hasTrigger bool) {
@@ -172,9 +172,9 @@ func TestFaultEvictedEventRepeatsDeduplicationKey(t *testing.T) {
 		time.Sleep(time.Second)
 		handled := map[string]event{}
 		for _, e := range ama.listEvents(group) {
-			key := fmt.Sprint(e.Sequence, e.Kind)
+			key := fmt.Sprint(e.Sequence, e.Kind, e.Changes[:min(1, len(e.Changes))])
 			if earlier, isDuplicate := handled[key]; isDuplicate {
-				t.Errorf("%v has the Group, Sequence and Kind of %v", e, earlier)
+				t.Errorf("%v has the Group, Sequence, Kind and first change of %v", e, earlier)
 			}
 			handled[key] = e
 		}

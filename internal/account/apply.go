@@ -149,6 +149,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.editAccount(body.RecordEviction.User).recordEviction(body.RecordEviction)
 	case *accountpb.Command_RecordSeal:
 		t.editAccount(t.caller.User).recordSeal(body.RecordSeal)
+	case *accountpb.Command_ConfirmAnnouncement:
+		t.confirmAnnouncement(t.caller.User, body.ConfirmAnnouncement)
 	case *accountpb.Command_RecordUndo:
 		t.editAccount(t.caller.User).recordUndo(body.RecordUndo)
 	case *accountpb.Command_RecordAuthentications:
@@ -213,6 +215,7 @@ func (e *editor) saveAccount() {
 	} else if !isPending && e.wasPending {
 		e.store.Delete(tablePending.buildKey([]byte(e.user)))
 	}
+	e.saveAnnouncement()
 	e.result.Changes = append(e.result.Changes, &e.change)
 }
 

@@ -21,6 +21,7 @@ const (
 	tableShard        table = 'S' // ShardState
 	tableAccount      table = 'A' // user: Account
 	tablePending      table = 'P' // user with a revocation that is not done: empty
+	tableAnnouncement table = 'Y' // user with a device that a group may not know: sequence of its activation
 	tableLeaseFeed    table = 'F' // lease cursor: RevokedDevice
 	tableLeaseHolder  table = 'H' // gateway ID: LeaseHolder
 	tableExpiry       table = 'X' // time, digest: Expiry

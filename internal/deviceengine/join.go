@@ -19,6 +19,9 @@ import (
 // firstUpdateDelay is the minimum time from a leaf that has a KeyPackage's key to its update.
 const firstUpdateDelay = time.Minute
 
+// maxJoinAttempts bounds the trees that a stolen sibling's unusable joins make the device download.
+const maxJoinAttempts = 64
+
 // errUnusableJoin wraps the reason for which a join can never be followed.
 var errUnusableJoin = errors.New("device: the join cannot be followed")
 
@@ -113,15 +116,16 @@ func isUnusable(err error) bool {
 		hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
 }
 
-// findUsableJoin tries the earliest join that the device has missed, from which it can read the most
-// messages (P7), and then the latest.
+// findUsableJoin tries the joins that the device has missed in order, since it can read the most messages from the
+// earliest (P7). After maxJoinAttempts it tries the latest.
 func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
 	a, membership := g.device.account, view.Membership
 	if membership != nil && view.NeedsJoin() && membership.JoinSequence == view.GetLatestJoin() &&
 		membership.RevocationCount < readLocked(a, func() uint64 { return a.stored.RecoveryCount }) {
 		return nil, fmt.Errorf("%w: it precedes the account's recovery", errUnusableJoin)
 	}
-	for minSequence := max(view.Sequence, view.UnusableJoin+1); ; minSequence = 0 {
+	minSequence := max(view.Sequence, view.UnusableJoin+1)
+	for attemptCount := 1; ; attemptCount++ {
 		join, err := g.downloadJoin(ctx, view, minSequence)
 		if err != nil {
 			return nil, err
@@ -134,6 +138,10 @@ func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joi
 		}
 		if minSequence == 0 || join.GetSequence() >= join.GetLatestSequence() || !isUnusable(err) {
 			return joined, err
+		}
+		minSequence = join.GetSequence() + 1
+		if attemptCount == maxJoinAttempts {
+			minSequence = 0
 		}
 	}
 }

@@ -30,7 +30,7 @@ type Link struct {
 
 // BeginLink registers this device with the account of config.User, to be approved by a sibling.
 func BeginLink(ctx context.Context, config Config) (*Link, error) {
-	d, err := connectUnenrolled(ctx, config)
+	d, err := connectUnenrolled(ctx, config, false)
 	if err != nil {
 		return nil, err
 	}

@@ -1309,6 +1309,7 @@ type Command struct {
 	//	*Command_Restore
 	//	*Command_Replay
 	//	*Command_RecordSeal
+	//	*Command_ConfirmAnnouncement
 	//	*Command_Charge
 	//	*Command_SetQuota
 	//	*Command_IndexAccounts
@@ -1556,6 +1557,15 @@ func (x *Command) GetRecordSeal() *SealProgress {
 	return nil
 }
 
+func (x *Command) GetConfirmAnnouncement() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ConfirmAnnouncement); ok {
+			return x.ConfirmAnnouncement
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetCharge() *servicepb.ChargeRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Charge); ok {
@@ -1704,6 +1714,11 @@ type Command_RecordSeal struct {
 	RecordSeal *SealProgress `protobuf:"bytes,19,opt,name=record_seal,json=recordSeal,proto3,oneof"`
 }
 
+type Command_ConfirmAnnouncement struct {
+	// The groups know the caller's devices as of this head sequence.
+	ConfirmAnnouncement uint64 `protobuf:"varint,95,opt,name=confirm_announcement,json=confirmAnnouncement,proto3,oneof"`
+}
+
 type Command_Charge struct {
 	Charge *servicepb.ChargeRequest `protobuf:"bytes,41,opt,name=charge,proto3,oneof"`
 }
@@ -1772,6 +1787,8 @@ func (*Command_Restore) isCommand_Body() {}
 func (*Command_Replay) isCommand_Body() {}
 
 func (*Command_RecordSeal) isCommand_Body() {}
+
+func (*Command_ConfirmAnnouncement) isCommand_Body() {}
 
 func (*Command_Charge) isCommand_Body() {}
 
@@ -3064,7 +3081,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xa5\x0f\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xda\x0f\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3093,7 +3110,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\arestore\x182 \x01(\v2\x1b.korvel.service.RestoreStepH\x00R\arestore\x120\n" +
 	"\x06replay\x183 \x01(\v2\x16.korvel.account.ReplayH\x00R\x06replay\x12?\n" +
 	"\vrecord_seal\x18\x13 \x01(\v2\x1c.korvel.account.SealProgressH\x00R\n" +
-	"recordSeal\x127\n" +
+	"recordSeal\x123\n" +
+	"\x14confirm_announcement\x18_ \x01(\x04H\x00R\x13confirmAnnouncement\x127\n" +
 	"\x06charge\x18) \x01(\v2\x1d.korvel.service.ChargeRequestH\x00R\x06charge\x12>\n" +
 	"\tset_quota\x18* \x01(\v2\x1f.korvel.service.SetQuotaRequestH\x00R\bsetQuota\x12F\n" +
 	"\x0eindex_accounts\x18, \x01(\v2\x1d.korvel.account.IndexAccountsH\x00R\rindexAccounts\x12%\n" +
@@ -3345,6 +3363,7 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_Restore)(nil),
 		(*Command_Replay)(nil),
 		(*Command_RecordSeal)(nil),
+		(*Command_ConfirmAnnouncement)(nil),
 		(*Command_Charge)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_IndexAccounts)(nil),

@@ -763,6 +763,15 @@ func (m *Command_RecordSeal) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_ConfirmAnnouncement) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_ConfirmAnnouncement)(nil)
+	}
+	r := new(Command_ConfirmAnnouncement)
+	r.ConfirmAnnouncement = m.ConfirmAnnouncement
+	return r
+}
+
 func (m *Command_Charge) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_Charge)(nil)
@@ -3294,6 +3303,20 @@ func (m *Command_SaveProviderKeys) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_ConfirmAnnouncement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ConfirmAnnouncement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmAnnouncement))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xf8
+	return len(dAtA) - i, nil
+}
 func (m *InnerTransition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5273,6 +5296,15 @@ func (m *Command_SaveProviderKeys) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_ConfirmAnnouncement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmAnnouncement))
 	return n
 }
 func (m *InnerTransition) SizeVT() (n int) {
@@ -10180,6 +10212,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_SaveProviderKeys{SaveProviderKeys: v}
 			}
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmAnnouncement", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Command_ConfirmAnnouncement{ConfirmAnnouncement: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,9 @@ func (r *reconciler) runWorkers(ctx context.Context) {
 				r.startSealer(ctx, user, false)
 				r.startOffers(ctx, user, state)
 			}
+			for _, user := range account.ListUnannouncedUsers(reader) {
+				r.startSealer(ctx, user, true)
+			}
 			return nil
 		})
 	})

@@ -2,9 +2,11 @@ package accountservice
 
 import (
 	"errors"
+	"slices"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
 	"korvel.example/korvel/internal/username"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -59,11 +61,28 @@ func (c deviceCall) verifySignIn(
 	} else if isOwner {
 		return verified, nil
 	}
-	return verified, c.checkOwnAccount(verified, action != korvelv1.SignIn_LINK)
+	return verified, c.checkOwnAccount(verified, action)
+}
+
+// checkRecoverable refuses a recovery that would revoke nothing and create the account user. It passes an account
+// whose creation a restore may have lost: one that a group has reported, or whose name no other account has.
+func (c deviceCall) checkRecoverable(entries []*servicepb.DirectoryEntry, user, name string) error {
+	if slices.ContainsFunc(entries, func(entry *servicepb.DirectoryEntry) bool { return entry.User == user }) {
+		return nil
+	}
+	mayBeLost, err := readLinearizably(c.ctx, c.service, func(reader shard.Reader) (bool, error) {
+		return user == c.caller.User && account.GetAccount(reader, user) != nil ||
+			len(entries) == 0 && account.GetShardState(reader).Incarnation > 0, nil
+	})
+	if mayBeLost || err != nil {
+		return err
+	}
+	return korvelv1.Errorf(korvelv1.Error_NOT_FOUND,
+		"the sign-in of %q owns no account, so no device was revoked: ask the help desk to revoke lost devices, and enrol", name)
 }
 
 // checkOwnAccount returns nil if the caller names the account that belongs to signIn or will be created for it.
-func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, isEnrolment bool) error {
+func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action korvelv1.SignIn_Action) error {
 	name := signIn.Binding.Name
 	request := &servicepb.LookupRequest{Name: name, SubjectDigests: account.ListSubjectDigests(signIn)}
 	entries, err := lookUpInAllShards(c.ctx, c.router, request)
@@ -71,6 +90,9 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, isEnrolmen
 		return err
 	}
 	user, err := account.SelectOwnAccount(entries, signIn)
+	if err == nil && action == korvelv1.SignIn_RECOVER {
+		err = c.checkRecoverable(entries, user, name)
+	}
 	if err != nil {
 		return err
 	} else if user != c.caller.User {
@@ -80,7 +102,7 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, isEnrolmen
 		}
 		return refusal
 	}
-	if isEnrolment {
+	if action != korvelv1.SignIn_LINK {
 		return c.markFormerHolders(c.ctx, entries, signIn)
 	}
 	return nil
