@@ -29,7 +29,7 @@ func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
 		{"YAW-first", "owner", "", device.ErrAlreadyEnrolled},
 		{"yaw-second", "owner", "yaw", nil},
 		{"yaw.boateng-third", "owner", "yaw", nil},
-		{"yaw-fourth", "new holder", "yaw#2", nil},
+		{"yaw-fourth", "new holder", "yaw#2", device.ErrNotEnrolled},
 	} {
 		config := a.buildConfig(step.storeName)
 		config.SignIn = func(_ context.Context, nonce string) (string, error) {
@@ -40,7 +40,11 @@ func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
 		owner = recovered
 		if !errors.Is(err, step.expectedError) {
 			t.Fatalf("Recover of %s returned %v, expected %v", step.storeName, err, step.expectedError)
-		} else if err == nil && a.requireDevice(recovered, nil).User() != step.expectedID {
+		}
+		if errors.Is(err, device.ErrNotEnrolled) {
+			recovered, err = device.Enrol(a.ctx, config)
+		}
+		if step.expectedID != "" && a.requireDevice(recovered, err).User() != step.expectedID {
 			t.Fatalf("%s has user ID %q, expected %q", step.storeName, recovered.User(), step.expectedID)
 		}
 	}

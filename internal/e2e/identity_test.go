@@ -147,7 +147,7 @@ func TestNewHolderOfAnAddressGetsANewAccount(t *testing.T) {
 	_, err = s.tryStartDevice(s.laptop.LinkSibling, name, acme.buildSignIn("new", name))
 	s.requireRefusal(err, korvelv1.Error_NOT_FOUND)
 
-	newHolder := s.startAs(deviceengine.Recover, acme, "new", name, name+"#2")
+	newHolder := s.startAs(enrolAfterRefusedRecovery, acme, "new", name, name+"#2")
 	s.requireErrorIs(newHolder.SyncGroup(s.ctx, s.groups[0]), deviceengine.ErrNotMember)
 	s.verifyDelivery(s.colleague, phone)
 
@@ -211,9 +211,9 @@ func TestBindingVersionMovesAccountsToAnotherProvider(t *testing.T) {
 		config.AdditionalSignIn[0].IssuerURL, config.AdditionalSignIn[0].BindingVersion = next.issuer.URL(), 2
 	})
 	// An equal subject at another issuer is another person.
-	s.startAs(deviceengine.Recover, next, "1", "yaw@acme.example", "yaw@acme.example")
+	s.startAs(enrolAfterRefusedRecovery, next, "1", "yaw@acme.example", "yaw@acme.example")
 	s.startAs(deviceengine.Recover, next, "2", name, name)
-	s.startAs(deviceengine.Recover, next, "3", name, name+"#2")
+	s.startAs(enrolAfterRefusedRecovery, next, "3", name, name+"#2")
 }
 
 func TestSubjectClaimSurvivesANewClientID(t *testing.T) {
@@ -239,7 +239,7 @@ func TestSubjectClaimSurvivesANewClientID(t *testing.T) {
 	s.reconfigureNodes(func(config *node.Config) {
 		config.AdditionalSignIn[0].SubjectClaim, config.AdditionalSignIn[0].BindingVersion = "oid", 2
 	})
-	requireAccount(deviceengine.Recover, "other", "new holder", "mensah@acme.example", "mensah@acme.example")
+	requireAccount(enrolAfterRefusedRecovery, "other", "new holder", "mensah@acme.example", "mensah@acme.example")
 	requireAccount(deviceengine.Recover, "second client", "ama", "renamed@acme.example", name)
 }
 
@@ -255,6 +255,14 @@ func TestAdministratorRevokesAfterARestartWhileTheProviderIsDown(t *testing.T) {
 	s.requireSuccess(client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: name, DeviceKey: new(laptop.ID())[:]}))
 }
 
+// enrolAfterRefusedRecovery requires that the sign-in of config owns no account, and creates one.
+func enrolAfterRefusedRecovery(ctx context.Context, config deviceengine.Config) (*deviceengine.Device, error) {
+	if _, err := deviceengine.Recover(ctx, config); !errors.Is(err, deviceengine.ErrNotEnrolled) {
+		return nil, errors.Join(errors.New("the recovery did not return ErrNotEnrolled"), err)
+	}
+	return deviceengine.Enrol(ctx, config)
+}
+
 func TestRestoreKeepsBindings(t *testing.T) {
 	const name = "ama@acme.example"
 	plain, acme := newMailScenario(t)
@@ -264,7 +272,7 @@ func TestRestoreKeepsBindings(t *testing.T) {
 	s.requireNoError(s.startAs(deviceengine.Enrol, acme, "new", name, name+"#2").Close())
 	rollBack()
 	s.resumeShards(restore.Options{})
-	s.startAs(deviceengine.Recover, acme, "third", name, name+"#3")
+	s.startAs(enrolAfterRefusedRecovery, acme, "third", name, name+"#3")
 	s.startAs(deviceengine.Recover, acme, "former", "renamed@acme.example", name)
 }
 

@@ -54,7 +54,7 @@ func TestInvitationsNeedTheConsentOfBothOrganizations(t *testing.T) {
 	s.requireErrorIs(err, deviceengine.ErrKeyPackageRejected)
 
 	// A provider that asserts the name of another organization's user creates a separate account.
-	s.startAs(deviceengine.Recover, acme, s.user, s.user, s.user+"#2")
+	s.startAs(enrolAfterRefusedRecovery, acme, s.user, s.user, s.user+"#2")
 	s.requireResolution(s.colleague, strings.ToLower(s.user), s.user)
 	s.requireResolution(partner, s.user, s.user+"#2")
 }
