@@ -87,7 +87,7 @@ func (c *Config) importShards(ctx context.Context, source rafthost.Import) (stri
 	return rafthost.ImportShards(ctx, host, rafthost.Import{
 		Origin:        source.Origin + c.buildOriginSuffix(),
 		Shards:        append(ids, placementShard), // empty; it records the origin on a node without other shards
-		ReplacedNames: []string{topologyFileName},
+		ReplacedNames: []string{topologyFileName, successorFileName},
 		CopySegment:   source.CopySegment,
 		ReadRows: func(id shard.ID, visit shard.RowFunc) error {
 			if id == placementShard {

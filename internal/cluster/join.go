@@ -101,7 +101,9 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 		}
 		if isCreator && !slices.ContainsFunc(members, func(member Member) bool { return offers[member.ID] == 0 }) {
 			topology = createTopology(&n.config, offers)
-			topology.Origin = n.getOrigin()
+			if topology.Origin = n.getOrigin(); topology.Origin != "" {
+				topology.RestoreUnixMs = time.Now().UnixMilli()
+			}
 			return topology, nil
 		}
 		if attempt%100 == 0 {
@@ -165,6 +167,7 @@ func (n *Node) adoptTopology(topology *Topology) error {
 }
 
 func (n *Node) publishTopology(topology *Topology) {
+	n.transport.SetRestoreTime(topology.RestoreUnixMs)
 	n.transport.SetClusterID(topology.ClusterID)
 	n.topology.Store(topology)
 }

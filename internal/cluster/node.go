@@ -89,6 +89,7 @@ func newNode(config Config) *Node {
 	n.transport = peer.NewTransport(peer.Config{
 		NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS,
 		ListAddresses: n.listAddresses, Logger: config.Logger, Environment: config.Environment,
+		HandleSuccessor: n.handleSuccessor,
 	})
 	n.router, n.speed = newRouter(n), newSpeedMonitor(n)
 	n.goroutines.Go(n.router.monitorCalls)
@@ -116,7 +117,7 @@ func (n *Node) openStorage() (err error) {
 		case <-n.ctx.Done():
 		}
 	})
-	if err := n.checkRestoredPlacement(); err != nil {
+	if err := cmp.Or(n.checkSuccessor(), n.checkRestoredPlacement()); err != nil {
 		return err
 	}
 	return n.loadTopology()

@@ -36,6 +36,8 @@ type Topology struct {
 	PrefersFixedSets bool `json:"prefers_fixed_sets,omitempty"`
 	// Origin identifies the backup from which the founders were restored, if any.
 	Origin string `json:"origin,omitempty"`
+	// RestoreUnixMs is the time at which a cluster with an Origin was created.
+	RestoreUnixMs int64 `json:"restore_unix_ms,omitempty"`
 }
 
 type founder struct {

@@ -29,11 +29,12 @@ const (
 
 // hello is the first data that each side sends, after protocolVersion in four bytes.
 type hello struct {
-	NodeID    NodeID
-	ClusterID uint64
-	Address   [272]byte // padded with zeros; fits any host name and port
-	Purpose   connectionPurpose
-	Time      time.Duration // traffic.ReadClock
+	NodeID        NodeID
+	ClusterID     uint64
+	RestoreUnixMs int64     // as in SetRestoreTime
+	Address       [272]byte // padded with zeros; fits any host name and port
+	Purpose       connectionPurpose
+	Time          time.Duration // traffic.ReadClock
 }
 
 // connectionPurpose is chosen by the side that dials.
@@ -43,7 +44,10 @@ type connectionPurpose struct {
 	TunnelTarget NodeID
 }
 
-var errIncompatiblePeer = errors.New("incompatible peer")
+var (
+	errIncompatiblePeer = errors.New("incompatible peer")
+	errSuccessorCluster = fmt.Errorf("%w: it belongs to a cluster from a later restore", errIncompatiblePeer)
+)
 
 // addressChoice selects the address of the next dial to one peer.
 type addressChoice struct {
@@ -137,7 +141,9 @@ func (t *Transport) dialAddress(node, relay NodeID, purpose connectionPurpose, a
 	}
 	socket := newSecureSocket(raw, config, tls.Client)
 	remote, err := t.exchangeHello(socket, purpose)
-	if err == nil && remote.NodeID != node {
+	if errors.Is(err, errSuccessorCluster) && t.config.HandleSuccessor != nil {
+		t.config.HandleSuccessor(address, remote.RestoreUnixMs)
+	} else if err == nil && remote.NodeID != node {
 		err = errors.Join(fmt.Errorf("address %s belongs to node %d", address, remote.NodeID), raw.Close())
 	}
 	return socket, err
@@ -150,6 +156,7 @@ func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpos
 	defer cancel()
 	keepOpen := context.AfterFunc(ctx, socket.abort)
 	local := hello{NodeID: t.config.NodeID, ClusterID: t.clusterID.Load(), Purpose: purpose}
+	local.RestoreUnixMs = t.restoreUnixMs.Load()
 	copy(local.Address[:], t.config.AdvertiseAddress)
 	remote, err := socket.exchangeVersionedHello(local)
 	switch {
@@ -160,6 +167,9 @@ func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpos
 	case remote.Purpose.Lane >= laneCount:
 		return remote, fmt.Errorf("peer chose the unknown lane %d", remote.Purpose.Lane)
 	case local.ClusterID != 0 && remote.ClusterID != 0 && local.ClusterID != remote.ClusterID:
+		if remote.RestoreUnixMs > local.RestoreUnixMs {
+			return remote, errSuccessorCluster
+		}
 		return remote, fmt.Errorf("%w: it belongs to cluster %x, expected %x",
 			errIncompatiblePeer, remote.ClusterID, local.ClusterID)
 	}

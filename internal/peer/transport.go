@@ -86,7 +86,9 @@ type Config struct {
 	// ListAddresses returns the addresses at which this node dials a peer. Each failure moves on to the next.
 	// announced is the peer's AdvertiseAddress if it is known and has not failed.
 	ListAddresses func(node NodeID, announced string) []string
-	Logger        *slog.Logger
+	// HandleSuccessor, if set, is called when a dial reaches a cluster with a later restore time than this node's.
+	HandleSuccessor func(address string, restoreUnixMs int64)
+	Logger          *slog.Logger
 	// Environment defaults to env.System.
 	Environment *env.Environment
 }
@@ -106,6 +108,7 @@ type Transport struct {
 	addressChoices sync.Map // NodeID to addressChoice
 	refusalLog     rate.Sometimes
 	clusterID      atomic.Uint64
+	restoreUnixMs  atomic.Int64
 	writeCount     atomic.Uint64
 	sentBytes      atomic.Uint64
 	unlimitedBytes atomic.Uint64
@@ -154,6 +157,9 @@ func (t *Transport) Pacer() *pacing.Pacer { return &t.pacer }
 // SetClusterID makes later handshakes fail with a peer that has a different,
 // non-zero cluster ID.
 func (t *Transport) SetClusterID(id uint64) { t.clusterID.Store(id) }
+
+// SetRestoreTime announces when a restore has created the cluster, or zero if none has. It must precede SetClusterID.
+func (t *Transport) SetRestoreTime(unixMs int64) { t.restoreUnixMs.Store(unixMs) }
 
 // RegisterHandler sets the handler of a method.
 func (t *Transport) RegisterHandler(method Method, handler Handler) {
