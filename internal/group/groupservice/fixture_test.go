@@ -173,6 +173,17 @@ func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
 }
 
 func runWithRepairLimit(t *testing.T, memberCount, maxRepairedMembers int, test func(*fixture)) {
+	runWithWrapper(t, memberCount, maxRepairedMembers, func(f *fixture, factory shard.ServiceFactory) shard.ServiceFactory {
+		return func(replica shard.Replica, router shard.Router) shard.Service {
+			return factory(deposableReplica{replica, &f.isDeposed, &f.onMessageProposal, &f.onCommandProposal}, router)
+		}
+	}, test)
+}
+
+func runWithWrapper(
+	t *testing.T, memberCount, maxRepairedMembers int, wrapFactory func(*fixture, shard.ServiceFactory) shard.ServiceFactory,
+	test func(*fixture),
+) {
 	bubble.RunTest(t, func(t *testing.T) {
 		f := &fixture{T: t, authority: grouptest.NewAuthority(), id: group.ID{1}, accounts: &fakeAccounts{
 			revocationCounts: map[string]uint64{}, memberships: map[string]*korvelv1.Membership{}, intents: map[string]bool{},
@@ -191,9 +202,7 @@ func runWithRepairLimit(t *testing.T, memberCount, maxRepairedMembers int, test 
 		})
 		f.cluster = shardtest.NewCluster(t, testLayout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: func(shard.Replica, shard.Router) shard.Service { return f.accounts },
-			shard.KindGroup: func(replica shard.Replica, router shard.Router) shard.Service {
-				return factory(deposableReplica{replica, &f.isDeposed, &f.onMessageProposal, &f.onCommandProposal}, router)
-			},
+			shard.KindGroup:   wrapFactory(f, factory),
 		})
 		for index := range memberCount {
 			f.members = append(f.members, f.authority.NewMember(fmt.Sprint("user", index)))

@@ -244,12 +244,20 @@ func (s *service) serveDevice(request shard.Request) {
 		go func() {
 			shard.GrowStack(0)
 			response, err := c.dispatchRequest(input.Request)
+			if err == nil && mayRemoveMember(input.Request) {
+				// The answer can rest on an earlier copy of the request, or on a commit that has carried its change (P9).
+				err = ledger.WaitForReplication(ctx, s.replica)
+			}
 			if response.GetCommit() != nil {
 				response.HistoryReceipt = ledger.GetReceipt(s.replica)
 			}
 			reply.sendResponse(s.confirmRefusal(ctx, response, err))
 		}()
 	}
+}
+
+func mayRemoveMember(request *korvelv1.Request) bool {
+	return request.GetCommit() != nil || request.GetLeave() != nil || request.GetCancelRejoin() != nil
 }
 
 func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
