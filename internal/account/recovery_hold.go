@@ -122,7 +122,7 @@ func (e *editor) authorizeEnrolment(signInCount uint64) error {
 		return nil
 	case len(approvals) > 0:
 		return e.checkLinkQuota(len(e.ActiveKeys))
-	case e.isRecoveryHeld():
+	case e.isRecoveryHeld() && !e.isReplay: // The ledger has only accepted recoveries, and not the retention clock.
 		return korvelv1.Errorf(korvelv1.Error_APPROVAL_REQUIRED,
 			"a device of user %q was reported as lost, so until %s a recovery needs the approval of an active device or the help desk",
 			e.user, time.UnixMilli(estimateHoldEnd(e.store, e.Account, e.unixMs)).UTC().Format(time.RFC3339))
