@@ -24,6 +24,9 @@ const (
 	// markName is the file with a lower bound of summary.CommitCount, followed by its complement.
 	markName  = "COMMIT-COUNT"
 	markBytes = 16
+	// downgradeGuardName is an empty directory that failStopFS hides. Release 0.2.0 checks no format version, but its
+	// Pebble fails to read this as its newest options file. It would otherwise replay entries that it cannot apply.
+	downgradeGuardName = "OPTIONS-999999999999"
 )
 
 // ErrDamaged means that a file of a Store is corrupt, truncated or missing.
@@ -161,7 +164,7 @@ func openWritable(fileSystem vfs.FS, directory string, logger *slog.Logger) (*da
 		err = nil
 	}
 	if err == nil {
-		err = durable.CreateDirectory(fileSystem, path)
+		err = durable.CreateDirectory(fileSystem, fileSystem.PathJoin(path, downgradeGuardName))
 	}
 	if err == nil {
 		d, err = openPebble(fileSystem, path, false)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,11 @@ func (f *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWri
 
 func (f *failStopFS) OpenDir(name string) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenDir(name) })
+}
+
+func (f *failStopFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	return slices.DeleteFunc(names, func(name string) bool { return name == downgradeGuardName }), err
 }
 
 func (f *failStopFS) Remove(name string) error {

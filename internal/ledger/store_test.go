@@ -72,7 +72,7 @@ func TestDamagedStoreIsCompleteOrQuarantined(t *testing.T) {
 		}
 		requireNoError(t, store.Close())
 	}
-	names, err := original.List(testDatabasePath)
+	names, err := (&failStopFS{FS: original}).List(testDatabasePath)
 	requireNoError(t, err)
 	slices.Sort(names)
 	quarantineCount := 0
@@ -208,4 +208,21 @@ func TestStoreOpensAfterEntriesHaveExpired(t *testing.T) {
 	reader, err := OpenStoreForReading(disk, testDirectory)
 	requireNoError(t, err)
 	requireNoError(t, reader.Close())
+}
+
+// That release quarantines a store after any other error.
+func TestRelease020GetsASystemErrorFromTheStore(t *testing.T) {
+	directory := t.TempDir()
+	for range 2 {
+		store, err := OpenStore(vfs.Default, directory, 1, slog.New(slog.DiscardHandler))
+		requireNoError(t, err)
+		requireNoError(t, store.Close())
+		db, err := pebble.Open(vfs.Default.PathJoin(directory, databaseName), &pebble.Options{})
+		if err == nil {
+			requireNoError(t, db.Close())
+		}
+		if !errors.Is(err, syscall.EISDIR) {
+			t.Fatalf("pebble.Open returned %v, expected %v", err, syscall.EISDIR)
+		}
+	}
 }
