@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -38,6 +39,25 @@ func TestReplacementDoesNotAddARemovedUser(t *testing.T) {
 	change := deviceengine.Change{Add: []*deviceengine.KeyPackage{keyPackage}, Remove: []string{removed.User()}}
 	h.requireNotMember(replacer.Commit(h.ctx, group, change))
 	h.requireReaders(group, replacer, remover)
+}
+
+func TestReplacementClaimsAgainAfterAConcurrentLeafUpdate(t *testing.T) {
+	h := newHarness(t)
+	p, replaced := h.startProxy(), h.enrolUser()
+	replacer := h.enrolUser(p.configureDevice)
+	group := h.createGroup(replacer, replaced)
+	submitted, updated, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	delayCommit := sync.OnceFunc(func() { close(submitted); <-updated })
+	p.observeRequest.Store(new(func(request *korvelv1.Request) {
+		if request.GetCommit() != nil {
+			delayCommit()
+		}
+	}))
+	go func() { result <- getError(replacer.ReplaceMembers(h.ctx, group, replaced.User())) }()
+	<-submitted
+	_, err := h.linkDevice(replaced).UpdateLeaf(h.ctx, group)
+	close(updated)
+	h.requireNoError(errors.Join(err, <-result))
 }
 
 func TestRemovalOfAFormerMemberIsRefused(t *testing.T) {

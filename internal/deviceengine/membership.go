@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -106,8 +107,26 @@ func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (P
 // ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
 // desynchronized device does this by itself.
 func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	credentialEpochs, err := d.syncCredentialEpochs(ctx, id, users)
+	for err == nil {
+		position, commitErr := d.claimAndCommit(ctx, id, users, Change{Remove: users}, credentialEpochs)
+		if !errors.Is(commitErr, mls.ErrInvalidKeyPackage) {
+			return position, commitErr
+		}
+		// A leaf that was updated after the claim is newer than its KeyPackage (I3).
+		claimedEpochs := credentialEpochs
+		credentialEpochs, err = d.syncCredentialEpochs(ctx, id, users)
+		if maps.Equal(credentialEpochs, claimedEpochs) {
+			err = commitErr
+		}
+	}
+	return Position{}, err
+}
+
+// syncCredentialEpochs returns the credential epoch of the current leaf of each of users.
+func (d *Device) syncCredentialEpochs(ctx context.Context, id GroupID, users []string) (map[string]uint64, error) {
 	if err := d.SyncGroup(ctx, id); err != nil {
-		return Position{}, err
+		return nil, err
 	}
 	credentialEpochs := map[string]uint64{}
 	err := d.findGroup(id).updateActive(func(t *transaction) error {
@@ -120,10 +139,7 @@ func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string
 		}
 		return nil
 	})
-	if err != nil {
-		return Position{}, err
-	}
-	return d.claimAndCommit(ctx, id, users, Change{Remove: users}, credentialEpochs)
+	return credentialEpochs, err
 }
 
 // claimAndCommit commits change with a KeyPackage of each of users.

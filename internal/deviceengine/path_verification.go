@@ -15,7 +15,7 @@ import (
 func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtualclient.Processed) {
 	d, summary, epoch := t.group.device, processed.Summary, processed.Group.Epoch()
 	isOwnCommit := t.pendingCommit != nil && bytes.Equal(t.pendingCommit.body, record.Body)
-	if isOwnCommit || !summary.HasPath || summary.Committer != processed.Group.OwnIndex() {
+	if isOwnCommit || summary.Committer != processed.Group.OwnIndex() {
 		t.AddVerifiedEpoch(epoch)
 		return
 	} else if t.RevocationCount < d.account.revocationCount.Load() {
@@ -24,7 +24,7 @@ func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtua
 		return
 	}
 	commit, err := d.config.Shared.parseCommit(record.Body)
-	if err == nil {
+	if err == nil && summary.HasPath {
 		err = d.keyring.VerifyCommit(t.mls, commit, processed)
 	}
 	if err != nil {

@@ -40,7 +40,7 @@ func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error)
 	case record.User == t.group.device.User() || updatedLeaf != nil && !isCommitterDefect(cause):
 		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
 		t.loseSecrets(maxSiblingResyncDelay)
-		if errors.Is(cause, mls.ErrConfirmationTag) { // The keys were right, so no member has.
+		if isAnyError(cause, mls.ErrMembershipTag, mls.ErrConfirmationTag) { // Every member makes these checks.
 			t.Repair.UnrepairedEpoch = record.Epoch + 1
 		}
 	case isSecretDefect(cause):

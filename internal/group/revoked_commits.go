@@ -26,9 +26,8 @@ func newRepairError(revoked *grouppb.DeviceCommits) error {
 
 // DescribeDeviceCommit returns Commit.device_commit for h, which deviceKey has submitted.
 func DescribeDeviceCommit(h *Handshake, deviceKey []byte) *grouppb.DeviceCommits {
-	commit := &grouppb.DeviceCommits{KeyDigest: xxhash.Sum64(deviceKey)}
-	if h.newLeaf != nil {
-		commit.FirstPathEpoch, commit.PathEpoch = h.Epoch+1, h.Epoch+1
+	commit := &grouppb.DeviceCommits{
+		KeyDigest: xxhash.Sum64(deviceKey), FirstPathEpoch: h.Epoch + 1, PathEpoch: h.Epoch + 1, LacksPath: h.newLeaf == nil,
 	}
 	if len(h.request.Welcome) > 0 {
 		commit.WelcomeEpochs = []uint64{h.Epoch + 1}
@@ -55,9 +54,11 @@ func mergeDeviceCommits(stored, added *grouppb.DeviceCommits) *grouppb.DeviceCom
 
 // addDeviceCommit records commit, which has started group.Epoch, in the row of its sender.
 func addDeviceCommit(group *groupState, member *grouppb.Member, commit *grouppb.DeviceCommits) {
-	if commit.PathEpoch != 0 { // A Welcome can omit the keys of the leaf's ancestors, and only a path replaces them.
+	// A Welcome can omit the keys of the leaf's ancestors, and only a path replaces them.
+	if commit.PathEpoch != 0 && !commit.LacksPath {
 		member.LastCommitEpoch = group.Epoch
 	}
+	commit.LacksPath = false
 	for index, stored := range member.DeviceCommits {
 		if stored.KeyDigest == commit.KeyDigest {
 			member.DeviceCommits[index] = mergeDeviceCommits(stored, commit)

@@ -655,7 +655,8 @@ type DeviceCommits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the device's key. It is zero in Group.
 	KeyDigest uint64 `protobuf:"fixed64,1,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
-	// The latest and the earliest commit with a path, including a revoked sibling's that only this device vouches for.
+	// The latest and the earliest commit, including a revoked sibling's that only this device vouches for. One without
+	// a path counts too, because its joiners cannot verify its membership tag.
 	PathEpoch      uint64 `protobuf:"varint,2,opt,name=path_epoch,json=pathEpoch,proto3" json:"path_epoch,omitempty"`
 	FirstPathEpoch uint64 `protobuf:"varint,4,opt,name=first_path_epoch,json=firstPathEpoch,proto3" json:"first_path_epoch,omitempty"`
 	// The latest commits with a Welcome, in ascending order. Any commit up to overflow_welcome_epoch may have had one too.
@@ -664,8 +665,10 @@ type DeviceCommits struct {
 	// From the device's latest ReportVerifiedEpochsRequest.
 	FirstVerifiedEpoch uint64 `protobuf:"varint,6,opt,name=first_verified_epoch,json=firstVerifiedEpoch,proto3" json:"first_verified_epoch,omitempty"`
 	LastVerifiedEpoch  uint64 `protobuf:"varint,7,opt,name=last_verified_epoch,json=lastVerifiedEpoch,proto3" json:"last_verified_epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set only in Commit.
+	LacksPath     bool `protobuf:"varint,8,opt,name=lacks_path,json=lacksPath,proto3" json:"lacks_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceCommits) Reset() {
@@ -745,6 +748,13 @@ func (x *DeviceCommits) GetLastVerifiedEpoch() uint64 {
 		return x.LastVerifiedEpoch
 	}
 	return 0
+}
+
+func (x *DeviceCommits) GetLacksPath() bool {
+	if x != nil {
+		return x.LacksPath
+	}
+	return false
 }
 
 // VerifiedEpochs is a ReportVerifiedEpochsRequest and its sender.
@@ -2802,7 +2812,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12B\n" +
 	"\x0edevice_commits\x18< \x03(\v2\x1b.korvel.group.DeviceCommitsR\rdeviceCommits\x12*\n" +
 	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\x121\n" +
-	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\"\xb6\x02\n" +
+	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\"\xd5\x02\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +
@@ -2812,7 +2822,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0ewelcome_epochs\x18\x05 \x03(\x04R\rwelcomeEpochs\x124\n" +
 	"\x16overflow_welcome_epoch\x18\x03 \x01(\x04R\x14overflowWelcomeEpoch\x120\n" +
 	"\x14first_verified_epoch\x18\x06 \x01(\x04R\x12firstVerifiedEpoch\x12.\n" +
-	"\x13last_verified_epoch\x18\a \x01(\x04R\x11lastVerifiedEpoch\"\xa5\x01\n" +
+	"\x13last_verified_epoch\x18\a \x01(\x04R\x11lastVerifiedEpoch\x12\x1d\n" +
+	"\n" +
+	"lacks_path\x18\b \x01(\bR\tlacksPath\"\xa5\x01\n" +
 	"\x0eVerifiedEpochs\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

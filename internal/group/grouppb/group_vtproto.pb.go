@@ -202,6 +202,7 @@ func (m *DeviceCommits) CloneVT() *DeviceCommits {
 	r.OverflowWelcomeEpoch = m.OverflowWelcomeEpoch
 	r.FirstVerifiedEpoch = m.FirstVerifiedEpoch
 	r.LastVerifiedEpoch = m.LastVerifiedEpoch
+	r.LacksPath = m.LacksPath
 	if rhs := m.WelcomeEpochs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1609,6 +1610,16 @@ func (m *DeviceCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksPath {
+		i--
+		if m.LacksPath {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LastVerifiedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVerifiedEpoch))
@@ -3889,6 +3900,9 @@ func (m *DeviceCommits) SizeVT() (n int) {
 	}
 	if m.LastVerifiedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastVerifiedEpoch))
+	}
+	if m.LacksPath {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6357,6 +6371,26 @@ func (m *DeviceCommits) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksPath", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksPath = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -100,4 +102,21 @@ func TestEvictionBeforeTheSealDepositsForTheSurvivingDevices(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRevokedCommitWithoutAPathRequiresTheRepairOfEarlierMembers(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		earlier, owner, joiner := f.members[0], f.members[1], f.authority.NewMember("joiner")
+		options := mls.CommitOptions{Proposals: []*mls.Proposal{joiner.BuildAdd()}, OmitPath: true}
+		result := grouptest.Must(owner.Group.Commit(options))
+		f.requireSuccess(owner, &korvelv1.CommitRequest{
+			Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(),
+			Welcome: (&mls.Message{Welcome: result.Welcome}).Marshal(),
+		})
+		f.sealMember(owner, 1)
+		users := f.requireSuccess(joiner, &korvelv1.LeaseRepairRequest{AfterRevokedCommit: true}).GetRepairLease().UnjoinedUsers
+		if !slices.Contains(users, earlier.User) {
+			f.Fatalf("the users to repair are %q, expected %q among them", users, earlier.User)
+		}
+	})
 }
