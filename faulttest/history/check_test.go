@@ -385,7 +385,7 @@ func (k *checker) checkLog(log *groupLog) {
 }
 
 func isPossiblyApplied(err error) bool {
-	return slices.ContainsFunc([]error{context.DeadlineExceeded, context.Canceled, device.ErrOffline, device.ErrClosed, device.ErrStorage}, func(target error) bool { return errors.Is(err, target) }) ||
+	return slices.ContainsFunc([]error{context.DeadlineExceeded, context.Canceled, device.ErrOffline, device.ErrClosed, device.ErrStorage, device.ErrOutcomeUnknown}, func(target error) bool { return errors.Is(err, target) }) ||
 		strings.Contains(err.Error(), "transport: closed") // A simulated crash closes the connection first.
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -109,6 +110,8 @@ type application struct {
 	received       sync.Map
 	sockets        sync.Map
 	dropsResponses atomic.Bool
+	// dropsAfterFetch makes the response to LeaveGroup's fetch of the head set dropsResponses.
+	dropsAfterFetch atomic.Bool
 	// dropsAfterLargeWrite makes the next write of at least largeWriteBytes set dropsResponses.
 	dropsAfterLargeWrite atomic.Bool
 }
@@ -133,7 +136,7 @@ func runApplication(encodedConfig string) {
 	tlsConfig.RootCAs.AppendCertsFromPEM(authority)
 	a.config = device.Config{
 		User: a.User, Name: a.Name, Store: slowStore{disk, a.MaxStoreDelay}, SignIn: a.fetchToken, DeliverOwnMessages: a.DeliverOwnMessages,
-		Client:             transport.Dial(transport.Config{Addresses: a.Addresses, TLS: tlsConfig, DialContext: a.dialNode}),
+		Client:             transport.Dial(transport.Config{Addresses: a.Addresses, TLS: tlsConfig, DialContext: a.dialNode, Observe: a.observeAttempt}),
 		SelfUpdateInterval: a.SelfUpdateInterval, MaxLoadedGroups: a.MaxLoadedGroups, KeyPackageCount: a.KeyPackageCount,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		Observe: func(o device.Observation) {
@@ -198,6 +201,12 @@ func (s slowStore) Write(changes []store.Change) error {
 		time.Sleep(rand.N(s.maxDelay + 1))
 	}
 	return s.SQLite.Write(changes)
+}
+
+func (a *application) observeAttempt(attempt transport.Attempt) {
+	if attempt.Request.GetFetch().GetAfterSequence() == math.MaxInt64 && a.dropsAfterFetch.Swap(false) {
+		a.dropsResponses.Store(true)
+	}
 }
 
 // faultySocket discards its input while dropsResponses is set.
@@ -284,6 +293,8 @@ func (a *application) handleRequest(ctx context.Context, r request, result *resp
 		result.Device, err = a.adoptDevice(a.link.Wait(ctx))
 	case "drop_responses":
 		a.dropsResponses.Store(true)
+	case "drop_after_fetch":
+		a.dropsAfterFetch.Store(true)
 	case "drop_after_large_write":
 		a.dropsAfterLargeWrite.Store(true)
 	case "reset_sockets":

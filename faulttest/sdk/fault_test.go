@@ -248,7 +248,7 @@ func TestFaultRetransmittedLeaveEndsNewMembership(t *testing.T) {
 		ama, kofi := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "phone")
 		group, left := ama.createGroup("kofi"), make(chan response)
 		if kofi.callGroup("sync_group", group); hasTrigger {
-			kofi.requireCall(request{Operation: "drop_responses"})
+			kofi.requireCall(request{Operation: "drop_after_fetch"})
 		}
 		go func() { left <- kofi.sendRequest(request{Operation: "leave", Group: group}) }()
 		isMember := func() bool { return slices.Contains(ama.callGroup("members", group).Users, "kofi") }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -188,11 +189,17 @@ func TestFaultRetransmittedLeaveEndsLaterMembership(t *testing.T) {
 			members, _ := alice.ListMembers(group)
 			return len(members)
 		}
-		loseReplies()
+		c.observeAttempt = func(attempt transport.Attempt) {
+			if attempt.Request.GetFetch().GetAfterSequence() == math.MaxInt64 { // LeaveGroup first fetches the head.
+				loseReplies()
+			}
+		}
+		phone.restrictToNodes(4) // The new client has the observer.
 		go func() { result <- phone.LeaveGroup(phone.createContext(), group) }()
-		time.Sleep(300 * time.Millisecond)
-		if count := countMembers(); count != 1 {
-			t.Fatalf("the precondition does not hold: %d members after the leave", count)
+		for deadline := time.Now().Add(callTimeout); countMembers() != 1; time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("timeout waiting for the commit of the leave")
+			}
 		}
 		_, err := alice.AddMembers(alice.createContext(), group, "kofi")
 		harness.RequireSuccess(t, "add Kofi again", err)

@@ -20,6 +20,32 @@ func (f *fixture) requireStatus(device, expected string) {
 	requireEqual(f, "status", actual, expected)
 }
 
+func TestEvictionHasOneAuditEntryWhoeverProposesIt(t *testing.T) {
+	const groupCount = 2
+	for requestIndex := range groupCount + 1 { // With the last value, the account requests no eviction.
+		f := newFixture(t)
+		for index := range groupCount {
+			f.joinGroup(index, "")
+		}
+		f.revokeDevice("laptop")
+		for index := range groupCount {
+			if index == requestIndex {
+				request := &accountpb.RecordEviction{User: testUser, RevocationCount: 1}
+				f.applyCommand("", &accountpb.Command{Body: &accountpb.Command_RecordEviction{RecordEviction: request}})
+			}
+			f.applyReports(buildReport(index, korvelv1.Membership_EVICTED, 0, 7))
+		}
+		entryCount := 0
+		scanRows(f.store, tableUserAudit.buildUserKey(testUser, nil), nil, func(entry *korvelv1.AuditEntry) bool {
+			if entry.Action == korvelv1.AuditEntry_EVICTION_PROPOSED {
+				entryCount++
+			}
+			return true
+		})
+		requireEqual(t, "eviction entries", entryCount, 1)
+	}
+}
+
 func TestStatusFollowsEachGroup(t *testing.T) {
 	f := newFixture(t)
 	f.joinGroup(0, "")

@@ -263,7 +263,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 		return t.prepareUpdateProposal(generation)
 	}
 	held := t.verifyHeldProposals(conflict.GetProposals())
-	options, err := t.buildCommitOptions(plan, held, conflict.GetChanges())
+	options, err := t.buildCommitOptions(plan, held, conflict)
 	if err != nil {
 		return nil, err
 	}
@@ -302,7 +302,7 @@ func (t *transaction) createCommit(options mls.CommitOptions, generation generat
 }
 
 func (t *transaction) buildCommitOptions(
-	plan commitPlan, held [][]byte, offered []*korvelv1.OfferedChange,
+	plan commitPlan, held [][]byte, conflict *korvelv1.Conflict,
 ) (options mls.CommitOptions, err error) {
 	options.AuthenticatedData = plan.authenticatedData
 	var removed []mls.LeafIndex
@@ -334,8 +334,11 @@ func (t *transaction) buildCommitOptions(
 		}
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(keyPackage))
 	}
-	removed = append(removed, t.carryEdits(&options, plan, offered)...)
-	options.References, err = t.selectProposals(slices.Concat(t.proposals, held), removed)
+	removed = append(removed, t.carryEdits(&options, plan, conflict.GetChanges())...)
+	if !conflict.GetOmitServiceProposals() {
+		held = slices.Concat(t.proposals, held)
+	}
+	options.References, err = t.selectProposals(held, removed)
 	return options, err
 }
 

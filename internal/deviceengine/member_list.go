@@ -16,6 +16,10 @@ const evictionQueryTimeout = 5 * time.Second
 // from escrow. Only the service can tell an eviction from a leave, so a connected device asks it. Without an answer,
 // the evicted users are those for whom this device has made a deposit.
 func (d *Device) ListReaders(id GroupID) ([]string, error) {
+	return d.listReadersBefore(id, time.Now().Add(evictionQueryTimeout), true)
+}
+
+func (d *Device) listReadersBefore(id GroupID, deadline time.Time, mayCatchUp bool) ([]string, error) {
 	members, err := d.ListMembers(id)
 	if err != nil || len(members) == 0 {
 		return members, err
@@ -25,11 +29,18 @@ func (d *Device) ListReaders(id GroupID) ([]string, error) {
 		return nil, err
 	}
 	if c := d.connection.Load(); c != nil && c.session.GetWaitReason() == nil {
-		ctx, cancel := context.WithTimeout(c.ctx, evictionQueryTimeout)
+		ctx, cancel := context.WithDeadline(c.ctx, deadline)
 		defer cancel()
 		err = verifier.downloadEvidence(ctx)
-		if err == nil {
-			evictedUsers = verifier.evidence.GetFirstEpochs()
+		// The list of a later epoch lacks the users who have rejoined since, and so does the local tree.
+		switch g, evidence := verifier.group, verifier.evidence; {
+		case err != nil:
+		case evidence.GetEpoch() <= verifier.epoch:
+			evictedUsers = evidence.GetFirstEpochs()
+		case mayCatchUp && g.fetchRecords(ctx, foregroundFetchBytes) == nil && g.catchUp(ctx) == nil && g.getView().IsActive():
+			return d.listReadersBefore(id, deadline, false)
+		default:
+			maps.Copy(evictedUsers, evidence.FirstEpochs)
 		}
 	}
 	for _, member := range members {

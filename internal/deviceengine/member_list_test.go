@@ -6,6 +6,7 @@ import (
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestReadersIncludeAnEvictedUserButNoLeaver(t *testing.T) {
@@ -30,4 +31,19 @@ func TestReadersIncludeAnEvictedUserButNoLeaver(t *testing.T) {
 	}
 	h.requireSuccess(joiner.RemoveMembers(h.ctx, group, phone.User()))
 	requireReaders(joiner, colleague.User(), joiner.User())
+}
+
+func TestReadersIncludeAUserWhoseRejoinIsNotAppliedYet(t *testing.T) {
+	h := newHarness(t)
+	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
+	phone, observer := h.linkDevice(laptop), h.enrolUser(p.configureDevice)
+	group := h.createGroup(colleague, observer, phone)
+	h.evictUser(group, colleague, laptop, phone)
+	h.requireNoError(observer.SyncGroup(h.ctx, group))
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) { frame.GroupUpdates = nil })
+	phone.Connect()
+	h.requireNoError(phone.SyncGroup(h.ctx, group))
+	if users, err := observer.ListReaders(group); !slices.Contains(users, phone.User()) {
+		t.Fatalf("the readers are %q with error %v, expected %q among them", users, err, phone.User())
+	}
 }

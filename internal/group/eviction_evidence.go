@@ -37,6 +37,7 @@ func (t *transaction) applyStoreAttestation(id ID, command *grouppb.StoreAttesta
 func (v *View) GetEvictions(id ID, epoch uint64) *korvelv1.GetEvictionsResponse {
 	attestation, _ := v.reader.Get(attestationTable.buildPrefix(id))
 	response := &korvelv1.GetEvictionsResponse{FirstEpochs: map[string]uint64{}, Attestation: bytes.Clone(attestation)}
+	response.Epoch = v.GetGroup(id).GetEpoch()
 	epochsBySequence := map[uint64]uint64{}
 	for _, user := range v.ListEscrowUsers(id, epoch).Users {
 		sequence := user.EvictionSequence

@@ -72,7 +72,7 @@ func (c *handshakeCall) expectsRetry() bool {
 func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Conflict, err error) {
 	turnEpoch := c.coordinator.GetEpoch()
 	var replacements []*korvelv1.Replacement
-	if turn.CommitLease > 0 && c.isRefresh() && !c.handshake.IsExternal() {
+	if turn.CommitLease > 0 && c.isRefresh() && !c.handshake.IsExternal() && !c.awaitsOtherAccount {
 		replacements = c.listReplacements()
 	}
 	if turn.CommitLease > 0 && c.proposal != nil && c.handshake.Epoch == turnEpoch && len(c.removals) == 0 {
@@ -91,7 +91,7 @@ func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Confl
 		turn = group.Turn{SubmitProposal: turn.SubmitProposal}
 	}
 	conflict.ReservedMs, conflict.Proposals, conflict.SubmitProposal = roundUpMilliseconds(turn.CommitLease), turn.Proposals, turn.SubmitProposal
-	conflict.Replacements, conflict.Changes = replacements, turn.Changes
+	conflict.Replacements, conflict.Changes, conflict.OmitServiceProposals = replacements, turn.Changes, c.awaitsOtherAccount
 	if !turn.SubmitProposal && turn.CommitLease == 0 && c.isBlockedByRefresh() {
 		conflict.RetryAfterMs = blockedRetryMilliseconds
 	}

@@ -185,3 +185,18 @@ func TestInvitedCommitTellsARemovedUserNoLaterEpoch(t *testing.T) {
 		}
 	})
 }
+
+func TestRefreshDoesNotWaitForTheAccountOfALeavingUser(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		owner, leaver := f.members[0], f.members[1]
+		f.requireSuccess(leaver, &korvelv1.LeaveRequest{})
+		f.cluster.SetAvailable(servicepb.LocateAccount(testLayout, leaver.User), false)
+		f.syncMembers(owner)
+		owner.IssueCredential(1)
+		if conflict := f.requireConflict(owner, owner.BuildCommit(owner.Proposals)); !conflict.OmitServiceProposals {
+			f.Fatalf("the conflict is %v, expected omit_service_proposals", conflict)
+		}
+		f.commitProposals(owner)
+		f.requireProposalCount(owner, 1)
+	})
+}

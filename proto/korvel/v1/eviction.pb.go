@@ -82,8 +82,10 @@ type GetEvictionsResponse struct {
 	Attestation []byte `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	// With include_rejoining_users: every user who may rejoin now, including those who get no deposit.
 	RejoiningUsers []string `protobuf:"bytes,3,rep,name=rejoining_users,json=rejoiningUsers,proto3" json:"rejoining_users,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The group's current epoch.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEvictionsResponse) Reset() {
@@ -135,6 +137,13 @@ func (x *GetEvictionsResponse) GetRejoiningUsers() []string {
 		return x.RejoiningUsers
 	}
 	return nil
+}
+
+func (x *GetEvictionsResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // GetCommitHistoryRequest reads the commits of the epochs in [first_epoch, end_epoch). The caller may read those of its
@@ -268,11 +277,12 @@ const file_proto_korvel_v1_eviction_proto_rawDesc = "" +
 	"\x1eproto/korvel/v1/eviction.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"c\n" +
 	"\x13GetEvictionsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
-	"\x17include_rejoining_users\x18\x02 \x01(\bR\x15includeRejoiningUsers\"\xf6\x01\n" +
+	"\x17include_rejoining_users\x18\x02 \x01(\bR\x15includeRejoiningUsers\"\x8c\x02\n" +
 	"\x14GetEvictionsResponse\x12S\n" +
 	"\ffirst_epochs\x18\x01 \x03(\v20.korvel.v1.GetEvictionsResponse.FirstEpochsEntryR\vfirstEpochs\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\x12'\n" +
-	"\x0frejoining_users\x18\x03 \x03(\tR\x0erejoiningUsers\x1a>\n" +
+	"\x0frejoining_users\x18\x03 \x03(\tR\x0erejoiningUsers\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x1a>\n" +
 	"\x10FirstEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9f\x01\n" +

@@ -42,6 +42,7 @@ func (m *GetEvictionsResponse) CloneVT() *GetEvictionsResponse {
 		return (*GetEvictionsResponse)(nil)
 	}
 	r := new(GetEvictionsResponse)
+	r.Epoch = m.Epoch
 	if rhs := m.FirstEpochs; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -191,6 +192,11 @@ func (m *GetEvictionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.RejoiningUsers) > 0 {
 		for iNdEx := len(m.RejoiningUsers) - 1; iNdEx >= 0; iNdEx-- {
@@ -380,6 +386,9 @@ func (m *GetEvictionsResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -725,6 +734,25 @@ func (m *GetEvictionsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RejoiningUsers = append(m.RejoiningUsers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
