@@ -55,6 +55,7 @@ type Session struct {
 type callOptions struct {
 	hasPriority   bool
 	handleDequeue func()
+	handleRetry   func(*korvelv1.Error)
 }
 
 type callOptionsKey struct{}
@@ -66,14 +67,26 @@ func getCallOptions(ctx context.Context) callOptions {
 
 // WithPriority returns a context whose calls are sent ahead of other queued calls.
 func WithPriority(ctx context.Context) context.Context {
-	return context.WithValue(ctx, callOptionsKey{}, callOptions{true, getCallOptions(ctx).handleDequeue})
+	options := getCallOptions(ctx)
+	options.hasPriority = true
+	return context.WithValue(ctx, callOptionsKey{}, options)
 }
 
 // WithDequeueCallback returns a context whose calls invoke handleDequeue each time that a request
 // leaves the send queue, so that a producer can keep that queue short. handleDequeue must not block
 // or use the Client. Such commits count as the refresh of a revocation, and pass the Client's uploads.
 func WithDequeueCallback(ctx context.Context, handleDequeue func()) context.Context {
-	return context.WithValue(ctx, callOptionsKey{}, callOptions{getCallOptions(ctx).hasPriority, handleDequeue})
+	options := getCallOptions(ctx)
+	options.handleDequeue = handleDequeue
+	return context.WithValue(ctx, callOptionsKey{}, options)
+}
+
+// WithRetryCallback returns a context whose calls pass handleRetry each refusal after which they repeat their
+// request. It runs on the caller's goroutine.
+func WithRetryCallback(ctx context.Context, handleRetry func(refusal *korvelv1.Error)) context.Context {
+	options := getCallOptions(ctx)
+	options.handleRetry = handleRetry
+	return context.WithValue(ctx, callOptionsKey{}, options)
 }
 
 type startTimeKey struct{}
@@ -287,6 +300,9 @@ func (s *Session) waitUntilRetry(
 	callAge time.Duration,
 ) {
 	options, isUpload := getCallOptions(ctx), queuedRequest{Request: request}.isUpload()
+	if options.handleRetry != nil {
+		options.handleRetry(refusal)
+	}
 	// The delay of a refusal and the budget are meant for ordinary traffic.
 	needsToken := !options.hasPriority && options.handleDequeue == nil
 	// An old call has waited behind a backlog, which all sessions of a lost node would upload again at once.

@@ -18,7 +18,8 @@ const yieldPollInterval = 3 * time.Second
 type refresher struct {
 	device *Device
 	// idle is broadcast when deferred work need no longer yield.
-	idle signal
+	idle         signal
+	blockedReads blockedReads
 
 	// mutex guards the remaining fields. It follows account.mutex and precedes group.mutex.
 	mutex     sync.Mutex

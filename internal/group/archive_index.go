@@ -91,7 +91,8 @@ func (v *View) scanSegment(segment shard.Segment, start, end []byte, visit func(
 	v.segmentReadCount++
 	err := v.segments.ScanSegment(segment, start, end, visit)
 	if errors.Is(err, shard.ErrSegmentUnavailable) {
-		err = korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%v", err)
+		refusal := korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%v", err)
+		refusal.IsSegmentUnavailable, err = true, refusal
 	}
 	v.recordError(err)
 }
