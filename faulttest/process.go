@@ -15,14 +15,20 @@ import (
 // firstRelease is the commit from which the upgrade tests start.
 const firstRelease = "169307f"
 
+// secondRelease is the commit of release 0.2.0.
+const secondRelease = "5203d39"
+
 // buildTests builds the programs and test binaries into directory, and returns each test's PACKAGE/TEST name.
 func buildTests(ctx context.Context, directory string) (names []string, err error) {
 	const script = `chmod 755 "$1" # One test runs a node as another user.
 		go build -o "$1/korvel" ./cmd/korvel
 		go test -tags faulttest -c -o "$1/tests/" $(go list -tags faulttest ./faulttest/... | grep /faulttest/)
 		git archive --prefix=previous/ "$2" | tar -x -C "$1"
-		go build -C "$1/previous" -o "$1/korvel-previous" ./cmd/korvel`
-	output, err := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script, "bash", directory, firstRelease).CombinedOutput()
+		go build -C "$1/previous" -o "$1/korvel-previous" ./cmd/korvel
+		git archive --prefix=second/ "$3" | tar -x -C "$1"
+		go build -C "$1/second" -o "$1/korvel-second" ./cmd/korvel`
+	command := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script, "bash", directory, firstRelease, secondRelease)
+	output, err := command.CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("build in the root of a git checkout: %w\n%s", err, output)
 	}
@@ -50,7 +56,8 @@ func runTest(ctx context.Context, binaryDirectory, name string) (string, error) 
 		"-test.v", "-test.run", "^"+test+"$", "-test.timeout", testTimeout.String())
 	command.Dir = filepath.Join("faulttest", packageName)
 	command.Env = append(command.Environ(), "KORVEL_BINARY="+filepath.Join(binaryDirectory, "korvel"),
-		"KORVEL_PREVIOUS_BINARY="+filepath.Join(binaryDirectory, "korvel-previous"))
+		"KORVEL_PREVIOUS_BINARY="+filepath.Join(binaryDirectory, "korvel-previous"),
+		"KORVEL_SECOND_RELEASE_BINARY="+filepath.Join(binaryDirectory, "korvel-second"))
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS,
 	}

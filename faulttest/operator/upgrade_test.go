@@ -42,15 +42,20 @@ func (l commandLine) requireDevice(storeName string, arguments ...string) string
 	return output
 }
 
-func (l commandLine) linkDevice(user, name, approverStore string) {
+func (l commandLine) linkDevice(user, name, approverStore string) error {
 	c := *l.cluster
 	c.binary = l.binary
 	command := c.buildCommand(c.t.Context(), l.buildArguments(user+"-"+name, "--json", "link", user, name)...)
 	output, _ := command.StdoutPipe()
-	harness.RequireSuccess(c.t, "start the link", command.Start())
+	err := command.Start()
+	if err != nil {
+		return err
+	}
 	line, _ := bufio.NewReader(output).ReadString('\n')
-	l.requireDevice(approverStore, "approve", regexp.MustCompile(`code":\s*"([^"]+)"`).FindStringSubmatch(line)[1])
-	harness.RequireSuccess(c.t, "link", command.Wait())
+	if match := regexp.MustCompile(`code":\s*"([^"]+)"`).FindStringSubmatch(line); match != nil {
+		_, err = l.runDevice(approverStore, "approve", match[1])
+	}
+	return errors.Join(err, command.Wait())
 }
 
 // startPreviousRelease uses KORVEL_PREVIOUS_BINARY, a build of commit 169307f, for nodes and devices.
@@ -64,7 +69,7 @@ func startPreviousRelease(t *testing.T, options clusterOptions) (c *cluster, pre
 	for _, user := range []string{"ama", "bob", "kofi"} {
 		previous.requireDevice(user+"-phone", "enrol", user, "phone")
 	}
-	previous.linkDevice("kofi", "laptop", "kofi-phone")
+	harness.RequireSuccess(t, "link", previous.linkDevice("kofi", "laptop", "kofi-phone"))
 	group = previous.requireDevice("ama-phone", "create", "bob", "kofi")
 	previous.requireDevice("ama-phone", "send", group, "first")
 	for _, storeName := range []string{"bob-phone", "kofi-phone", "kofi-laptop"} {
