@@ -14,6 +14,8 @@ type authoredChanges struct {
 	changes []MemberChange
 	// nonce is that of a carried edit, and nil for the committer's own changes.
 	nonce []byte
+	// isRepeated marks the removals of a rebuild. Their memberships ended at earlier sequences.
+	isRepeated bool
 }
 
 // groupByAuthor splits the changes of the commit summary. Whatever no valid edit of carried covers is the committer's,
@@ -21,6 +23,7 @@ type authoredChanges struct {
 func groupByAuthor(changes []MemberChange, summary *mls.CommitSummary, carried []pendingchange.Carried) []authoredChanges {
 	// Record.user is only the service's statement.
 	parts, partIndexes := []authoredChanges{{author: readCredential(summary.CommitterLeaf.Credential).User}}, map[string]int{}
+	parts[0].isRepeated = string(summary.AuthenticatedData) == repeatedRemovalsLabel
 	for _, entry := range carried {
 		if edit := entry.GetEdit(); edit != nil && entry.Err == nil {
 			for _, user := range entry.Users {
@@ -43,7 +46,7 @@ func (t *transaction) reportAuthoredChanges(epoch uint64, record *korvelv1.Recor
 		event := t.addEvent(EventMembersChanged, record, nil)
 		event.Sender, event.Changes = part.author, slices.Clip(part.changes)
 		for _, change := range part.changes {
-			if users = append(users, change.User); change.Kind == MemberRemoved {
+			if users = append(users, change.User); change.Kind == MemberRemoved && !part.isRepeated {
 				t.rememberRemoval(change.User, record.Sequence)
 			}
 		}

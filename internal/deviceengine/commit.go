@@ -164,7 +164,7 @@ func (g *group) submitUntilAccepted(
 			proposals = append(proposals, result.proposal)
 		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
-			err = g.sync(ctx)
+			err = g.syncLeaves(ctx, err)
 		} else if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) && len(plan.add) > 0 {
 			_, err = g.ensureRebuilt(ctx)
 		}

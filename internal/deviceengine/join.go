@@ -356,7 +356,7 @@ func (g *group) submitCreation(ctx context.Context) error {
 		return err
 	}
 	defer g.logMutex.unlock()
-	if !g.getView().IsNew() {
+	if view := g.getView(); !view.IsNew() && !view.IsRemoved() { // A restore may have lost the group.
 		return fmt.Errorf("%w: group %s exists", ErrAlreadyMember, id)
 	}
 	defer g.schedule()

@@ -20,6 +20,8 @@ const (
 	// restoredCommitWindow spreads the rebuilds of restored groups in which nobody sends.
 	restoredCommitWindow = 7 * 24 * time.Hour
 	minRebuildPollDelay  = 50 * time.Millisecond
+	// repeatedRemovalsLabel is the authenticated data of the commit that removes the leaves of ended memberships.
+	repeatedRemovalsLabel = "korvel repeated removals"
 )
 
 // parseRestore returns nil unless record is a valid RESTORE record.
@@ -65,19 +67,37 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 	}
 	t.restore = restore
 	t.reportGap(record.Sequence - 1)
+	if restore.HasRemovedLeaves {
+		t.scheduleRebuild()
+	}
 	if !survives {
 		t.loseSecrets(t.scaleByMembers(repairDelayPerMember))
 		t.RollBack(record.Epoch)
 		return
 	}
 	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
-	window := restoredCommitWindow
-	if restore.HasRemovedLeaves {
-		window = t.scaleByMembers(proposalDelayPerMember)
-	}
-	dueTime := t.computeDueTime(backoff.DrawJitter(window))
+	dueTime := t.computeDueTime(backoff.DrawJitter(restoredCommitWindow))
 	t.RepairTime = min(cmp.Or(t.RepairTime, dueTime), dueTime)
 	t.group.handleEvent(groupstate.RestoreSurvived{})
+}
+
+// scheduleRebuild does not use RepairTime, which a refresh or a resync would clear without a rebuild.
+func (t *transaction) scheduleRebuild() {
+	g, delay := t.group, backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember))
+	if g.device.config.Hooks.DisableRefresh {
+		return
+	}
+	g.device.scheduleTask(&task{}, func(ctx context.Context) error {
+		if err := backoff.Sleep(ctx, delay); err != nil {
+			return err
+		}
+		return g.device.runDeferred(ctx, func(ctx context.Context) error {
+			if _, err := g.ensureRebuilt(ctx); !errors.Is(err, ErrNotMember) {
+				return err
+			}
+			return nil
+		})
+	})
 }
 
 // enterIncarnation ends every transaction whose cursor has passed a restore, with or without its record.
@@ -99,6 +119,13 @@ func (t *transaction) enterIncarnation(previous groupstate.Progress) {
 	}
 	event := Event{Kind: EventRestored, Group: t.group.id, Sequence: start, LastSequence: t.restore.GetPreviousSequence()}
 	t.events = slices.Insert(t.events, index, event)
+	if index > 0 && t.events[index-1].Kind == EventGap && t.events[index-1].LastSequence >= start {
+		laterGap := t.events[index-1]
+		t.events[index-1].LastSequence, laterGap.Sequence = start-1, start+1
+		if laterGap.Sequence <= laterGap.LastSequence {
+			t.events = slices.Insert(t.events, index+1, laterGap)
+		}
+	}
 }
 
 // reportLostJoin covers the entry of buildLostMembership, whose sequence starts no incarnation.
@@ -121,6 +148,17 @@ func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error 
 		return nil
 	} else if _, err := g.ensureRebuilt(ctx); err != nil {
 		return err
+	}
+	return g.sync(ctx)
+}
+
+// syncLeaves is sync for a plan that the local tree has refused with cause. A user whose removal a restore has repeated
+// keeps a leaf until the rebuild.
+func (g *group) syncLeaves(ctx context.Context, cause error) error {
+	if errors.Is(cause, ErrAlreadyMember) && isLaterIncarnation(g.getView().Sequence, 0) {
+		if _, err := g.ensureRebuilt(ctx); err != nil {
+			return err
+		}
 	}
 	return g.sync(ctx)
 }
@@ -170,13 +208,20 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 			return err
 		}
 	}
-	// The term may have ended meanwhile, and the next holder may have finished.
-	current, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
-	if err != nil || current.GetRestoreSequence() != lease.RestoreSequence {
-		return err
-	}
-	if len(current.RemovedUsers) > 0 {
-		if _, err := g.submitUntilAccepted(ctx, commitPlan{remove: current.RemovedUsers}, g.ensureCurrentWithoutRepair); err != nil {
+	for {
+		// A reinstated user leaves RemovedUsers by rejoining, so the list holds only for the epoch that precedes the call.
+		epoch := g.getView().Epoch
+		current, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
+		if err != nil || current.GetRestoreSequence() != lease.RestoreSequence {
+			return err // The term may have ended meanwhile, and the next holder may have finished.
+		} else if len(current.RemovedUsers) == 0 {
+			break
+		}
+		plan := commitPlan{
+			remove: current.RemovedUsers, needsPath: true, authenticatedData: []byte(repeatedRemovalsLabel),
+			isObsolete: func(view groupstate.State) bool { return view.Epoch != epoch },
+		}
+		if _, err := g.submitUntilAccepted(ctx, plan, g.ensureCurrentWithoutRepair); err != nil {
 			return err
 		}
 	}

@@ -106,6 +106,8 @@ type transaction struct {
 	rulesVersion uint32
 	// hasStartedEpoch is set once the command, a commit, has changed the group's epoch.
 	hasStartedEpoch bool
+	// repeatedRemovals are the users whose leaves the command removes after their memberships have ended.
+	repeatedRemovals []string
 }
 
 // Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that

@@ -27,6 +27,9 @@ func (t *transaction) admitDuringRebuild(group *groupState, commit *grouppb.Comm
 			continue
 		case !t.GetMember(group.id, change.User).GetIsReinstated():
 			change.State = korvelv1.Membership_REMOVED
+			if !t.store.IsLegacyCommand() {
+				t.repeatedRemovals = append(t.repeatedRemovals, change.User)
+			}
 		case !hasLeaf: // The user keeps the right to rejoin.
 			change.State, change.IsReinstated, change.IsRemovedByMember = korvelv1.Membership_EVICTED, true, false
 		}

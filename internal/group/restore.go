@@ -18,7 +18,9 @@ const rowsPerGroup = 8
 func (t *transaction) recordRemovals(reports []*servicepb.MembershipReport) {
 	var removals []*servicepb.MembershipReport
 	for _, report := range reports {
-		if report.Membership.GetState() == korvelv1.Membership_REMOVED && report.ClosedAttempt == nil {
+		// Under its later sequence, a repeated removal would also end the membership in a newer backup.
+		isRemoval := report.Membership.GetState() == korvelv1.Membership_REMOVED && report.ClosedAttempt == nil
+		if isRemoval && !slices.Contains(t.repeatedRemovals, report.User) {
 			removals = append(removals, report)
 		}
 	}

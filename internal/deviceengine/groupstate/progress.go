@@ -87,9 +87,11 @@ func (p Progress) GetSeenEpoch(sequence uint64) uint64 {
 }
 
 // AcceptsJoin reports whether a join at sequence, which starts epoch, follows everything that the device has seen.
-// The creation is the only join of epoch 0, and precedes every state that can be lost.
+// The creation is the only join of epoch 0, and precedes every state of its incarnation.
 func (p Progress) AcceptsJoin(sequence, epoch uint64) bool {
-	return sequence >= p.Sequence && (p.IsNew() || epoch > p.GetSeenEpoch(sequence))
+	start := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(sequence))
+	isRecreation := epoch == 0 && start > 0 && p.Sequence <= start && sequence == start+1
+	return sequence >= p.Sequence && (p.IsNew() || isRecreation || epoch > p.GetSeenEpoch(sequence))
 }
 
 // Join starts a membership in epoch, after the record at sequence. EnterEpoch must follow.
