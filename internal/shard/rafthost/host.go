@@ -111,7 +111,7 @@ type Host struct {
 	// segmentShards lists the shards that had a segment directory at the last check.
 	segmentShards atomic.Pointer[[]shard.ID]
 
-	snapshotSlots         chan struct{}
+	snapshotSlots         sync.Map // shard.NodeID to chan struct{}
 	snapshotLimiter       *rate.Limiter
 	segmentLimiter        *rate.Limiter
 	segmentCopySlots      chan struct{}
@@ -136,7 +136,6 @@ func openHostOnce(config HostConfig) (*Host, error) {
 	h := &Host{
 		config: config, nodeID: config.Transport.NodeID(), pacer: config.Transport.Pacer(),
 		failure: make(chan error, 1), events: newQueue[func()](),
-		snapshotSlots:    make(chan struct{}, maxConcurrentSnapshots),
 		segmentCopySlots: make(chan struct{}, maxCopyingReplicas),
 		segmentLimiter:   rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
 		snapshotLimiter:  rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),

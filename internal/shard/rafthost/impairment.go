@@ -18,6 +18,7 @@ const (
 	impairmentLowDisk
 	impairmentUninitialized
 	impairmentSlowNode
+	impairmentStalledState
 	// impairmentNeededReserve means that the revocations of some shard need the reserve of the node's low disk.
 	impairmentNeededReserve
 )
@@ -41,6 +42,9 @@ func (r *replica) getImpairments() (set impairments) {
 	}
 	if r.host.isSlow.Load() {
 		set |= impairmentSlowNode
+	}
+	if r.isStateStalled() {
+		set |= impairmentStalledState
 	}
 	return set
 }

@@ -5,14 +5,17 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"golang.org/x/time/rate"
 
 	"korvel.example/korvel/internal/resourceusage"
 )
 
 func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
+	failureLog := rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		FS:                          disk,
 		DisableWAL:                  true,
@@ -31,7 +34,8 @@ func buildPebbleOptions(config HostConfig, disk *stateFS) *pebble.Options {
 				if isDamage(err) {
 					disk.reportDamage(err)
 				} else if !errors.Is(err, pebble.ErrCancelledCompaction) { // expected when a snapshot is installed
-					config.Logger.Error("a flush or compaction failed and will be retried", "error", err)
+					disk.failureTime.Store(new(time.Now()))
+					failureLog.Do(func() { config.Logger.Error("a flush or compaction failed and will be retried", "error", err) })
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { disk.reportDamage(info.Details) },

@@ -51,6 +51,7 @@ type replica struct {
 	nextBatch               applyBatch // committed entries after dispatchedIndex
 	dispatchedIndex         uint64     // the last index passed to the applier
 	lastTickDispatchedIndex uint64
+	progress                applierProgress
 	catchUps                map[ReplicaID]*catchUp
 	// maxSentIndexes holds the last entry that any append to each follower has carried.
 	maxSentIndexes map[ReplicaID]uint64
@@ -207,6 +208,7 @@ func (r *replica) tick() {
 	targets := r.host.loop.targets[r.id]
 	r.isPreferredLeader.Store(len(targets) > 0 && targets[0] == r.host.nodeID)
 	r.campaignAtStart()
+	r.handOverIfStalled()
 	if leadership := r.leadership.Load(); leadership != nil {
 		r.lastContactTick = r.host.loop.tickCount
 		r.updateReserveUse(leadership)
@@ -237,7 +239,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		r.receiveVoteRequest(message)
 	case raftpb.MsgTimeoutNow:
-		isAccepted = r.host.canLead()
+		isAccepted = r.host.canLead() && !r.isStateStalled()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if leadership := r.leadership.Load(); leadership != nil {
 			leadership.getFollower(ReplicaID(message.GetFrom())).observeResponse(message)

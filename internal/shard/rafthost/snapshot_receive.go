@@ -16,6 +16,8 @@ import (
 
 const snapshotChunkTimeout = time.Minute
 
+const maxStagedSnapshotsPerReplica = 8
+
 var errSnapshotAborted = errors.New("snapshot transfer was aborted or a chunk is out of sequence")
 
 type snapshotChunk struct {
@@ -55,7 +57,9 @@ func (h *Host) routeSnapshotChunk(transferID uint64, chunk snapshotChunk) error 
 		return err
 	}
 	staged := h.loop.stagedSnapshots[transferID]
-	if staged == nil && chunk.header.Sequence == 0 {
+	// A sender repeats a transfer that has timed out, while a stalled disk still holds the earlier ones.
+	isStalled := int(h.incomingSnapshotCount.Load()) > maxStagedSnapshotsPerReplica*len(h.getReplicas())
+	if staged == nil && chunk.header.Sequence == 0 && !isStalled {
 		staged = &stagedSnapshot{host: h, transferID: transferID, chunks: make(chan snapshotChunk, 1)}
 		staged.tableWriter = h.storage.newTableWriter(chunk.header.Shard, fmt.Sprintf("%x", transferID))
 		h.loop.stagedSnapshots[transferID] = staged

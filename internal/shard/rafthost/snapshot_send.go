@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// maxConcurrentSnapshots applies to each recipient, so that a stalled one delays no other.
 	maxConcurrentSnapshots = 4
 	snapshotChunkBytes     = 1 << 20
 )
@@ -66,10 +67,11 @@ func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
 }
 
 func (s *outgoingSnapshot) sendSnapshot(ctx context.Context) error {
-	h := s.replica.host
+	value, _ := s.replica.host.snapshotSlots.LoadOrStore(s.header.To.NodeID(), make(chan struct{}, maxConcurrentSnapshots))
+	slots := value.(chan struct{})
 	select {
-	case h.snapshotSlots <- struct{}{}:
-		defer func() { <-h.snapshotSlots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -132,6 +134,8 @@ func (s *outgoingSnapshot) sendChunk(ctx context.Context, chunk []byte) error {
 	}); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, snapshotChunkTimeout)
+	defer cancel()
 	_, err := CallPeer(ctx, h.config.Transport, s.header.To.NodeID(), lane,
 		peer.Message{Method: methodSnapshotChunk, Tag: s.transferID, Payload: payload})
 	return err

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +22,10 @@ const (
 	// tableBufferBytes replaces Pebble's write buffer of 4 KiB, which costs two
 	// unaligned system calls for each block.
 	tableBufferBytes = 256 << 10
+	// flushRetryDelay spaces the retries of a failed flush or compaction, which Pebble starts at once.
+	flushRetryDelay = 200 * time.Millisecond
+	// failureHoldDuration is how long the state counts as unwritable after such a failure.
+	failureHoldDuration = 3 * time.Second
 )
 
 // expectedFile is what the scrubber expects of a file in the state directory.
@@ -34,6 +40,8 @@ type expectedFile struct {
 type stateFS struct {
 	vfs.FS
 	reportDamage func(error)
+	// failureTime is when a flush or compaction last failed, or nil.
+	failureTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	files map[string]expectedFile
@@ -44,6 +52,11 @@ func newStateFS(disk vfs.FS, reportDamage func(error)) *stateFS {
 }
 
 func (fs *stateFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs *stateFS) isFailing() bool {
+	failureTime := fs.failureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < failureHoldDuration
+}
 
 func (fs *stateFS) trackFile(path string, expected expectedFile) {
 	fs.mutex.Lock()
@@ -116,6 +129,9 @@ func (fs *stateFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 }
 
 func (fs *stateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if failureTime := fs.failureTime.Load(); failureTime != nil && filepath.Ext(path) == tableExtension {
+		time.Sleep(flushRetryDelay - time.Since(*failureTime))
+	}
 	fs.untrackFile(path)
 	file, err := fs.FS.Create(path, category)
 	if err != nil {

@@ -193,6 +193,8 @@ func (r *replica) explainWait() string {
 		return "a file is damaged; the node stops, to be rebuilt, once its shards have a quorum without it"
 	case r.host.disk.isFull.Load():
 		return "the disk is full, including its reserve"
+	case r.isStateStalled():
+		return "the state cannot be written: the disk returns errors or is stalled"
 	case r.membership.Version == 0:
 		return "waiting for a snapshot"
 	case r.leader == 0 && r.log.getTail().Compare(r.record.VoteFloor) < 0:
