@@ -142,7 +142,7 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 			t.editAccount(report.User).applyReport(report)
 		}
 	case *accountpb.Command_ConfirmLeases:
-		t.confirmLeases(body.ConfirmLeases.Cursor)
+		t.confirmLeases(body.ConfirmLeases)
 	case *accountpb.Command_ChangeLeaseHolders:
 		t.changeLeaseHolders(body.ChangeLeaseHolders)
 	case *accountpb.Command_RecordEviction:

@@ -66,7 +66,7 @@ func (t *transaction) beginIncarnation(step *servicepb.RestoreStep) {
 	state.Incarnation = step.Incarnation
 	if step.IsRolledBack {
 		// A gateway may have a cursor of the lost history. The jump makes it end its sessions.
-		t.confirmLeases(state.LeaseCursor)
+		t.confirmLeases(&accountpb.ConfirmLeases{Cursor: state.LeaseCursor})
 		start := korvelv1.ComputeIncarnationStart(step.Incarnation)
 		state.RollbackIncarnation, state.LeaseCursor, state.ConfirmedCursor = step.Incarnation, start, start
 		deletePrefix(t.store, tableLeaseFeed.buildKey(nil))

@@ -117,6 +117,10 @@ func (k *requestKind) canBeRefreshStep() bool {
 	return k.flowKind != traffic.KindMessage && k.flowKind != traffic.KindLongPoll
 }
 
+func (k *requestKind) isGroupWrite() bool {
+	return k.destination == destinationGroup && k.flowKind != traffic.KindRead && k.flowKind != traffic.KindLongPoll
+}
+
 var (
 	fieldCommitInvited      = wirefield.FindNumber(&korvelv1.CommitRequest{}, "invited")
 	fieldSendDepositVersion = wirefield.FindNumber(&korvelv1.SendRequest{}, "deposit_version")
@@ -180,6 +184,9 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	} else if refusal == nil && c.storedBytes > 0 {
 		refusal = s.getMeter().checkQuota()
 	}
+	if refusal == nil && c.kind.isGroupWrite() {
+		refusal = s.BeginWrite()
+	}
 	if refusal != nil {
 		c.fail(refusal)
 		return
@@ -206,6 +213,9 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 // slows the reads that fill it.
 func (c *forwardedCall) receiveReply(response []byte, err error) {
 	c.span.AddEvent("reply received")
+	if c.kind.isGroupWrite() && servicepb.ConvertError(err).GetCode() != korvelv1.Error_OUTCOME_UNKNOWN {
+		c.session.ResolveWrite()
+	}
 	isGranted := len(response) <= maxUnmeteredResponseBytes ||
 		c.class == traffic.Revocation && (len(response) <= maxUnmeteredSyncBytes || c.session.IsRefreshing())
 	if !isGranted {

@@ -216,7 +216,8 @@ type Account struct {
 	LinksFullUnixNs int64 `protobuf:"varint,82,opt,name=links_full_unix_ns,json=linksFullUnixNs,proto3" json:"links_full_unix_ns,omitempty"`
 	// The revocation count of the latest Replacement, which may be void.
 	ReplacementCount uint64 `protobuf:"varint,90,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
-	// The revocations up to this count are acknowledged only once they are sealed, which voids a Replacement (P2).
+	// The revocations up to this count are acknowledged only once they are sealed, which voids a Replacement (P2)
+	// and the device's writes in flight.
 	VoidingCount  uint64 `protobuf:"varint,91,opt,name=voiding_count,json=voidingCount,proto3" json:"voiding_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2292,10 +2293,12 @@ func (x *Upload) GetReplacement() *v1.Replacement {
 
 // ConfirmLeases states that no gateway serves a device that was revoked up to cursor.
 type ConfirmLeases struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor uint64                 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The devices that were revoked up to this cursor may have a write in flight, which only the seal stops.
+	UnresolvedCursor uint64 `protobuf:"varint,2,opt,name=unresolved_cursor,json=unresolvedCursor,proto3" json:"unresolved_cursor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmLeases) Reset() {
@@ -2331,6 +2334,13 @@ func (*ConfirmLeases) Descriptor() ([]byte, []int) {
 func (x *ConfirmLeases) GetCursor() uint64 {
 	if x != nil {
 		return x.Cursor
+	}
+	return 0
+}
+
+func (x *ConfirmLeases) GetUnresolvedCursor() uint64 {
+	if x != nil {
+		return x.UnresolvedCursor
 	}
 	return 0
 }
@@ -3168,9 +3178,10 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vreplacement\x18\x04 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\x1aJ\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12/\n" +
-	"\x03row\x18\x02 \x01(\v2\x1d.korvel.account.KeyPackageRowR\x03row\"'\n" +
+	"\x03row\x18\x02 \x01(\v2\x1d.korvel.account.KeyPackageRowR\x03row\"T\n" +
 	"\rConfirmLeases\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"E\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12+\n" +
+	"\x11unresolved_cursor\x18\x02 \x01(\x04R\x10unresolvedCursor\"E\n" +
 	"\vLeaseHolder\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x17\n" +

@@ -1098,6 +1098,7 @@ func (m *ConfirmLeases) CloneVT() *ConfirmLeases {
 	}
 	r := new(ConfirmLeases)
 	r.Cursor = m.Cursor
+	r.UnresolvedCursor = m.UnresolvedCursor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3862,6 +3863,11 @@ func (m *ConfirmLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnresolvedCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnresolvedCursor))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Cursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cursor))
 		i--
@@ -5522,6 +5528,9 @@ func (m *ConfirmLeases) SizeVT() (n int) {
 	_ = l
 	if m.Cursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cursor))
+	}
+	if m.UnresolvedCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnresolvedCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11613,6 +11622,25 @@ func (m *ConfirmLeases) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresolvedCursor", wireType)
+			}
+			m.UnresolvedCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnresolvedCursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,6 +45,8 @@ type leaseTable struct {
 	mutex sync.Mutex
 	// holders is indexed by gateway ID. Each entry has a stored row.
 	holders map[uint64]*leaseHolder
+	// unresolvedCursor is that of the next ConfirmLeases.
+	unresolvedCursor uint64
 }
 
 type leaseHolder struct {
@@ -172,7 +174,7 @@ func (l *leaseTable) recordGrant(request *servicepb.LeaseRequest, cursor uint64)
 		return errUnknownHolder
 	}
 	if request.Cursor > holder.confirmedCursor && request.Cursor <= cursor {
-		holder.confirmedCursor = request.Cursor
+		holder.confirmedCursor, l.unresolvedCursor = request.Cursor, max(l.unresolvedCursor, request.UnresolvedCursor)
 		l.changed.notify()
 	}
 	holder.grants = slices.DeleteFunc(holder.grants, func(grant leaseGrant) bool { return grant.cursor == cursor })
@@ -187,7 +189,12 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 	defer l.mutex.Unlock()
 	enforced = headCursor
 	for _, holder := range l.holders {
-		holder.grants = slices.DeleteFunc(holder.grants, func(grant leaseGrant) bool { return now.After(grant.expiry) })
+		for len(holder.grants) > 0 && now.After(holder.grants[0].expiry) {
+			if max(holder.confirmedCursor, holder.grants[0].cursor) < headCursor { // Its writes in flight are unknown.
+				l.unresolvedCursor = max(l.unresolvedCursor, headCursor)
+			}
+			holder.grants = holder.grants[1:]
+		}
 		if len(holder.grants) == 0 {
 			continue
 		}
@@ -196,6 +203,12 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 		}
 	}
 	return enforced, laggingNodes
+}
+
+func (l *leaseTable) buildConfirmation(enforcedCursor uint64) *accountpb.ConfirmLeases {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &accountpb.ConfirmLeases{Cursor: enforcedCursor, UnresolvedCursor: l.unresolvedCursor}
 }
 
 // confirmRevocations advances the shard's confirmed cursor until ctx ends.
@@ -234,7 +247,7 @@ func (l *leaseTable) advanceConfirmedCursor(ctx context.Context) (isCurrent bool
 			return false, err
 		}
 		_, err = l.proposeCommand(ctx, &accountpb.Command{
-			Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: &accountpb.ConfirmLeases{Cursor: enforced}},
+			Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: l.buildConfirmation(enforced)},
 		})
 	}
 	return err == nil && max(enforced, state.ConfirmedCursor) == state.LeaseCursor, err
