@@ -248,7 +248,10 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) (err error) {
 				a.ReplacedUsers = append(a.ReplacedUsers, removed.User)
 			}
 		} else {
-			a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount).IsRemovedByMember = !isByService
+			removal := a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount)
+			if removal.IsRemovedByMember = !isByService; isByService {
+				removal.EscrowKey = removed.GetEscrowKey()
+			}
 		}
 	}
 	for _, join := range a.Joins {

@@ -133,6 +133,9 @@ func (t *transaction) logRepeatedRemovals(entries []*servicepb.ChangeLogEntry, r
 		group := t.loadGroup(ID(repeated[0].Membership.GroupId))
 		for _, entry := range entries {
 			t.logChange(group, entry)
+			if entry.Actor == nil && len(entry.RemovedUsers) > 0 {
+				t.markRepeatedUndo(group.id, repeated)
+			}
 		}
 		t.saveGroup(group)
 	}

@@ -142,6 +142,9 @@ func (t *transaction) changeCommitter(
 		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]
 		span.LastSequence, span.LastEpoch = group.head, max(span.FirstEpoch+1, group.Epoch)-1
+		if !t.hasStartedEpoch && !t.store.IsLegacyCommand() {
+			span.LastEpoch = group.Epoch
+		}
 		group.LastRemovalSequence = group.head
 		group.removeSender(change.User)
 		t.result.RemovedUsers = append(t.result.RemovedUsers, change.User)
@@ -156,7 +159,12 @@ func (t *transaction) changeCommitter(
 			EvictionSequence: evictionSequence, IsReplacement: isReplacement(change),
 		})
 	}
-	member.IsDelegated, member.IsReinstated = change.IsDelegated, change.IsReinstated
+	member.IsDelegated, member.IsReinstated, member.EscrowKey = change.IsDelegated, change.IsReinstated, nil
+	if isEvicted(member) {
+		member.EscrowKey = change.EscrowKey
+	} else if change.IsUndone && !t.store.IsLegacyCommand() {
+		member.Spans[len(member.Spans)-1].IsUndone = true
+	}
 	minimum := t.GetMinimum(change.User)
 	if isRefresh && minimum.GetRevocationCount() < change.RevocationCount { // No seal has named the revoked device yet.
 		markRevokedCommits(group, member, func(keyDigest uint64) bool { return keyDigest != commit.GetKeyDigest() })

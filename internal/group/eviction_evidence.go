@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 
+	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -21,10 +22,25 @@ const (
 	maxHistoryCommits = 256
 )
 
-// BuildAttestation returns the command that stores request.Attestation.
-func BuildAttestation(request *korvelv1.DepositEscrowRequest) (*grouppb.StoreAttestation, error) {
-	return &grouppb.StoreAttestation{Epoch: request.Epoch, Attestation: request.Attestation},
-		checkSize("attestation", request.Attestation, maxAttestationBytes)
+// BuildAttestation returns the command that stores request.Attestation. It refuses a false key, which members would
+// keep using and attesting after its signer's revocation.
+func (v *View) BuildAttestation(id ID, request *korvelv1.DepositEscrowRequest) (*grouppb.StoreAttestation, error) {
+	if err := checkSize("attestation", request.Attestation, maxAttestationBytes); err != nil {
+		return nil, err
+	}
+	_, statement, err := escrow.ParseAttestation(request.Attestation)
+	if err != nil {
+		return nil, newInvalidError("%v", err)
+	} else if statement.Epoch != request.Epoch {
+		return nil, newInvalidError("attestation is of epoch %d, expected %d", statement.Epoch, request.Epoch)
+	}
+	for _, eviction := range statement.Evictions {
+		member := v.GetMember(id, eviction.User)
+		if member == nil || len(member.EscrowKey) > 0 && !bytes.Equal(member.EscrowKey, eviction.SigningKey) {
+			return nil, newInvalidError("attestation has a key for user %.255q that is not the evicted leaf's", eviction.User)
+		}
+	}
+	return &grouppb.StoreAttestation{Epoch: request.Epoch, Attestation: request.Attestation}, nil
 }
 
 func (t *transaction) applyStoreAttestation(id ID, command *grouppb.StoreAttestation) {

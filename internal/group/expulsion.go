@@ -36,13 +36,25 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 	t.proposeRemovals(group, command.Removals[:firstCount])
 	var reports []*servicepb.MembershipReport
 	for _, user := range command.Users {
-		reports = append(reports, t.endMembership(group, user, t.GetMember(id, user)))
+		reports = append(reports, t.endMembership(group, user, t.GetMember(id, user), true))
 	}
 	t.proposeRemovals(group, command.Removals[firstCount:])
 	t.logChange(group, &servicepb.ChangeLogEntry{RemovedUsers: command.Users})
 	t.queueReports(append(reports, t.expelIfAllDeactivated(group)...)...)
 	t.saveGroup(group)
 	return nil
+}
+
+// markRepeatedUndo takes the removals of one expulsion that a restore has repeated.
+func (t *transaction) markRepeatedUndo(id ID, removals []*servicepb.MembershipReport) {
+	if t.store.IsLegacyCommand() {
+		return
+	}
+	for _, removal := range removals {
+		member := t.GetMember(id, removal.User)
+		member.Spans[len(member.Spans)-1].IsUndone = true
+		t.saveRow(memberTable.buildNameKey(id, removal.User), member)
+	}
 }
 
 // expelIfAllDeactivated ends the remaining memberships if no member is left who could commit their removals.
@@ -60,7 +72,7 @@ func (t *transaction) expelIfAllDeactivated(group *groupState) (reports []*servi
 	for _, removal := range removals {
 		removal.IsExpelled = true
 		t.saveRemoval(group, removal)
-		reports = append(reports, t.endMembership(group, removal.User, t.GetMember(group.id, removal.User)))
+		reports = append(reports, t.endMembership(group, removal.User, t.GetMember(group.id, removal.User), false))
 	}
 	return reports
 }

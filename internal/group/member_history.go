@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"korvel.example/korvel/internal/group/grouppb"
 )
 
@@ -41,5 +43,28 @@ func (v *View) findMemberVersion(id ID, user string, current *grouppb.Member, se
 		}
 		return found == current
 	})
+	for _, span := range found.Spans { // The version may precede an undo.
+		span.IsUndone = span.IsUndone || isUndoneAt(current, span.FirstSequence)
+	}
 	return found
+}
+
+// findReadableSpans returns the spans of the first version of the row current in which user may read a record after
+// cursor, or else those of current.
+func (v *View) findReadableSpans(id ID, user string, current *grouppb.Member, cursor uint64) []*grouppb.Span {
+	isReadable := func(span *grouppb.Span) bool { return !span.IsUndone && cursor < span.LastSequence }
+	for sequence := cursor + 1; ; {
+		version := v.findMemberVersion(id, user, current, sequence)
+		if version == current || slices.ContainsFunc(version.Spans, isReadable) {
+			return version.Spans
+		}
+		sequence = version.Joins[0].Sequence + 1
+	}
+}
+
+// isUndoneAt reports whether sequence lies in a membership of member that an undo has ended.
+func isUndoneAt(member *grouppb.Member, sequence uint64) bool {
+	return slices.ContainsFunc(member.Spans, func(span *grouppb.Span) bool {
+		return span.IsUndone && span.FirstSequence <= sequence && sequence <= span.LastSequence
+	})
 }

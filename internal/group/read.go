@@ -60,11 +60,14 @@ func (v *View) FetchRecords(
 		limit.minCount = 0
 	}
 	if member != nil {
-		spans = v.findMemberVersion(id, user, member, cursor+1).Spans
+		spans = v.findReadableSpans(id, user, member, cursor)
 	}
 	response.FirstSequence = max(cursor+1, spans[0].FirstSequence)
 	for _, span := range spans {
-		if last := cmp.Or(span.LastSequence, position.Head); cursor < last {
+		if last := cmp.Or(span.LastSequence, position.Head); cursor < last && span.IsUndone {
+			response.FirstSequence, response.FollowsRemoval = last+1, false
+			continue
+		} else if cursor < last {
 			v.appendRecords(response, id, max(cursor+1, span.FirstSequence), last, limit)
 			break
 		}
@@ -124,10 +127,10 @@ func (v *View) CheckEpochAccess(id ID, user string, epoch uint64) error {
 		member = v.findMemberVersion(id, user, member, v.getEpochRow(id, epoch).GetSequence())
 	}
 	precedesJoin := slices.ContainsFunc(member.Joins, func(join *grouppb.Join) bool {
-		return join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT && epoch == join.Epoch-1
+		return join.Kind == korvelv1.GetJoinResponse_EXTERNAL_COMMIT && epoch == join.Epoch-1 && !isUndoneAt(member, join.Sequence)
 	})
 	if !precedesJoin && !slices.ContainsFunc(member.Spans, func(span *grouppb.Span) bool {
-		return span.FirstEpoch <= epoch && (span.LastSequence == 0 || epoch <= span.LastEpoch)
+		return !span.IsUndone && span.FirstEpoch <= epoch && (span.LastSequence == 0 || epoch <= span.LastEpoch)
 	}) {
 		return korvelv1.Errorf(korvelv1.Error_NOT_MEMBER, "user %q is not a member of group %x in epoch %d", user, id, epoch)
 	}
@@ -147,15 +150,19 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 	if latest.Sequence < v.findRetainedSequence(id, latest.Sequence, group.FirstSequence) {
 		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "the join at record %d is no longer retained", latest.Sequence)
 	}
+	isLatestUndone := isUndoneAt(member, latest.Sequence)
 	if minSequence > 0 {
 		minSequence = v.findRetainedSequence(id, minSequence, group.FirstSequence)
 		member = v.findMemberVersion(id, user, member, minSequence)
 	}
 	join := latest
 	for _, earlier := range slices.Backward(member.Joins) {
-		if minSequence > 0 && earlier.Sequence >= minSequence {
+		if minSequence > 0 && earlier.Sequence >= minSequence && !isUndoneAt(member, earlier.Sequence) {
 			join = earlier
 		}
+	}
+	if join == latest && isLatestUndone {
+		return nil, NewNotMemberError(id, user)
 	}
 	response := &korvelv1.GetJoinResponse{
 		Kind: join.Kind, Sequence: join.Sequence, TreeEpoch: join.Epoch, LatestSequence: latest.Sequence,

@@ -440,8 +440,10 @@ type Span struct {
 	LastEpoch    uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// If the span ends with an eviction, and the user was removed later: the group's head at that time.
 	EvictionEndSequence uint64 `protobuf:"varint,5,opt,name=eviction_end_sequence,json=evictionEndSequence,proto3" json:"eviction_end_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// An undo has ended the membership, so the user may read nothing of it any more.
+	IsUndone      bool `protobuf:"varint,6,opt,name=is_undone,json=isUndone,proto3" json:"is_undone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
@@ -509,6 +511,13 @@ func (x *Span) GetEvictionEndSequence() uint64 {
 	return 0
 }
 
+func (x *Span) GetIsUndone() bool {
+	if x != nil {
+		return x.IsUndone
+	}
+	return false
+}
+
 // Member is the row of a present or former member.
 type Member struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -532,8 +541,10 @@ type Member struct {
 	LastCommitEpoch uint64 `protobuf:"varint,61,opt,name=last_commit_epoch,json=lastCommitEpoch,proto3" json:"last_commit_epoch,omitempty"`
 	// The latest commit that added the user after a removal.
 	ReadmissionSequence uint64 `protobuf:"varint,62,opt,name=readmission_sequence,json=readmissionSequence,proto3" json:"readmission_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With EVICTED: that of the evicted leaf's credential. It is empty after an eviction by release 0.2.0.
+	EscrowKey     []byte `protobuf:"bytes,63,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -648,6 +659,13 @@ func (x *Member) GetReadmissionSequence() uint64 {
 		return x.ReadmissionSequence
 	}
 	return 0
+}
+
+func (x *Member) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
 }
 
 // DeviceCommits names a device's commits by the epochs that they started.
@@ -1382,6 +1400,10 @@ type MemberChange struct {
 	IsDelegated bool `protobuf:"varint,7,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// The Remove proposal is the committer's own.
 	IsRemovedByMember bool `protobuf:"varint,8,opt,name=is_removed_by_member,json=isRemovedByMember,proto3" json:"is_removed_by_member,omitempty"`
+	// That of a leaf whose removal the service has proposed.
+	EscrowKey []byte `protobuf:"bytes,9,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	// As in Span.
+	IsUndone bool `protobuf:"varint,10,opt,name=is_undone,json=isUndone,proto3" json:"is_undone,omitempty"`
 	// As in Member.
 	IsReinstated  bool `protobuf:"varint,15,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1470,6 +1492,20 @@ func (x *MemberChange) GetIsDelegated() bool {
 func (x *MemberChange) GetIsRemovedByMember() bool {
 	if x != nil {
 		return x.IsRemovedByMember
+	}
+	return false
+}
+
+func (x *MemberChange) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *MemberChange) GetIsUndone() bool {
+	if x != nil {
+		return x.IsUndone
 	}
 	return false
 }
@@ -2791,7 +2827,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10abridgement_plan\x18\x0e \x01(\fR\x0fabridgementPlan\x12\x17\n" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12.\n" +
 	"\x13last_external_epoch\x18\a \x01(\x04R\x11lastExternalEpoch\x120\n" +
-	"\x14last_confirmed_epoch\x18\b \x01(\x04R\x12lastConfirmedEpoch\"\xc6\x01\n" +
+	"\x14last_confirmed_epoch\x18\b \x01(\x04R\x12lastConfirmedEpoch\"\xe3\x01\n" +
 	"\x04Span\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x04R\n" +
@@ -2799,7 +2835,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
-	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\"\xa2\x04\n" +
+	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\x12\x1b\n" +
+	"\tis_undone\x18\x06 \x01(\bR\bisUndone\"\xc1\x04\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -2812,7 +2849,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12B\n" +
 	"\x0edevice_commits\x18< \x03(\v2\x1b.korvel.group.DeviceCommitsR\rdeviceCommits\x12*\n" +
 	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\x121\n" +
-	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\"\xd5\x02\n" +
+	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18? \x01(\fR\tescrowKey\"\xd5\x02\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +
@@ -2883,7 +2922,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
 	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xfc\x02\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xb8\x03\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
@@ -2892,7 +2931,11 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\rwelcome_index\x18\x05 \x01(\rR\fwelcomeIndex\x12\x1e\n" +
 	"\vis_new_leaf\x18\x06 \x01(\bR\tisNewLeaf\x12!\n" +
 	"\fis_delegated\x18\a \x01(\bR\visDelegated\x12/\n" +
-	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\x12#\n" +
+	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\t \x01(\fR\tescrowKey\x12\x1b\n" +
+	"\tis_undone\x18\n" +
+	" \x01(\bR\bisUndone\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\"\x9e\x04\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +

@@ -134,6 +134,7 @@ func (m *Span) CloneVT() *Span {
 	r.LastSequence = m.LastSequence
 	r.LastEpoch = m.LastEpoch
 	r.EvictionEndSequence = m.EvictionEndSequence
+	r.IsUndone = m.IsUndone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -179,6 +180,11 @@ func (m *Member) CloneVT() *Member {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.DeviceCommits = tmpContainer
+	}
+	if rhs := m.EscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -482,7 +488,13 @@ func (m *MemberChange) CloneVT() *MemberChange {
 	r.IsNewLeaf = m.IsNewLeaf
 	r.IsDelegated = m.IsDelegated
 	r.IsRemovedByMember = m.IsRemovedByMember
+	r.IsUndone = m.IsUndone
 	r.IsReinstated = m.IsReinstated
+	if rhs := m.EscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1421,6 +1433,16 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUndone {
+		i--
+		if m.IsUndone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.EvictionEndSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictionEndSequence))
 		i--
@@ -1485,6 +1507,15 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.EscrowKey) > 0 {
+		i -= len(m.EscrowKey)
+		copy(dAtA[i:], m.EscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKey)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.ReadmissionSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadmissionSequence))
@@ -2295,6 +2326,23 @@ func (m *MemberChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.IsUndone {
+		i--
+		if m.IsUndone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.EscrowKey) > 0 {
+		i -= len(m.EscrowKey)
+		copy(dAtA[i:], m.EscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKey)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.IsRemovedByMember {
 		i--
@@ -3811,6 +3859,9 @@ func (m *Span) SizeVT() (n int) {
 	if m.EvictionEndSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictionEndSequence))
 	}
+	if m.IsUndone {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3862,6 +3913,10 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.ReadmissionSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadmissionSequence))
+	}
+	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RecipientCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecipientCount))
@@ -4178,6 +4233,13 @@ func (m *MemberChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsRemovedByMember {
+		n += 2
+	}
+	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUndone {
 		n += 2
 	}
 	if m.IsReinstated {
@@ -5813,6 +5875,26 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUndone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUndone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6120,6 +6202,40 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 63:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKey == nil {
+				m.EscrowKey = []byte{}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecipientCount", wireType)
@@ -8057,6 +8173,60 @@ func (m *MemberChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemovedByMember = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKey == nil {
+				m.EscrowKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUndone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUndone = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReinstated", wireType)

@@ -20,12 +20,13 @@ func (c *call) readAsDepositor(epoch uint64, read func(*group.View) error) error
 
 func (c *call) storeAttestation(request *korvelv1.DepositEscrowRequest) error {
 	body := &grouppb.Command_StoreAttestation{}
-	err := c.readAsDepositor(request.Epoch, func(view *group.View) (err error) {
+	buildCommand := func(view *group.View) (err error) {
 		if row := view.GetGroup(c.id); row.GetEpoch() == request.Epoch && row.GetEscrowUserCount() > 0 {
-			body.StoreAttestation, err = group.BuildAttestation(request)
+			body.StoreAttestation, err = view.BuildAttestation(c.id, request)
 		}
 		return err
-	})
+	}
+	err := c.runRead(func() error { return c.readAsDepositor(request.Epoch, buildCommand) })
 	if err == nil && body.StoreAttestation != nil {
 		_, err = c.proposeWrite(&grouppb.Command{Body: body})
 	}

@@ -70,7 +70,7 @@ func TestSealOrRefreshStopsTheRemovalsOfARevokedDevice(t *testing.T) {
 				f.refreshMember(owner, 1)
 			}
 			f.requireError(revoked, &korvelv1.CancelRejoinRequest{User: evicted.User}, korvelv1.Error_UNAVAILABLE)
-			attestation := &korvelv1.DepositEscrowRequest{Epoch: owner.Group.Epoch(), Attestation: []byte{1}}
+			attestation := f.buildAttestation(owner, owner.Group.Epoch())
 			f.requireError(revoked, attestation, korvelv1.Error_UNAVAILABLE)
 			f.requireError(revoked, &korvelv1.LeaveRequest{}, korvelv1.Error_UNAVAILABLE)
 			f.requireMembership(evicted, korvelv1.Membership_EVICTED, 0)
