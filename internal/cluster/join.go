@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -123,7 +124,7 @@ func (n *Node) getTopologyPath() string {
 func (n *Node) loadTopology() error {
 	topology := &Topology{}
 	if found, err := n.host.ReadMetadata(topologyFileName, topology); !found {
-		return err
+		return cmp.Or(err, n.config.recordCluster(&Topology{}))
 	}
 	return n.adoptTopology(topology)
 }
@@ -159,6 +160,11 @@ func (n *Node) adoptTopology(topology *Topology) error {
 			return err
 		} else if err != nil {
 			n.config.Logger.Warn("storing the topology failed", "error", err)
+		}
+		if current == nil {
+			if err := n.config.recordCluster(topology); err != nil {
+				return err
+			}
 		}
 		n.host.SetTargets(topology.Targets)
 	}

@@ -102,11 +102,15 @@ func (n *Node) openStorage() (err error) {
 	}
 	services := map[shard.Kind]shard.ServiceFactory{shard.KindPlacement: n.newPlacementService}
 	maps.Copy(services, n.config.Services)
-	n.host, err = rafthost.OpenHost(rafthost.HostConfig{
+	hostConfig := rafthost.HostConfig{
 		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
 		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile, ListDataNodes: n.ListDataNodes,
-	})
+	}
+	if err := n.prepareExchangedVolume(hostConfig); err != nil {
+		return err
+	}
+	n.host, err = rafthost.OpenHost(hostConfig)
 	if err != nil {
 		return err
 	}
@@ -118,7 +122,7 @@ func (n *Node) openStorage() (err error) {
 		}
 	})
 	if err := cmp.Or(n.checkSuccessor(), n.checkRestoredPlacement()); err != nil {
-		return err
+		return errors.Join(err, n.config.recordCluster(&Topology{}))
 	}
 	return n.loadTopology()
 }

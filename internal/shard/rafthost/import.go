@@ -131,6 +131,18 @@ func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) e
 	return store.commitWrites(state, false)
 }
 
+// MoveDataAside empties the data directory of a stopped node, including the caller's extraNames. It returns the
+// directory that keeps the data.
+func MoveDataAside(config HostConfig, extraNames ...string) (replacedDirectory string, err error) {
+	lock, err := config.lockDirectory()
+	if err != nil {
+		return "", err
+	}
+	// The caller's entries go last, so that its next start repeats an interrupted move.
+	replacedDirectory, err = config.moveOldData(slices.Concat(durableEntryNames, []string{segmentDirectoryName}, extraNames))
+	return replacedDirectory, errors.Join(err, lock.Close())
+}
+
 func (c HostConfig) moveOldData(extraNames []string) (replacedDirectory string, err error) {
 	disk := c.DataFS
 	destination := c.getPath(fmt.Sprint("replaced-", time.Now().UnixNano()))

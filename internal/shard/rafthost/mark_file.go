@@ -23,12 +23,22 @@ type markFile struct {
 
 const markBytes = 16
 
+func (c HostConfig) locateMarkFile() (disk vfs.FS, path string) {
+	disk = cmp.Or(c.RuntimeFS, vfs.Default)
+	return disk, disk.PathJoin(c.RuntimeDirectory, fmt.Sprintf("node-%d.mark", c.Transport.NodeID()))
+}
+
+// DiscardMark makes the next start verify its disk against the other replicas, as after a reboot.
+func DiscardMark(config HostConfig) error {
+	disk, path := config.locateMarkFile()
+	return disk.RemoveAll(path)
+}
+
 func openMarkFile(config HostConfig) (*markFile, error) {
-	disk := cmp.Or(config.RuntimeFS, vfs.Default)
+	disk, path := config.locateMarkFile()
 	if err := disk.MkdirAll(config.RuntimeDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the runtime directory: %w", err)
 	}
-	path := disk.PathJoin(config.RuntimeDirectory, fmt.Sprintf("node-%d.mark", config.Transport.NodeID()))
 	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // absent on other systems
 	return &markFile{file, append(make([]byte, markBytes), bootID...)}, err
