@@ -72,7 +72,10 @@ func TestDeviceWithoutSecretsReportsTheLastMessageBeforeItsRemovalAsAGap(t *test
 	s.revokeAsAdministrator(s.laptop)
 	missed, err := s.colleague.Send(s.ctx, group, []byte("missed"))
 	s.requireNoError(err)
-	s.requireSuccess(s.colleague.RemoveMembers(s.ctx, group, s.user))
+	// RemoveMembers would make a commit. Release 0.2.0 sends this request instead.
+	body := &korvelv1.Request_CancelRejoin{CancelRejoin: &korvelv1.CancelRejoinRequest{User: s.user}}
+	session := s.OpenSession(s.colleague.User(), s.colleague.PrivateKey())
+	s.requireSuccess(session.Call(s.ctx, &korvelv1.Request{GroupId: group[:], Body: body}))
 
 	phone.Connect()
 	s.waitForMatch(phone, "a gap with the last message", func(event deviceengine.Event) bool {
