@@ -140,6 +140,18 @@ func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
 	return parseTransfer(plaintext, g.group.Epoch())
 }
 
+// DeleteTransferKey returns g without the exporter secret of its epoch, so that it opens no transfer of that epoch
+// and seals none that a sibling can open. Call it after OpenTransfer, since a transfer has unconsumed secrets.
+func (g *InnerGroup) DeleteTransferKey() (*InnerGroup, error) {
+	secrets := g.group.ExportSecrets()
+	secrets.ExporterSecret = innerSuite.RandomSecret()
+	group, err := mls.ImportGroup(innerConfig, g.group.Context(), g.group.Tree(), secrets)
+	if err != nil {
+		return nil, err
+	}
+	return &InnerGroup{group}, nil
+}
+
 func (g *InnerGroup) deriveTransferKey(salt []byte) (key, nonce []byte, err error) {
 	secret, err := g.group.ExportSecret(transferLabel, salt, innerSuite.KeySize()+innerSuite.NonceSize())
 	if err != nil {

@@ -126,7 +126,7 @@ func (a *Admitter) AdmitUpload(user string, request *korvelv1.UploadKeyPackagesR
 	if err != nil {
 		return nil, err
 	}
-	upload := &accountpb.Upload{Upload: request.Upload, RevocationCount: math.MaxUint64}
+	upload := &accountpb.Upload{Upload: request.Upload, RevocationCount: math.MaxUint64, ReplacesPool: request.ReplacesPool}
 	seenRefs, hasLastResort := map[string]bool{}, false
 	for index, data := range request.KeyPackages {
 		entry, revocationCount, err := a.admitKeyPackage(user, data, false, now)

@@ -38,7 +38,7 @@ func (s *InnerSnapshot) selectEscrowKey(transition *accountpb.InnerTransition, r
 }
 
 // recordEscrowKey stores that an active device has the private key of escrowKey, which may be empty.
-func (e *editor) recordEscrowKey(deviceKey, escrowKey []byte) {
+func (e *editor) recordEscrowKey(deviceKey, escrowKey, endorsement []byte) {
 	if len(escrowKey) == 0 || !containsKey(e.ActiveKeys, deviceKey) {
 		return
 	}
@@ -47,6 +47,6 @@ func (e *editor) recordEscrowKey(deviceKey, escrowKey []byte) {
 	if bytes.Equal(row.EscrowKey, escrowKey) || len(e.ActiveKeys) > 1 && len(findCommonEscrowKey(e.ActiveKeys, getEscrowKey)) > 0 {
 		return
 	}
-	row.EscrowKey = escrowKey
+	row.EscrowKey, row.Device.EscrowKeyEndorsement = escrowKey, endorsement
 	e.setRow(tableDevice, deviceKey, row)
 }

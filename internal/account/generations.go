@@ -2,6 +2,7 @@ package account
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 
 	"korvel.example/korvel/internal/account/accountpb"
@@ -26,7 +27,8 @@ func CheckReservation(request *korvelv1.ReserveGenerationsRequest) error {
 	if size := len(request.EscrowKey); size != 0 && size != ed25519.PublicKeySize {
 		return newInvalidError("escrow_key has %d bytes, expected 0 or %d", size, ed25519.PublicKeySize)
 	}
-	return checkSize("request", request.SizeVT(), maxSmallRequestBytes)
+	return cmp.Or(checkSize("request", request.SizeVT(), maxSmallRequestBytes),
+		checkSize("escrow_key_endorsement", len(request.EscrowKeyEndorsement), korvelv1.EscrowKeyEndorsementBytes))
 }
 
 func (e *editor) reserveGenerations(request *korvelv1.ReserveGenerationsRequest) error {
@@ -44,7 +46,7 @@ func (e *editor) reserveGenerations(request *korvelv1.ReserveGenerationsRequest)
 			"all %d generations of operation_type %d are reserved: start a derivation epoch",
 			virtualclient.MaxGenerations, request.OperationType)
 	}
-	e.recordEscrowKey(e.caller.DeviceKey, request.EscrowKey)
+	e.recordEscrowKey(e.caller.DeviceKey, request.EscrowKey, request.EscrowKeyEndorsement)
 	return nil
 }
 

@@ -50,7 +50,7 @@ func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	for _, device := range source.Devices[1:] {
 		device.CreatedUnixMs = t.unixMs
 		e.activateDevice(device)
-		e.recordEscrowKey(device.Key, creation.EscrowKey)
+		e.recordEscrowKey(device.Key, creation.EscrowKey, nil)
 		e.appendAuditEntry(korvelv1.AuditEntry_LINKED, device.Key)
 	}
 	e.takeGenerations(operationLeafNode, source.LeafGenerationCount)

@@ -30,7 +30,7 @@ func (e *editor) commitInner(transition *accountpb.InnerTransition) error {
 		link.Record = record
 		e.activateDevice(row.Device)
 		if row.AcceptsEscrowKey {
-			e.recordEscrowKey(transition.AddedKey, transition.EscrowKey)
+			e.recordEscrowKey(transition.AddedKey, transition.EscrowKey, nil)
 		}
 		e.setRow(tableLink, transition.AddedKey, link)
 		e.scheduleExpiry(e.unixMs+linkWelcomeLifetime.Milliseconds(), &accountpb.Expiry{WelcomedKey: transition.AddedKey})
@@ -78,7 +78,7 @@ func (e *editor) applyTransition(kind korvelv1.AccountRecord_Kind, transition *a
 		e.EpochId, e.CredentialRevocationCount = transition.EpochId, transition.RevocationCount
 		e.store.Set(tableEpochID.buildUserKey(e.user, e.EpochId), nil)
 		e.reserveInitialGenerations()
-		e.recordEscrowKey(e.caller.DeviceKey, transition.EscrowKey)
+		e.recordEscrowKey(e.caller.DeviceKey, transition.EscrowKey, transition.EscrowKeyEndorsement)
 	}
 	return e.appendRecord(&korvelv1.AccountRecord{Kind: kind, Body: transition.Body, Credential: transition.Credential})
 }

@@ -286,5 +286,8 @@ func (a *Admitter) issueCredential(
 	if len(request.GetEscrowKey()) > 0 {
 		transition.EscrowKey = issued.GetEscrowKey()
 	}
-	return nil
+	if bytes.HasPrefix(request.GetEscrowKeyEndorsement(), issued.GetEscrowKey()) {
+		transition.EscrowKeyEndorsement = request.EscrowKeyEndorsement
+	}
+	return checkSize("escrow_key_endorsement", len(transition.EscrowKeyEndorsement), korvelv1.EscrowKeyEndorsementBytes)
 }

@@ -61,6 +61,10 @@ func (e *editor) uploadKeyPackages(upload *accountpb.Upload) error {
 	case knownCount > 0:
 		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "%d of the %d KeyPackages were uploaded before",
 			knownCount, len(upload.Entries))
+	case upload.ReplacesPool:
+		for e.PoolStart < e.PoolEnd {
+			e.dropPoolHead()
+		}
 	case poolSize+len(upload.Entries) > MaxPoolSize:
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "%d unclaimed and %d new KeyPackages exceed the limit of %d",
 			poolSize, len(upload.Entries), MaxPoolSize)

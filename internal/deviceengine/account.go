@@ -40,6 +40,8 @@ type account struct {
 	startedSyncs    atomic.Uint64
 	completedSync   uint64
 	isSyncRequested atomic.Bool
+	// mayNeedUpload reports that an update has shown a low pool since Sync last refilled it.
+	mayNeedUpload atomic.Bool
 
 	pushMutex sync.Mutex
 	pushes    []*korvelv1.AccountUpdate
@@ -48,6 +50,8 @@ type account struct {
 	mutex  sync.Mutex
 	stored *storepb.Account
 	inner  *virtualclient.InnerGroup
+	// transferOpener is inner with its deleted transfer key, for the transfers of siblings that answered at the same time.
+	transferOpener *virtualclient.InnerGroup
 	// pending holds the own inner commits whose outcome is not applied, by store key.
 	pending      map[string]*virtualclient.Transition
 	pendingWrite *persist.Batch
@@ -230,6 +234,9 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	err = change.apply(update)
 	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence &&
 		a.stored.MembershipVersion >= update.MembershipVersion
+	if isComplete && a.stored.NeedsEscrowKey {
+		a.stored.NeedsEscrowKey, a.stored.InnerIsLost = false, true
+	}
 	needsInnerWork := a.needsInnerWork()
 	change.event.UrgentGroups = parseGroupIDs(update.UrgentGroupIds)
 	change.event.UnattendedGroups = parseGroupIDs(update.UnattendedGroupIds)
@@ -247,7 +254,11 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
 	}
 	hasLastResort := update.HasLastResort && !update.IsLastResortShortLived
-	if d.isPoolLow(update.KeyPackageCount, hasLastResort) && queryScheduler(&d.refresher, (*refresh.Scheduler).IsResponsible) {
+	isPoolLow := d.isPoolLow(update.KeyPackageCount, hasLastResort)
+	if isPoolLow {
+		a.mayNeedUpload.Store(true)
+	}
+	if isPoolLow && queryScheduler(&d.refresher, (*refresh.Scheduler).IsResponsible) {
 		d.scheduleTask(&a.keyPackageTask, d.replenishKeyPackages)
 	}
 	return isComplete, err

@@ -2,6 +2,7 @@ package deviceengine_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
@@ -59,8 +60,11 @@ func TestNoEpochIsKeptForARevokedDevicesBackup(t *testing.T) {
 		var stored storepb.Account
 		encoded, err := phone.Config.Store.Get("account")
 		h.requireNoError(errors.Join(err, stored.UnmarshalVT(encoded)))
+		stored.ReplacedLeaves = slices.DeleteFunc(stored.ReplacedLeaves, func(replaced *storepb.ReplacedLeaf) bool {
+			return deviceengine.ID(replaced.DeviceKey) == phone.ID()
+		})
 		if len(stored.ReplacedLeaves) != expected {
-			t.Fatalf("the phone keeps epochs for %d leaves, expected %d", len(stored.ReplacedLeaves), expected)
+			t.Fatalf("the phone keeps epochs for %d of its siblings' leaves, expected %d", len(stored.ReplacedLeaves), expected)
 		}
 	}
 	for range 12 {

@@ -93,6 +93,7 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.account.stored.IsEnrolmentIncomplete = false
 	d.Connect()
 	return d, nil
 }
@@ -115,6 +116,7 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d",
 			ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
 	}
+	stored.NeedsEscrowKey = stored.NeedsEscrowKey || stored.FormatVersion < firstEscrowKeyFormatVersion && len(stored.InnerGroup) > 0
 	stored.FormatVersion = storeFormatVersion
 	return stored, nil
 }
@@ -132,6 +134,7 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 	if err := cmp.Or(d.account.load(source), d.loadGroups(source), d.inbox.load(source), d.history.load(source)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
 	}
+	stored.NeedsEscrowKey = stored.NeedsEscrowKey && d.account.lacksEscrowKey()
 	d.markEnrolled()
 	return d, nil
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/backoff"
@@ -37,11 +36,7 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 			c.deferUpload(record.Body)
 		}
 	case korvelv1.AccountRecord_INNER_MESSAGE:
-		// A transfer that was sealed in an earlier inner epoch fails here, and is sent again.
-		if transfer, err := c.inner.OpenTransfer(record.Body); err == nil {
-			c.applyEpochTransfer(transfer)
-			c.stored.OwesEpochs, c.epochsDeadline = false, time.Time{}
-		}
+		return c.applyTransferRecord(record)
 	}
 	return nil
 }
@@ -93,23 +88,19 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.getPublicKey())
 	if isTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
 		return err
-	} else if issued != nil && !a.holdsEscrowKey(issued) {
+	} else if issued != nil && !a.holdsEscrowKey(issued) && !bytes.Equal(issued.EscrowKey, a.stored.EndorsedEscrowKey) {
 		d.config.Logger.Warn("the credential has an unknown escrow key", "credential_epoch", issued.Epoch)
 		if a.credential == nil {
 			return fmt.Errorf("%w: the first credential has the unknown escrow key %x", errInvalidResponse, issued.EscrowKey)
 		}
 		issued = nil
 	}
-	if d.writer != nil {
-		encoded, err := transition.Inner.Marshal()
-		if err != nil {
-			return err
-		}
-		a.stored.InnerGroup = encoded
+	if err := a.encodeInnerGroup(transition.Inner); err != nil {
+		return err
 	}
 	a.sealEpochForBackups(transition, record.Credential, issued != nil)
 	a.applyInnerRollback(transition.Inner)
-	a.inner = transition.Inner
+	a.inner, a.transferOpener = transition.Inner, nil
 	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.ExpectedInnerGroupId = nil, false, nil
 	a.trimRevokedKeys()
 	if epoch != nil {
@@ -120,6 +111,18 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	}
 	a.credential, a.stored.Credential = issued, record.Credential
 	return d.keyring.SetCredential(epoch.ID(), record.Credential)
+}
+
+// encodeInnerGroup puts inner into the stored account, if the device has a store.
+func (a *account) encodeInnerGroup(inner *virtualclient.InnerGroup) error {
+	if a.device.writer == nil {
+		return nil
+	}
+	encoded, err := inner.Marshal()
+	if err == nil {
+		a.stored.InnerGroup = encoded
+	}
+	return err
 }
 
 // verifyEpochCredential returns the credential in encoded if it certifies epoch for this user.
@@ -219,7 +222,7 @@ func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request 
 		if err != nil {
 			return err
 		}
-		request = buildInnerCommitRequest(transition, a.credential.GetEscrowKey())
+		request = a.buildInnerCommitRequest(transition, a.credential.GetEscrowKey())
 		return a.addPending(transition)
 	})
 	return request, err
@@ -229,11 +232,13 @@ func buildCredentialRequest(epoch *virtualclient.Epoch, escrowKey []byte) *korve
 	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey(), EscrowKey: escrowKey}
 }
 
-func buildInnerCommitRequest(transition *virtualclient.Transition, escrowKey []byte) *korvelv1.InnerCommitRequest {
+func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition, escrowKey []byte) *korvelv1.InnerCommitRequest {
 	request := &korvelv1.InnerCommitRequest{
 		Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(),
 		Credential: buildCredentialRequest(transition.Epoch, escrowKey),
 	}
+	// If the devices have no common escrow key yet, the service records the new signing key as this device's.
+	request.Credential.EscrowKeyEndorsement = a.device.endorseEscrowKey(transition.Epoch.SigningPublicKey())
 	if transition.Welcome != nil {
 		request.Welcome = (&mls.Message{Welcome: transition.Welcome}).Marshal()
 	}

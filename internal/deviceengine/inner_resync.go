@@ -73,6 +73,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 				info.Context.Epoch, known.Epoch)
 		}
 		for _, device := range devices {
+			a.adoptEscrowKeyEndorsement(device)
 			mayHaveLeaf := device.RevocationCount > a.credential.RevocationCount || a.mayRollBackInnerGroup()
 			if device.State == korvelv1.Device_REVOKED && mayHaveLeaf {
 				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
@@ -80,14 +81,14 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
 			}
 		}
-		a.stored.OwesEpochs = false
+		a.stored.OwesEpochs, a.stored.MayLackPoolSeeds = false, true
 		return a.addPending(transition)
 	})
 	if err != nil {
 		return err
 	}
 	escrowKey := readLocked(a, func() []byte { return a.credential.GetEscrowKey() })
-	isAccepted, err := a.submitInnerCommit(ctx, buildInnerCommitRequest(transition, escrowKey))
+	isAccepted, err := a.submitInnerCommit(ctx, a.buildInnerCommitRequest(transition, escrowKey))
 	if !isAccepted {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()

@@ -86,23 +86,23 @@ func (d *Device) UploadKeyPackages(ctx context.Context, count int) error {
 	if count < 0 {
 		return fmt.Errorf("%w: KeyPackage count %d is negative", ErrInvalidArgument, count)
 	}
-	return d.uploadKeyPackages(ctx, count, false)
+	return d.uploadKeyPackages(ctx, count, false, false)
 }
 
-func (d *Device) uploadKeyPackages(ctx context.Context, count int, includesLastResort bool) (err error) {
-	for err == nil && (count > 0 || includesLastResort) {
+func (d *Device) uploadKeyPackages(ctx context.Context, count int, includesLastResort, replacesPool bool) (err error) {
+	for ; err == nil && (count > 0 || includesLastResort); replacesPool = false {
 		options := virtualclient.KeyPackageOptions{
 			Count: min(count, korvelv1.MaxKeyPackagesPerUpload-1), LastResort: includesLastResort,
 		}
 		count, includesLastResort = count-options.Count, false
 		err = d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
-			return d.uploadBatch(ctx, generation, options)
+			return d.uploadBatch(ctx, generation, options, replacesPool)
 		})
 	}
 	return err
 }
 
-func (d *Device) uploadBatch(ctx context.Context, generation generation, options virtualclient.KeyPackageOptions) error {
+func (d *Device) uploadBatch(ctx context.Context, generation generation, options virtualclient.KeyPackageOptions, replacesPool bool) error {
 	var request *korvelv1.UploadKeyPackagesRequest
 	now := d.clock.readTime()
 	options.Lifetime = mls.NewLifetime(now, mls.DefaultLifetime)
@@ -113,6 +113,7 @@ func (d *Device) uploadBatch(ctx context.Context, generation generation, options
 			return err
 		}
 		request = BuildUploadRequest(batch)
+		request.ReplacesPool = replacesPool
 		return nil
 	})
 	if err == nil {
@@ -149,18 +150,40 @@ func (d *Device) countKeyPackages(ctx context.Context) (availableCount uint32, h
 	return pool.GetAvailableCount(), pool.GetHasLastResort() && !pool.GetIsLastResortShortLived(), err
 }
 
+// replacePool discards the KeyPackages of the derivation epochs that the device has missed. No device may have their
+// seeds, and each would then cost the first messages of a group (P7).
+func (d *Device) replacePool(ctx context.Context) error {
+	err := d.uploadKeyPackages(withPriority(ctx, priorityRetry), max(d.config.KeyPackageCount, 0), true, true)
+	if err != nil {
+		return err
+	}
+	return d.account.update(func() error {
+		d.account.stored.MayLackPoolSeeds = false
+		return nil
+	})
+}
+
 func (d *Device) fillPool(ctx context.Context) error {
+	if readLocked(d.account, func() bool { return d.account.stored.InnerIsLost }) {
+		// This makes the inner resync, which decides whether the pool must be replaced.
+		if err := d.account.reserveGenerations(ctx, virtualclient.OperationKeyPackage, 1); err != nil {
+			return err
+		}
+	}
 	if err := d.account.uploadMutex.lock(ctx); err != nil {
 		return err
 	}
 	defer d.account.uploadMutex.unlock()
+	if readLocked(d.account, func() bool { return d.account.stored.MayLackPoolSeeds }) {
+		return d.replacePool(ctx)
+	}
 	for delay := backoff.DrawJitter(maxReplenishDelay); ; delay = 0 {
 		availableCount, hasLastResort, err := d.countKeyPackages(ctx)
 		if err != nil || !d.isPoolLow(availableCount, hasLastResort) {
 			return err
 		} else if delay == 0 || !hasLastResort {
 			return d.uploadKeyPackages(withPriority(ctx, priorityRetry),
-				max(d.config.KeyPackageCount-int(availableCount), 0), !hasLastResort)
+				max(d.config.KeyPackageCount-int(availableCount), 0), !hasLastResort, false)
 		} else if err := backoff.Sleep(ctx, delay); err != nil {
 			return err
 		}

@@ -111,7 +111,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		transfer = &virtualclient.Transfer{}
 	} else if snapshotSequence, size := binary.Uvarint(transfer.ApplicationData); size > 0 {
 		sequence = min(sequence, snapshotSequence)
-		d.account.adoptRetiredSigningSeeds(transfer.ApplicationData[size:])
+		d.account.adoptLinkData(transfer.ApplicationData[size:])
 	}
 	d.addTransferredEpochs(transfer)
 	// Holding logMutex keeps a group from resyncing before its state is imported.
@@ -216,12 +216,14 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
+	} else if err := a.waitForEpochs(ctx); err != nil {
+		return err
 	} else if err := a.device.writer.Flush(ctx); err != nil { // exportGroups reads from the store.
 		return err
 	}
 	a.mutex.Lock()
-	inner, transfer := a.inner, a.device.keyring.BeginTransfer()
-	transfer.ApplicationData = append(binary.AppendUvarint(nil, a.stored.Sequence), a.stored.RetiredSigningSeeds...)
+	inner, transfer := a.inner, a.buildEpochTransfer()
+	transfer.ApplicationData = append(binary.AppendUvarint(nil, a.stored.Sequence), transfer.ApplicationData...)
 	a.mutex.Unlock()
 	if slices.ContainsFunc(a.device.getGroups(), (*group).isEvictable) {
 		return errEvictable

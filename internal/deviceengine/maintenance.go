@@ -15,6 +15,8 @@ import (
 
 const (
 	maintenanceInterval = groupstate.MaxTimerDelay
+	// firstMaintenanceDelay lets a device that is only woken briefly delete its secrets too.
+	firstMaintenanceDelay = 5 * time.Second
 	// innerUpdateFactor is the lifetime of a derivation epoch in units of SelfUpdateInterval.
 	innerUpdateFactor = 4
 	// keyPackageRetention exceeds the lifetime of a single-use KeyPackage, and the time for which the
@@ -49,11 +51,30 @@ func (g *group) runMaintenance(ctx context.Context) error {
 
 // runMaintenance is the device's only periodic work. It holds a timer, but no goroutine, between runs.
 func (d *Device) runMaintenance(ctx context.Context) error {
-	defer d.scheduleMaintenance()
+	defer d.scheduleMaintenance(maintenanceInterval)
 	for _, g := range d.getGroups() {
 		g.handleEvent(groupstate.IntervalElapsed{})
 		g.schedule()
 	}
+	return d.maintainKeyring(ctx)
+}
+
+// finishAccountWork does the background work that a device would miss if it closed now. Only the end of ctx is an
+// error, because the background repeats that work.
+func (d *Device) finishAccountWork(ctx context.Context) error {
+	err := d.maintainKeyring(ctx)
+	if err == nil && d.account.mayNeedUpload.Swap(false) {
+		err = d.replenishKeyPackages(ctx)
+	}
+	if err == nil {
+		return nil
+	}
+	d.account.mayNeedUpload.Store(true)
+	d.config.Logger.Warn("maintaining the account failed", "error", err)
+	return context.Cause(ctx)
+}
+
+func (d *Device) maintainKeyring(ctx context.Context) error {
 	if d.config.Hooks.DisableRefresh {
 		return nil
 	}
@@ -64,8 +85,7 @@ func (d *Device) runMaintenance(ctx context.Context) error {
 	return d.account.updateOldEpoch(ctx)
 }
 
-func (d *Device) scheduleMaintenance() {
-	interval := maintenanceInterval
+func (d *Device) scheduleMaintenance(interval time.Duration) {
 	if d.config.SelfUpdateInterval > 0 {
 		interval = min(interval, d.config.SelfUpdateInterval)
 	}

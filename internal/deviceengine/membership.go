@@ -240,5 +240,8 @@ func (d *Device) Sync(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err == nil {
+		err = d.finishAccountWork(ctx)
+	}
 	return cmp.Or(err, d.writer.Flush(ctx))
 }

@@ -13,27 +13,43 @@ import (
 // after its use. So they also encrypt each new derivation epoch to the replaced leaf, and send those
 // ciphertexts once the restored device has resynced (P7). See journal/store-copies.md.
 const (
-	maxReplacedLeaves = 8
-	// maxSealedEpochs is the number of inner commits after which a replaced leaf is deleted.
+	// maxReplacedLeaves includes the leaf that the restored device's resync replaces.
+	maxReplacedLeaves = maxSealedEpochs + 1
+	// maxSealedEpochs is the number of inner commits after which a replaced leaf is deleted, unless the next is a resync.
 	maxSealedEpochs   = 8
 	maxSkippedUploads = 64
+	maxLinkDataBytes  = 256 << 10
 )
 
 // sealEpochForBackups precedes the adoption of transition. isCertified reports that identity is its credential.
 func (a *account) sealEpochForBackups(transition *virtualclient.Transition, identity []byte, isCertified bool) {
-	if a.inner == nil {
+	if a.inner != nil {
+		a.updateReplacedLeaves(transition)
+	}
+	if !isCertified {
 		return
 	}
+	for _, replaced := range a.stored.ReplacedLeaves {
+		// A sibling's unusable key must not stop the log.
+		if sealed, err := transition.Epoch.SealForLeaf(replaced.EncryptionKey, identity); err == nil {
+			replaced.SealedEpochs = append(replaced.SealedEpochs, sealed)
+		}
+	}
+}
+
+// updateReplacedLeaves also records the device's own leaf, which it passes to the devices that it links.
+func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) {
 	stored, nextTree := a.stored, transition.Inner.Group().Tree()
 	// The inner tree is wholly in memory, so reading it cannot fail.
 	_ = a.inner.Group().Tree().VisitLeaves(func(index mls.LeafIndex, leaf *mls.LeafNode) error {
 		switch _, next, _ := nextTree.FindLeaf(leaf.SignatureKey); {
 		case next == nil || bytes.Equal(next.EncryptionKey, leaf.EncryptionKey):
-		case index != a.inner.Group().OwnIndex():
+		case index != a.inner.Group().OwnIndex() || !stored.InnerIsLost:
 			replaced := &storepb.ReplacedLeaf{DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey}
 			stored.ReplacedLeaves = appendBounded(stored.ReplacedLeaves, replaced, maxReplacedLeaves)
-		case !stored.InnerIsLost:
-			a.deleteLostKey()
+			if index == a.inner.Group().OwnIndex() {
+				a.deleteLostKey()
+			}
 		case stored.LostPrivateKey == nil:
 			key := a.inner.ExportLeafKey()
 			stored.LostPrivateKey, stored.LostPublicKey = key.Private, key.Public
@@ -42,17 +58,9 @@ func (a *account) sealEpochForBackups(transition *virtualclient.Transition, iden
 	})
 	stored.ReplacedLeaves = slices.DeleteFunc(stored.ReplacedLeaves, func(replaced *storepb.ReplacedLeaf) bool {
 		_, leaf, _ := nextTree.FindLeaf(replaced.DeviceKey)
-		return leaf == nil || len(replaced.SealedEpochs) == maxSealedEpochs
+		sealedCount := len(replaced.SealedEpochs)
+		return leaf == nil || sealedCount > maxSealedEpochs || sealedCount == maxSealedEpochs && !stored.OwesEpochs
 	})
-	if !isCertified {
-		return
-	}
-	for _, replaced := range stored.ReplacedLeaves {
-		// A sibling's unusable key must not stop the log.
-		if sealed, err := transition.Epoch.SealForLeaf(replaced.EncryptionKey, identity); err == nil {
-			replaced.SealedEpochs = append(replaced.SealedEpochs, sealed)
-		}
-	}
 }
 
 // appendBounded appends element and keeps the last maxCount elements.
@@ -60,7 +68,20 @@ func appendBounded[T any](list []T, element T, maxCount int) []T {
 	return append(slices.Delete(list, 0, max(0, len(list)+1-maxCount)), element)
 }
 
-// buildEpochTransfer returns what a sibling needs after a resync.
+// adoptLinkData takes the encoded EpochTransfer of the sibling that links this device. That may be stolen, so its size
+// is bounded.
+func (a *account) adoptLinkData(encoded []byte) {
+	sent := &storepb.EpochTransfer{}
+	if len(encoded) > maxLinkDataBytes || sent.UnmarshalVT(encoded) != nil {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
+	a.stored.ReplacedLeaves = sent.ReplacedLeaves[:min(len(sent.ReplacedLeaves), maxReplacedLeaves)]
+}
+
+// buildEpochTransfer returns what a sibling needs after a resync or link, apart from the groups.
 func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 	transfer := a.device.keyring.BeginTransfer()
 	sent := &storepb.EpochTransfer{ReplacedLeaves: a.stored.ReplacedLeaves, RetiredSigningSeeds: a.stored.RetiredSigningSeeds}

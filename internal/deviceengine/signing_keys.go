@@ -56,10 +56,3 @@ func (a *account) holdsEscrowKey(issued *credential.Credential) bool {
 func isOwnEscrowKey(issued *credential.Credential) bool {
 	return bytes.Equal(issued.GetEscrowKey(), issued.SigningKey)
 }
-
-// adoptRetiredSigningSeeds takes those of the sibling that links this device.
-func (a *account) adoptRetiredSigningSeeds(seeds []byte) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.addRetiredSigningSeeds(seeds)
-}

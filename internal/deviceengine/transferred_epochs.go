@@ -1,6 +1,12 @@
 package deviceengine
 
-import "korvel.example/korvel/virtualclient"
+import (
+	"cmp"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
 
 // addTransferredEpochs adopts the epochs of transfer that the issuer has certified for this user. The sender may be a
 // stolen sibling, and only a genuine credential goes stale, which lets listUnusedEpochs delete its epoch.
@@ -14,4 +20,35 @@ func (d *Device) addTransferredEpochs(transfer *virtualclient.Transfer) {
 func (d *Device) isEpochCertified(epoch *virtualclient.Epoch) bool {
 	_, err := d.verifyEpochCredential(epoch, epoch.Credential())
 	return err == nil
+}
+
+// applyTransferRecord adopts a sibling's transfer, and deletes its key from the store: the record stays in the log, and
+// has secrets that the device will consume. The caller holds the mutex.
+func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
+	transfer, _ := cmp.Or(a.transferOpener, a.inner).OpenTransfer(record.Body)
+	if transfer == nil { // One that was sealed in an earlier inner epoch is sent again.
+		return nil
+	}
+	a.applyEpochTransfer(transfer)
+	a.stored.OwesEpochs, a.stored.MayLackPoolSeeds, a.epochsDeadline = false, false, time.Time{}
+	if a.transferOpener != nil {
+		return nil
+	}
+	opener := a.inner
+	inner, err := opener.DeleteTransferKey()
+	if err == nil {
+		err = a.encodeInnerGroup(inner)
+	}
+	if err != nil {
+		return err
+	}
+	a.inner, a.transferOpener = inner, opener
+	time.AfterFunc(missedEpochsTimeout, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.transferOpener == opener {
+			a.transferOpener = nil
+		}
+	})
+	return nil
 }

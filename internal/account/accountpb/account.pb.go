@@ -1823,9 +1823,10 @@ type InnerTransition struct {
 	AddedKey []byte              `protobuf:"bytes,8,opt,name=added_key,json=addedKey,proto3" json:"added_key,omitempty"`
 	Link     *v1.GetLinkResponse `protobuf:"bytes,9,opt,name=link,proto3" json:"link,omitempty"`
 	// The escrow key of credential, if the request has named one. It becomes that of the committer's DeviceRow.
-	EscrowKey     []byte `protobuf:"bytes,10,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EscrowKey            []byte `protobuf:"bytes,10,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	EscrowKeyEndorsement []byte `protobuf:"bytes,30,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *InnerTransition) Reset() {
@@ -1924,6 +1925,13 @@ func (x *InnerTransition) GetLink() *v1.GetLinkResponse {
 func (x *InnerTransition) GetEscrowKey() []byte {
 	if x != nil {
 		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *InnerTransition) GetEscrowKeyEndorsement() []byte {
+	if x != nil {
+		return x.EscrowKeyEndorsement
 	}
 	return nil
 }
@@ -2229,6 +2237,7 @@ type Upload struct {
 	Entries         []*Upload_Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// With it, entries has one element, for its KeyPackage.
 	Replacement   *v1.Replacement `protobuf:"bytes,4,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	ReplacesPool  bool            `protobuf:"varint,30,opt,name=replaces_pool,json=replacesPool,proto3" json:"replaces_pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2298,13 @@ func (x *Upload) GetReplacement() *v1.Replacement {
 		return x.Replacement
 	}
 	return nil
+}
+
+func (x *Upload) GetReplacesPool() bool {
+	if x != nil {
+		return x.ReplacesPool
+	}
+	return false
 }
 
 // ConfirmLeases states that no gateway serves a device that was revoked up to cursor.
@@ -3131,7 +3147,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthentications\x12L\n" +
 	"\x10approve_recovery\x18P \x01(\v2\x1f.korvel.account.ApproveRecoveryH\x00R\x0fapproveRecovery\x12L\n" +
 	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeysB\x06\n" +
-	"\x04body\"\xf1\x02\n" +
+	"\x04body\"\xa7\x03\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x19\n" +
@@ -3146,7 +3162,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x04link\x18\t \x01(\v2\x1a.korvel.v1.GetLinkResponseR\x04link\x12\x1d\n" +
 	"\n" +
 	"escrow_key\x18\n" +
-	" \x01(\fR\tescrowKey\"\xdc\x01\n" +
+	" \x01(\fR\tescrowKey\x124\n" +
+	"\x16escrow_key_endorsement\x18\x1e \x01(\fR\x14escrowKeyEndorsement\"\xdc\x01\n" +
 	"\x05Enrol\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
@@ -3170,12 +3187,13 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\"\f\n" +
 	"\n" +
-	"Deactivate\"\x89\x02\n" +
+	"Deactivate\"\xae\x02\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x126\n" +
 	"\aentries\x18\x03 \x03(\v2\x1c.korvel.account.Upload.EntryR\aentries\x128\n" +
-	"\vreplacement\x18\x04 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\x1aJ\n" +
+	"\vreplacement\x18\x04 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\x12#\n" +
+	"\rreplaces_pool\x18\x1e \x01(\bR\freplacesPool\x1aJ\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\fR\x03ref\x12/\n" +
 	"\x03row\x18\x02 \x01(\v2\x1d.korvel.account.KeyPackageRowR\x03row\"T\n" +

@@ -917,6 +917,11 @@ func (m *InnerTransition) CloneVT() *InnerTransition {
 		copy(tmpBytes, rhs)
 		r.EscrowKey = tmpBytes
 	}
+	if rhs := m.EscrowKeyEndorsement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKeyEndorsement = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1062,6 +1067,7 @@ func (m *Upload) CloneVT() *Upload {
 	}
 	r := new(Upload)
 	r.RevocationCount = m.RevocationCount
+	r.ReplacesPool = m.ReplacesPool
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3348,6 +3354,15 @@ func (m *InnerTransition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EscrowKeyEndorsement) > 0 {
+		i -= len(m.EscrowKeyEndorsement)
+		copy(dAtA[i:], m.EscrowKeyEndorsement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKeyEndorsement)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.EscrowKey) > 0 {
 		i -= len(m.EscrowKey)
 		copy(dAtA[i:], m.EscrowKey)
@@ -3783,6 +3798,18 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacesPool {
+		i--
+		if m.ReplacesPool {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Replacement != nil {
 		if vtmsg, ok := interface{}(m.Replacement).(interface {
@@ -5365,6 +5392,10 @@ func (m *InnerTransition) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.EscrowKeyEndorsement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5515,6 +5546,9 @@ func (m *Upload) SizeVT() (n int) {
 			l = proto.Size(m.Replacement)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacesPool {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10612,6 +10646,40 @@ func (m *InnerTransition) UnmarshalVT(dAtA []byte) error {
 				m.EscrowKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKeyEndorsement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKeyEndorsement = append(m.EscrowKeyEndorsement[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKeyEndorsement == nil {
+				m.EscrowKeyEndorsement = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11556,6 +11624,26 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesPool", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesPool = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,7 +55,7 @@ type Account struct {
 	EpochStartUnixMs map[string]int64 `protobuf:"bytes,40,rep,name=epoch_start_unix_ms,json=epochStartUnixMs,proto3" json:"epoch_start_unix_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest inner commit has no usable credential, so the device must make another.
 	LacksCredential bool `protobuf:"varint,19,opt,name=lacks_credential,json=lacksCredential,proto3" json:"lacks_credential,omitempty"`
-	// The siblings' latest replaced inner leaves, oldest first.
+	// The latest replaced inner leaves, oldest first.
 	ReplacedLeaves []*ReplacedLeaf `protobuf:"bytes,70,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
 	// The own inner leaf's key pair before a resync, until a sibling has sent the missed epochs.
 	LostPrivateKey []byte `protobuf:"bytes,71,opt,name=lost_private_key,json=lostPrivateKey,proto3" json:"lost_private_key,omitempty"`
@@ -68,8 +68,14 @@ type Account struct {
 	ExpectedInnerGroupId []byte `protobuf:"bytes,75,opt,name=expected_inner_group_id,json=expectedInnerGroupId,proto3" json:"expected_inner_group_id,omitempty"`
 	// An inner resync has made the pool's KeyPackages suspect, and no transfer or upload has followed.
 	MayLackPoolSeeds bool `protobuf:"varint,76,opt,name=may_lack_pool_seeds,json=mayLackPoolSeeds,proto3" json:"may_lack_pool_seeds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The escrow key that this device's key has signed, possibly in a later copy of the store.
+	EndorsedEscrowKey []byte `protobuf:"bytes,77,opt,name=endorsed_escrow_key,json=endorsedEscrowKey,proto3" json:"endorsed_escrow_key,omitempty"`
+	// The device must resync once it has read the account's log, so that a sibling transfers the escrow key.
+	NeedsEscrowKey bool `protobuf:"varint,78,opt,name=needs_escrow_key,json=needsEscrowKey,proto3" json:"needs_escrow_key,omitempty"`
+	// The account is created, but neither Enrol, Recover nor Open has succeeded.
+	IsEnrolmentIncomplete bool `protobuf:"varint,79,opt,name=is_enrolment_incomplete,json=isEnrolmentIncomplete,proto3" json:"is_enrolment_incomplete,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -287,6 +293,27 @@ func (x *Account) GetExpectedInnerGroupId() []byte {
 func (x *Account) GetMayLackPoolSeeds() bool {
 	if x != nil {
 		return x.MayLackPoolSeeds
+	}
+	return false
+}
+
+func (x *Account) GetEndorsedEscrowKey() []byte {
+	if x != nil {
+		return x.EndorsedEscrowKey
+	}
+	return nil
+}
+
+func (x *Account) GetNeedsEscrowKey() bool {
+	if x != nil {
+		return x.NeedsEscrowKey
+	}
+	return false
+}
+
+func (x *Account) GetIsEnrolmentIncomplete() bool {
+	if x != nil {
+		return x.IsEnrolmentIncomplete
 	}
 	return false
 }
@@ -1188,7 +1215,8 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xd2\t\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xe4\n" +
+	"\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1223,7 +1251,10 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0fskipped_uploads\x18H \x03(\fR\x0eskippedUploads\x122\n" +
 	"\x15retired_signing_seeds\x18J \x01(\fR\x13retiredSigningSeeds\x125\n" +
 	"\x17expected_inner_group_id\x18K \x01(\fR\x14expectedInnerGroupId\x12-\n" +
-	"\x13may_lack_pool_seeds\x18L \x01(\bR\x10mayLackPoolSeeds\x1aC\n" +
+	"\x13may_lack_pool_seeds\x18L \x01(\bR\x10mayLackPoolSeeds\x12.\n" +
+	"\x13endorsed_escrow_key\x18M \x01(\fR\x11endorsedEscrowKey\x12(\n" +
+	"\x10needs_escrow_key\x18N \x01(\bR\x0eneedsEscrowKey\x126\n" +
+	"\x17is_enrolment_incomplete\x18O \x01(\bR\x15isEnrolmentIncomplete\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"y\n" +

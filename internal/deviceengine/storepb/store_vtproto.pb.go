@@ -36,6 +36,8 @@ func (m *Account) CloneVT() *Account {
 	r.OwesEpochs = m.OwesEpochs
 	r.LacksCredential = m.LacksCredential
 	r.MayLackPoolSeeds = m.MayLackPoolSeeds
+	r.NeedsEscrowKey = m.NeedsEscrowKey
+	r.IsEnrolmentIncomplete = m.IsEnrolmentIncomplete
 	if rhs := m.DeviceKeySeed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -126,6 +128,11 @@ func (m *Account) CloneVT() *Account {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ExpectedInnerGroupId = tmpBytes
+	}
+	if rhs := m.EndorsedEscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EndorsedEscrowKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -537,6 +544,39 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsEnrolmentIncomplete {
+		i--
+		if m.IsEnrolmentIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.NeedsEscrowKey {
+		i--
+		if m.NeedsEscrowKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.EndorsedEscrowKey) > 0 {
+		i -= len(m.EndorsedEscrowKey)
+		copy(dAtA[i:], m.EndorsedEscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndorsedEscrowKey)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.MayLackPoolSeeds {
 		i--
@@ -1679,6 +1719,16 @@ func (m *Account) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MayLackPoolSeeds {
+		n += 3
+	}
+	l = len(m.EndorsedEscrowKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsEscrowKey {
+		n += 3
+	}
+	if m.IsEnrolmentIncomplete {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2909,6 +2959,80 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackPoolSeeds = bool(v != 0)
+		case 77:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndorsedEscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndorsedEscrowKey = append(m.EndorsedEscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EndorsedEscrowKey == nil {
+				m.EndorsedEscrowKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 78:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsEscrowKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsEscrowKey = bool(v != 0)
+		case 79:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEnrolmentIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEnrolmentIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

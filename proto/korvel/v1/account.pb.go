@@ -389,8 +389,10 @@ type Device struct {
 	HandlesDeposits bool `protobuf:"varint,9,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
 	// With REVOKED: the device revoked itself, and nobody has reported it as stolen since.
 	IsSelfRevoked bool `protobuf:"varint,80,opt,name=is_self_revoked,json=isSelfRevoked,proto3" json:"is_self_revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From the request in which the device first named its present escrow key.
+	EscrowKeyEndorsement []byte `protobuf:"bytes,81,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -491,6 +493,13 @@ func (x *Device) GetIsSelfRevoked() bool {
 		return x.IsSelfRevoked
 	}
 	return false
+}
+
+func (x *Device) GetEscrowKeyEndorsement() []byte {
+	if x != nil {
+		return x.EscrowKeyEndorsement
+	}
+	return nil
 }
 
 // AccountRecord is one entry of an account's log. Sequences are consecutive within an incarnation.
@@ -1143,9 +1152,11 @@ type CredentialRequest struct {
 	SigningKey []byte                 `protobuf:"bytes,2,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
 	// Optional: the escrow key of the device's latest credential, or signing_key if it has none. The device has its
 	// private key. Once all devices have named the same key, each credential has it, whatever the request says.
-	EscrowKey     []byte `protobuf:"bytes,3,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EscrowKey []byte `protobuf:"bytes,3,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	// Optional: signing_key and its signature by the device key, 96 bytes. Only a restored store of that device verifies it.
+	EscrowKeyEndorsement []byte `protobuf:"bytes,4,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CredentialRequest) Reset() {
@@ -1195,6 +1206,13 @@ func (x *CredentialRequest) GetSigningKey() []byte {
 func (x *CredentialRequest) GetEscrowKey() []byte {
 	if x != nil {
 		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *CredentialRequest) GetEscrowKeyEndorsement() []byte {
+	if x != nil {
+		return x.EscrowKeyEndorsement
 	}
 	return nil
 }
@@ -1920,9 +1938,11 @@ type ReserveGenerationsRequest struct {
 	OperationType uint32                 `protobuf:"varint,2,opt,name=operation_type,json=operationType,proto3" json:"operation_type,omitempty"`
 	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// As in CredentialRequest.
-	EscrowKey     []byte `protobuf:"bytes,4,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EscrowKey []byte `protobuf:"bytes,4,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	// As in CredentialRequest, but for escrow_key.
+	EscrowKeyEndorsement []byte `protobuf:"bytes,5,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReserveGenerationsRequest) Reset() {
@@ -1979,6 +1999,13 @@ func (x *ReserveGenerationsRequest) GetCount() uint32 {
 func (x *ReserveGenerationsRequest) GetEscrowKey() []byte {
 	if x != nil {
 		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *ReserveGenerationsRequest) GetEscrowKeyEndorsement() []byte {
+	if x != nil {
+		return x.EscrowKeyEndorsement
 	}
 	return nil
 }
@@ -2058,7 +2085,9 @@ type UploadKeyPackagesRequest struct {
 	// Encoded KeyPackages. At most one is marked as last resort.
 	KeyPackages [][]byte `protobuf:"bytes,2,rep,name=key_packages,json=keyPackages,proto3" json:"key_packages,omitempty"`
 	// Instead of key_packages. Only the first after each revocation takes effect, and nobody can claim it.
-	Replacement   *Replacement `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement *Replacement `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// The unclaimed single-use KeyPackages are discarded first.
+	ReplacesPool  bool `protobuf:"varint,4,opt,name=replaces_pool,json=replacesPool,proto3" json:"replaces_pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2112,6 +2141,13 @@ func (x *UploadKeyPackagesRequest) GetReplacement() *Replacement {
 		return x.Replacement
 	}
 	return nil
+}
+
+func (x *UploadKeyPackagesRequest) GetReplacesPool() bool {
+	if x != nil {
+		return x.ReplacesPool
+	}
+	return false
 }
 
 // ClaimKeyPackageRequest takes one KeyPackage of user. A retry repeats claim_id, 16 random bytes.
@@ -2433,7 +2469,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
 	"\aRECOVER\x10\x04\x12\x14\n" +
-	"\x10APPROVE_RECOVERY\x10\x05\"\xad\x03\n" +
+	"\x10APPROVE_RECOVERY\x10\x05\"\xe3\x03\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -2445,7 +2481,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x11last_seen_unix_ms\x18\a \x01(\x03R\x0elastSeenUnixMs\x12\x1c\n" +
 	"\tconnected\x18\b \x01(\bR\tconnected\x12)\n" +
 	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\x12&\n" +
-	"\x0fis_self_revoked\x18P \x01(\bR\risSelfRevoked\">\n" +
+	"\x0fis_self_revoked\x18P \x01(\bR\risSelfRevoked\x124\n" +
+	"\x16escrow_key_endorsement\x18Q \x01(\fR\x14escrowKeyEndorsement\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aLINKING\x10\x01\x12\n" +
@@ -2539,13 +2576,14 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceiptJ\x04\b\x16\x10\x17\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x128\n" +
-	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"n\n" +
+	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"\xa4\x01\n" +
 	"\x11CredentialRequest\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12\x1f\n" +
 	"\vsigning_key\x18\x02 \x01(\fR\n" +
 	"signingKey\x12\x1d\n" +
 	"\n" +
-	"escrow_key\x18\x03 \x01(\fR\tescrowKey\"\xe6\x01\n" +
+	"escrow_key\x18\x03 \x01(\fR\tescrowKey\x124\n" +
+	"\x16escrow_key_endorsement\x18\x04 \x01(\fR\x14escrowKeyEndorsement\"\xe6\x01\n" +
 	"\fEnrolRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
@@ -2602,22 +2640,24 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x13ListDevicesResponse\x12+\n" +
 	"\adevices\x18\x01 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
-	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\x92\x01\n" +
+	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\xc8\x01\n" +
 	"\x19ReserveGenerationsRequest\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12%\n" +
 	"\x0eoperation_type\x18\x02 \x01(\rR\roperationType\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"escrow_key\x18\x04 \x01(\fR\tescrowKey\"\x7f\n" +
+	"escrow_key\x18\x04 \x01(\fR\tescrowKey\x124\n" +
+	"\x16escrow_key_endorsement\x18\x05 \x01(\fR\x14escrowKeyEndorsement\"\x7f\n" +
 	"\x0fGenerationRange\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12%\n" +
 	"\x0eoperation_type\x18\x02 \x01(\rR\roperationType\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\rR\x05first\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\x8f\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xb4\x01\n" +
 	"\x18UploadKeyPackagesRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12!\n" +
 	"\fkey_packages\x18\x02 \x03(\fR\vkeyPackages\x128\n" +
-	"\vreplacement\x18\x03 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\"y\n" +
+	"\vreplacement\x18\x03 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\x12#\n" +
+	"\rreplaces_pool\x18\x04 \x01(\bR\freplacesPool\"y\n" +
 	"\x16ClaimKeyPackageRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\fR\aclaimId\x120\n" +

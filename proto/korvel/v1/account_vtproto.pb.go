@@ -66,6 +66,11 @@ func (m *Device) CloneVT() *Device {
 		copy(tmpBytes, rhs)
 		r.KeyPackage = tmpBytes
 	}
+	if rhs := m.EscrowKeyEndorsement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKeyEndorsement = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -312,6 +317,11 @@ func (m *CredentialRequest) CloneVT() *CredentialRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.EscrowKey = tmpBytes
+	}
+	if rhs := m.EscrowKeyEndorsement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKeyEndorsement = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -628,6 +638,11 @@ func (m *ReserveGenerationsRequest) CloneVT() *ReserveGenerationsRequest {
 		copy(tmpBytes, rhs)
 		r.EscrowKey = tmpBytes
 	}
+	if rhs := m.EscrowKeyEndorsement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKeyEndorsement = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -669,6 +684,7 @@ func (m *UploadKeyPackagesRequest) CloneVT() *UploadKeyPackagesRequest {
 	}
 	r := new(UploadKeyPackagesRequest)
 	r.Replacement = m.Replacement.CloneVT()
+	r.ReplacesPool = m.ReplacesPool
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -881,6 +897,15 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EscrowKeyEndorsement) > 0 {
+		i -= len(m.EscrowKeyEndorsement)
+		copy(dAtA[i:], m.EscrowKeyEndorsement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKeyEndorsement)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.IsSelfRevoked {
 		i--
@@ -1549,6 +1574,13 @@ func (m *CredentialRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EscrowKeyEndorsement) > 0 {
+		i -= len(m.EscrowKeyEndorsement)
+		copy(dAtA[i:], m.EscrowKeyEndorsement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKeyEndorsement)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.EscrowKey) > 0 {
 		i -= len(m.EscrowKey)
@@ -2281,6 +2313,13 @@ func (m *ReserveGenerationsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EscrowKeyEndorsement) > 0 {
+		i -= len(m.EscrowKeyEndorsement)
+		copy(dAtA[i:], m.EscrowKeyEndorsement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKeyEndorsement)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.EscrowKey) > 0 {
 		i -= len(m.EscrowKey)
 		copy(dAtA[i:], m.EscrowKey)
@@ -2392,6 +2431,16 @@ func (m *UploadKeyPackagesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacesPool {
+		i--
+		if m.ReplacesPool {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Replacement != nil {
 		size, err := m.Replacement.MarshalToSizedBufferVT(dAtA[:i])
@@ -2743,6 +2792,10 @@ func (m *Device) SizeVT() (n int) {
 	if m.IsSelfRevoked {
 		n += 3
 	}
+	l = len(m.EscrowKeyEndorsement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2998,6 +3051,10 @@ func (m *CredentialRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.EscrowKeyEndorsement)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3272,6 +3329,10 @@ func (m *ReserveGenerationsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.EscrowKeyEndorsement)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3318,6 +3379,9 @@ func (m *UploadKeyPackagesRequest) SizeVT() (n int) {
 	if m.Replacement != nil {
 		l = m.Replacement.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacesPool {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3821,6 +3885,40 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSelfRevoked = bool(v != 0)
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKeyEndorsement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKeyEndorsement = append(m.EscrowKeyEndorsement[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKeyEndorsement == nil {
+				m.EscrowKeyEndorsement = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5459,6 +5557,40 @@ func (m *CredentialRequest) UnmarshalVT(dAtA []byte) error {
 			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.EscrowKey == nil {
 				m.EscrowKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKeyEndorsement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKeyEndorsement = append(m.EscrowKeyEndorsement[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKeyEndorsement == nil {
+				m.EscrowKeyEndorsement = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -7267,6 +7399,40 @@ func (m *ReserveGenerationsRequest) UnmarshalVT(dAtA []byte) error {
 				m.EscrowKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKeyEndorsement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKeyEndorsement = append(m.EscrowKeyEndorsement[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKeyEndorsement == nil {
+				m.EscrowKeyEndorsement = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7562,6 +7728,26 @@ func (m *UploadKeyPackagesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesPool", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesPool = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

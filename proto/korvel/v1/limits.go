@@ -24,6 +24,8 @@ const (
 	MaxEndorsements = 64
 	// MaxKeyPackagesPerUpload bounds one UploadKeyPackagesRequest.
 	MaxKeyPackagesPerUpload = 1024
+	// EscrowKeyEndorsementBytes is the size of an Ed25519 public key and signature.
+	EscrowKeyEndorsementBytes = 96
 )
 
 // MessageEpochWindow is the number of epochs by which an application message may lag its group.
