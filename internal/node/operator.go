@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,6 +25,8 @@ func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Nod
 		return err
 	}
 	seeds := convertMembers(slices.Concat(config.Cluster.SeedMembers, config.Cluster.InitialMembers))
+	// The node's own address is current even if all nodes have moved since the cluster was created.
+	seeds = append(seeds, cluster.Member{ID: config.NodeID, Address: cmp.Or(config.Cluster.AdvertiseAddress, config.Listen.Peer)})
 	ctx, cancel := context.WithTimeout(ctx, operatorConnectTimeout)
 	defer cancel()
 	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), seeds)
