@@ -83,6 +83,7 @@ func (s *clientSession) HandleEnd() {
 	}
 	s.connection.sessionCount.Add(-1)
 	s.subscriber.Close()
+	s.reportUnconfirmedPushes()
 }
 
 // HandleRevocation implements session.Owner.

@@ -46,10 +46,11 @@ type outbox struct {
 	fullFrames [][]byte
 	frame      []byte
 	// urgentFrames pass the other frames and the window.
-	urgentFrames [][]byte
-	window       outputWindow
-	heartbeat    heartbeat
-	credits      [len(pushQueues)]pushCredit
+	urgentFrames  [][]byte
+	window        outputWindow
+	heartbeat     heartbeat
+	confirmations pushConfirmations
+	credits       [len(pushQueues)]pushCredit
 	// chargedCredit and needsMemory belong to the running drainPushes.
 	chargedCredit *pushCredit
 	needsMemory   bool
@@ -197,6 +198,9 @@ func (o *outbox) takeFrame() (frame []byte, releasedBytes int) {
 		return o.heartbeat.stampFrame(frame, now), len(frame)
 	}
 	frame, releasedBytes = o.takeOrdinaryFrame(now)
+	if !needsRetry {
+		frame = o.appendConfirmationProbe(frame)
+	}
 	frame = o.heartbeat.stampFrame(frame, now)
 	o.isWriting = frame != nil
 	if needsRetry {

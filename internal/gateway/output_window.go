@@ -61,6 +61,7 @@ func (o *outbox) acknowledgeOutput(offset uint64) {
 		w.limit = traffic.NewWindow(traffic.KindDeviceLink)
 	}
 	w.isEnabled = true
+	o.confirmations.acknowledgeOffset(offset)
 	for ; len(w.probes) > 0 && uint64(w.probes[0].offset) <= offset; w.probes = w.probes[1:] {
 		probe := w.probes[0]
 		w.acknowledgedOffset = probe.offset

@@ -242,7 +242,7 @@ func (n *node) buildFactories(
 	}
 	hook := wake.NewHook(wake.Config{
 		PostWakes: n.webhook.PostWakes, ListConnectedDevices: publisher.ListConnectedDevices,
-		Interval: n.config.Service.WakeInterval.Duration,
+		ConfirmPushes: publisher.ConfirmPushes, Interval: n.config.Service.WakeInterval.Duration,
 	})
 	publishEvents := groups.Publish
 	groups.Publish = func(id shard.ID, events []*servicepb.GroupEvent) {

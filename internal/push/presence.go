@@ -39,19 +39,26 @@ func (p *Publisher) IsOnline(id shard.ID, user string) bool {
 // GetPresence returns the keys of the active devices of user that have a session. Unless isKnown is
 // set, there may be others. This node must lead the account shard id.
 func (p *Publisher) GetPresence(ctx context.Context, id shard.ID, user string) (deviceKeys [][]byte, isKnown bool) {
-	keysOfUser, isKnown := p.queryGateways(traffic.WithClass(ctx, traffic.Revocation), id, []string{user})
+	keysOfUser, isKnown := p.queryGateways(traffic.WithClass(ctx, traffic.Revocation), id, servicepb.NodeMethodListConnectedDevices, []string{user})
 	return keysOfUser[user], isKnown
 }
 
 // ListConnectedDevices is GetPresence for several users. It omits the devices of a gateway that does
 // not answer.
 func (p *Publisher) ListConnectedDevices(ctx context.Context, id shard.ID, users []string) map[string][][]byte {
-	keysOfUser, _ := p.queryGateways(ctx, id, users)
+	keysOfUser, _ := p.queryGateways(ctx, id, servicepb.NodeMethodListConnectedDevices, users)
+	return keysOfUser
+}
+
+// ConfirmPushes is ListConnectedDevices for users with new messages. A gateway calls servicepb.MethodReportMessages
+// if a listed device's session ends before the device has confirmed its pushes.
+func (p *Publisher) ConfirmPushes(ctx context.Context, id shard.ID, users []string) map[string][][]byte {
+	keysOfUser, _ := p.queryGateways(ctx, id, servicepb.NodeMethodConfirmPushes, users)
 	return keysOfUser
 }
 
 func (p *Publisher) queryGateways(
-	ctx context.Context, id shard.ID, users []string,
+	ctx context.Context, id shard.ID, method shard.Method, users []string,
 ) (_ map[string][][]byte, isComplete bool) {
 	s, usersOfNode := p.lockService(id), map[shard.NodeID][]string{}
 	for _, user := range users {
@@ -71,7 +78,7 @@ func (p *Publisher) queryGateways(
 		calls.Go(func() {
 			var devices servicepb.ConnectedDevices
 			request := wirefield.EncodeMessage(&servicepb.UserList{Users: nodeUsers})
-			reply, err := s.router.CallNode(ctx, node, servicepb.NodeMethodListConnectedDevices, request)
+			reply, err := s.router.CallNode(ctx, node, method, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil || devices.UnmarshalVT(reply) != nil || len(devices.DeviceKeys) != len(nodeUsers) {

@@ -162,7 +162,11 @@ const (
 	NodeMethodPushToMember
 	NodeMethodRetainUsers
 	NodeMethodGetMetrics
+	NodeMethodConfirmPushes
 )
+
+// MethodReportMessages takes a JSON array of the users who have new messages. An account shard serves it if it has a wake hook.
+const MethodReportMessages = 2 * FirstServiceMethod
 
 // RequestLeaseRenewal asks the gateway on node to renew its lease of the account shard id
 // immediately. The message may be lost, and for the local node its handler calls the router

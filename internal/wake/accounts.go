@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"korvel.example/korvel/internal/account"
@@ -13,9 +14,7 @@ import (
 )
 
 const (
-	// methodReportMessages takes a JSON array of the users who have new messages. It follows the
-	// methods of the account service.
-	methodReportMessages = 2 * servicepb.FirstServiceMethod
+	methodReportMessages = servicepb.MethodReportMessages
 	// lowPoolSize is a quarter of the SDK's default pool, which a connected device refills at half.
 	lowPoolSize = 8
 )
@@ -121,7 +120,7 @@ func (s *accountService) postOrdinaryWakes(ctx context.Context) {
 }
 
 func (s *accountService) wakeSleepingDevices(ctx context.Context, users []string, reasons map[string]reasonSet) error {
-	connected := s.config.ListConnectedDevices(ctx, s.replica.ShardID(), users)
+	connected := s.listConnectedDevices(ctx, users, reasons)
 	accounts, err := s.readAccounts(users)
 	if err != nil {
 		return err
@@ -137,6 +136,21 @@ func (s *accountService) wakeSleepingDevices(ctx context.Context, users []string
 		wakes = appendWake(wakes, user, sleeping, reasons[user])
 	}
 	return s.postWakes(ctx, wakes)
+}
+
+func (s *accountService) listConnectedDevices(ctx context.Context, users []string, reasons map[string]reasonSet) map[string][][]byte {
+	var recipients, others []string
+	for _, user := range users {
+		if reasons[user]&reasonMessage != 0 {
+			recipients = append(recipients, user)
+		} else {
+			others = append(others, user)
+		}
+	}
+	connected := map[string][][]byte{}
+	maps.Copy(connected, s.config.ConfirmPushes(ctx, s.replica.ShardID(), recipients))
+	maps.Copy(connected, s.config.ListConnectedDevices(ctx, s.replica.ShardID(), others))
+	return connected
 }
 
 func (s *accountService) postWakes(ctx context.Context, wakes []Wake) error {

@@ -71,6 +71,9 @@ type Config struct {
 	PostWakes func(context.Context, []Wake) error
 	// ListConnectedDevices returns, by user, the keys of the devices that have a session.
 	ListConnectedDevices func(ctx context.Context, id shard.ID, users []string) map[string][][]byte
+	// ConfirmPushes is ListConnectedDevices that has the users reported again if a listed device misses its pushes.
+	// It defaults to ListConnectedDevices.
+	ConfirmPushes func(ctx context.Context, id shard.ID, users []string) map[string][][]byte
 	// Interval is the minimum time between two wakes of one user, except for revocations.
 	Interval time.Duration
 }
@@ -84,6 +87,9 @@ type Hook struct {
 // NewHook returns a Hook.
 func NewHook(config Config) *Hook {
 	config.Interval = cmp.Or(config.Interval, DefaultInterval)
+	if config.ConfirmPushes == nil {
+		config.ConfirmPushes = config.ListConnectedDevices
+	}
 	return &Hook{config: config}
 }
 

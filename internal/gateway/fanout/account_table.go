@@ -139,6 +139,15 @@ func (t *accountTable) fanOut(user string, update *korvelv1.AccountUpdate, encod
 
 // listConnectedDevices serves servicepb.NodeMethodListConnectedDevices.
 func (h *Hub) listConnectedDevices(_ context.Context, payload []byte) ([]byte, error) {
+	return h.visitConnectedDevices(payload, func(Session) {})
+}
+
+// confirmPushes serves servicepb.NodeMethodConfirmPushes, whose request and reply are those of listConnectedDevices.
+func (h *Hub) confirmPushes(_ context.Context, payload []byte) ([]byte, error) {
+	return h.visitConnectedDevices(payload, Session.RequestConfirmation)
+}
+
+func (h *Hub) visitConnectedDevices(payload []byte, visit func(Session)) ([]byte, error) {
 	var request servicepb.UserList
 	if err := request.UnmarshalVT(payload); err != nil {
 		return nil, err
@@ -147,10 +156,12 @@ func (h *Hub) listConnectedDevices(_ context.Context, payload []byte) ([]byte, e
 	for index, user := range request.Users {
 		t := h.getAccountTable(user)
 		t.mutex.Lock()
-		for _, s := range t.subscribers[user] {
-			response.DeviceKeys[index] = append(response.DeviceKeys[index], s.DeviceKey...)
-		}
+		subscribers := slices.Clone(t.subscribers[user])
 		t.mutex.Unlock()
+		for _, s := range subscribers {
+			response.DeviceKeys[index] = append(response.DeviceKeys[index], s.DeviceKey...)
+			visit(s.Session)
+		}
 	}
 	return response.MarshalVT()
 }

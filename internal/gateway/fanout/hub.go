@@ -82,6 +82,9 @@ func StartHub(ctx context.Context, config Config) *Hub {
 	config.Router.RegisterNodeHandler(servicepb.NodeMethodListConnectedDevices, func(request shard.Request) {
 		request.ServeInGoroutine(h.listConnectedDevices)
 	})
+	config.Router.RegisterNodeHandler(servicepb.NodeMethodConfirmPushes, func(request shard.Request) {
+		request.ServeInGoroutine(h.confirmPushes)
+	})
 	config.Router.RegisterNodeHandler(servicepb.NodeMethodPushToMember, func(request shard.Request) {
 		request.ServeInGoroutine(h.pushToMember)
 	})
