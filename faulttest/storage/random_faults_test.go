@@ -239,5 +239,6 @@ func TestHeldRandomFaults(t *testing.T) {
 			t.Errorf("node %d: panic%.2000s", id, trace)
 		}
 	}
+	harness.CompareReplicas(t, c.buildPath("config/node-1/node.toml"))
 	t.Logf("%d faults, %d acknowledged messages, %d acknowledged commits", faultCount, messageCount/2, commitCount)
 }

@@ -32,6 +32,8 @@ type lifecycle struct {
 	statusReaders []func() *korvelv1.RevocationStatus
 	// allowsGaps enables the operations that may cost a device its keys.
 	allowsGaps bool
+	// copiedDevices run beside a copy of their store.
+	copiedDevices []deviceengine.ID
 }
 
 type trackedSibling struct {
@@ -58,8 +60,8 @@ var lifecycleOperations = map[string]func(*lifecycle){
 }
 
 // Whatever happens, each revocation ends (P3), the siblings agree (P4), and each of them gets every
-// message once (P7). With odd seeds, which add copied stores and lockouts, a gap counts too. The seed fixes the
-// operations, but not the background work's timing.
+// message once (P7). Odd seeds add lockouts and copied stores, and only a copied device may report a gap. The seed fixes
+// the operations, but not the background work's timing.
 func TestRandomDeviceLifecycles(t *testing.T) {
 	const operationCount = 40
 	names := slices.Sorted(maps.Keys(lifecycleOperations))
@@ -115,6 +117,7 @@ func (l *lifecycle) cloneSibling() {
 		return
 	}
 	clone := *l.selectSibling()
+	l.copiedDevices = append(l.copiedDevices, clone.ID())
 	clone.Device = l.openDevice("clone", l.copyStore(clone.Device), clone.generationCheck)
 	if l.siblings = append(l.siblings, &clone); l.random.IntN(2) == 0 {
 		clone.Disconnect()
@@ -249,6 +252,7 @@ func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
 	for event, err := sibling.Receive(cancelled); err == nil; event, err = sibling.Receive(cancelled) {
 		events = append(events, event)
 	}
+	isCopied := slices.Contains(l.copiedDevices, sibling.ID())
 	for _, message := range l.messages[sibling.firstMessageIndex:] {
 		matches := slices.DeleteFunc(slices.Clone(events), func(event deviceengine.Event) bool {
 			isDelivery := event.Kind == deviceengine.EventMessage && event.Sequence == message.Sequence
@@ -256,9 +260,9 @@ func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
 				message.Sequence <= event.LastSequence
 			return event.Group != message.Group || !isDelivery && !isGap
 		})
-		if len(matches) != 1 || !l.allowsGaps && matches[0].Kind == deviceengine.EventGap {
-			l.t.Fatalf("device %s has the events %+v for sequence %d, expected one (allowsGaps: %t)",
-				sibling.ID(), matches, message.Sequence, l.allowsGaps)
+		if len(matches) != 1 || !isCopied && matches[0].Kind == deviceengine.EventGap {
+			l.t.Fatalf("device %s has the events %+v for sequence %d, expected one (isCopied: %t)",
+				sibling.ID(), matches, message.Sequence, isCopied)
 		}
 	}
 }

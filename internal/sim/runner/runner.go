@@ -148,7 +148,7 @@ func (w *worker) runAndRecord(ctx context.Context, phases ...func(context.Contex
 	ctx, cancel := context.WithCancel(ctx)
 	err = runPhases(ctx, phases...)
 	cancel()
-	w.stopProcesses()
+	w.stopProcesses(err == nil && w.SavePopulation == "")
 	if err == nil && w.SavePopulation == "" {
 		w.recordSummary(w.recorder)
 	}
@@ -286,7 +286,9 @@ func (w *worker) recordSummary(recorder *history.Recorder) {
 	recorder.Record(&history.History{Summaries: []*history.Summary{summary}})
 }
 
-func (w *worker) stopProcesses() {
+const replicaComparisonTimeout = 5 * time.Minute
+
+func (w *worker) stopProcesses(isRunComplete bool) {
 	if w.latencyProbe != nil {
 		w.latencyProbe.Stop()
 	}
@@ -301,6 +303,11 @@ func (w *worker) stopProcesses() {
 	w.barrier.close()
 	for _, client := range append(w.sharedClients, w.nodeClients...) {
 		client.Close()
+	}
+	if w.cluster != nil && w.Simulation == nil && isRunComplete { // An operator's client cannot reach a simulated network.
+		ctx, cancel := context.WithTimeout(context.Background(), replicaComparisonTimeout)
+		defer cancel()
+		w.reportError("compare replicas", w.cluster.CompareReplicas(ctx))
 	}
 	if w.cluster != nil {
 		w.reportError("stop cluster", w.cluster.Close())
