@@ -47,6 +47,8 @@ type connection struct {
 	node      NodeID
 	path      *path
 	lane      Lane
+	// machine is set before the connection is listed in Transport.connections.
+	machine machine
 	// relay is the node through which an outbound connection is dialled, or 0.
 	relay NodeID
 	// isRetired means that the path has selected another route.

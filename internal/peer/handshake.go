@@ -33,6 +33,7 @@ type hello struct {
 	ClusterID     uint64
 	RestoreUnixMs int64     // as in SetRestoreTime
 	Address       [272]byte // padded with zeros; fits any host name and port
+	Generation    uint64    // as in SetGeneration
 	Purpose       connectionPurpose
 	Time          time.Duration // traffic.ReadClock
 }
@@ -157,6 +158,7 @@ func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpos
 	keepOpen := context.AfterFunc(ctx, socket.abort)
 	local := hello{NodeID: t.config.NodeID, ClusterID: t.clusterID.Load(), Purpose: purpose}
 	local.RestoreUnixMs = t.restoreUnixMs.Load()
+	local.Generation = t.generation.Load()
 	copy(local.Address[:], t.config.AdvertiseAddress)
 	remote, err := socket.exchangeVersionedHello(local)
 	switch {
@@ -173,8 +175,13 @@ func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpos
 		return remote, fmt.Errorf("%w: it belongs to cluster %x, expected %x",
 			errIncompatiblePeer, remote.ClusterID, local.ClusterID)
 	}
+	socket.machine = machine{strings.TrimRight(string(remote.Address[:]), "\x00"), remote.Generation}
+	err = t.machines.recordContact(remote.NodeID, socket.machine)
+	if err != nil {
+		return remote, err
+	}
 	keepOpen()
-	t.addressChoices.Store(remote.NodeID, addressChoice{announced: strings.TrimRight(string(remote.Address[:]), "\x00")})
+	t.addressChoices.Store(remote.NodeID, addressChoice{announced: socket.machine.address})
 	return remote, nil
 }
 
@@ -206,7 +213,8 @@ func (s *secureSocket) exchangeVersionedHello(local hello) (remote hello, err er
 // secureSocket is a TLS connection that writes many records in one system call.
 type secureSocket struct {
 	*tls.Conn
-	raw *batchingConn
+	raw     *batchingConn
+	machine machine
 	// clockOffset is the peer's clock minus the local one, as of the handshake.
 	clockOffset time.Duration
 }

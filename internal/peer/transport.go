@@ -108,6 +108,8 @@ type Transport struct {
 	addressChoices sync.Map // NodeID to addressChoice
 	refusalLog     rate.Sometimes
 	clusterID      atomic.Uint64
+	generation     atomic.Uint64
+	machines       machineRegistry
 	restoreUnixMs  atomic.Int64
 	writeCount     atomic.Uint64
 	sentBytes      atomic.Uint64
@@ -310,6 +312,7 @@ func (t *Transport) serveInbound(raw net.Conn) {
 }
 
 func (t *Transport) serveConnection(c *connection, socket *secureSocket) {
+	c.machine = socket.machine
 	t.mutex.Lock()
 	t.connections[c] = struct{}{}
 	t.mutex.Unlock()
@@ -336,6 +339,7 @@ func (t *Transport) monitorConnections() {
 			if c.hasReceived.Load() && c.lane <= LaneRequest {
 				activeCount++
 			}
+			c.checkMachine()
 			c.checkLiveness()
 		}
 		t.selectReferences(connections)

@@ -1,0 +1,16 @@
+# A replaced machine that booted again stopped shards
+
+**Found by** an independent model tester of durability.
+
+**Symptom.** With two machines running as node 3, sends failed for 60 s although nodes 1 and 2 were intact.
+
+**Cause.** Each handshake replaced the node's address, so one peer's connections reached different machines.
+
+**Fix.** A data directory records the topology version at which it joined, and the handshake carries it. A node refuses a machine if it has heard a newer one with
+that ID, at another address, in the last 30 s. Making the older machine exit for good would break two things: a disk restored from a copy must heal, and the old machine may hold
+the last copy after its replacement is lost.
+
+**Cost.** A field in the handshake and in `topology.json`. Going back to the older machine takes 30 s. Gateway-only nodes have no disk, and directories that joined
+before this release have no version, so two of those with one ID are still not told apart.
+
+**Test.** `TestReplacedMachineIsRefusedWhileItsReplacementRuns` in `internal/cluster`.
