@@ -15,4 +15,4 @@ about 260,000 a day. A limit for each group and epoch would not bound a user wit
 **Cost.** That charge.
 
 **Tests.** `TestCommitDeletesManyFencesWithBoundedWork` and `TestFencesOfRefusedCreationsExpireInBoundedCommands` in `internal/group`,
-and `TestFinallyRefusedCommitIsCharged` in `internal/gateway`.
+and `TestChargeOfACommitDependsOnItsResponse` in `internal/gateway`.

@@ -26,8 +26,12 @@ func TestRequestWithDenseListsIsNotForwarded(t *testing.T) {
 	})
 }
 
-func TestFinallyRefusedCommitIsCharged(t *testing.T) {
-	for code, expectedBytes := range map[korvelv1.Error_Code]int64{korvelv1.Error_INVALID_ARGUMENT: 1 << 10, korvelv1.Error_OVERLOADED: 0} {
+func TestChargeOfACommitDependsOnItsResponse(t *testing.T) {
+	for response, expectedBytes := range map[*korvelv1.Response]int64{
+		servicepb.NewErrorResponse(korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "final")):            1 << 10,
+		servicepb.NewErrorResponse(korvelv1.Errorf(korvelv1.Error_OVERLOADED, "retryable")):              0,
+		{Body: &korvelv1.Response_Commit{Commit: &korvelv1.CommitResponse{Sequence: 2, IsRejoin: true}}}: 0,
+	} {
 		runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 			s := connectClient(t, g).openSession("kofi")
 			b.interceptReply.Store(new(func(request shard.Request, send func()) {
@@ -35,13 +39,12 @@ func TestFinallyRefusedCommitIsCharged(t *testing.T) {
 					send()
 					return
 				}
-				refusal := wirefield.EncodeMessage(servicepb.NewErrorResponse(korvelv1.Errorf(code, "refused")))
-				request.Reply(refusal, nil)
+				request.Reply(wirefield.EncodeMessage(response), nil)
 			}))
-			s.expectCode(buildCommit(testGroup, 10), code)
+			s.expectCode(buildCommit(testGroup, 10), response.GetError().GetCode())
 			meter, _ := g.meters.Peek(meterKey{"kofi", string(s.getPublicKey())})
 			if charged := meter.unchargedBytes.Load(); charged != expectedBytes {
-				t.Errorf("a refusal with %s counts as %d bytes, expected %d", code, charged, expectedBytes)
+				t.Errorf("a commit with the response %v counts as %d bytes, expected %d", response, charged, expectedBytes)
 			}
 		})
 	}

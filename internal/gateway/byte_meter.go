@@ -28,7 +28,23 @@ const (
 	fenceChargeBytes = 1 << 10
 )
 
-var fieldErrorCode = wirefield.FindNumber(&korvelv1.Error{}, "code")
+var (
+	fieldErrorCode      = wirefield.FindNumber(&korvelv1.Error{}, "code")
+	fieldCommitIsRejoin = wirefield.FindNumber(&korvelv1.CommitResponse{}, "is_rejoin")
+)
+
+// chargeBytes takes the shard's encoded Response to c. A rejoin is free, because a thief may have spent the quota.
+func (c *forwardedCall) chargeBytes(response []byte) {
+	meter, g := c.session.getMeter(), c.session.connection.gateway
+	isRejoin := findEncodedField(findEncodedField(response, fieldResponseCommit).bytes, fieldCommitIsRejoin).varint != 0
+	switch {
+	case isRejoin && meter.takeFreeBytes(c.storedBytes):
+	case c.isServed:
+		meter.addBytes(g, c.storedBytes)
+	case mayHaveStoredFence(c.kind, response):
+		meter.addBytes(g, fenceChargeBytes)
+	}
+}
 
 // mayHaveStoredFence takes the encoded Response with which a shard has refused a request of kind.
 func mayHaveStoredFence(kind *requestKind, response []byte) bool {

@@ -238,10 +238,8 @@ func selectResponseQueue(isRead bool, response []byte) traffic.Queue {
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
 	c.isServed = err == nil && !findEncodedField(response, fieldResponseError).isBytes
-	if c.isServed && c.storedBytes > 0 {
-		c.session.getMeter().addBytes(c.session.connection.gateway, c.storedBytes)
-	} else if err == nil && c.storedBytes > 0 && mayHaveStoredFence(c.kind, response) {
-		c.session.getMeter().addBytes(c.session.connection.gateway, fenceChargeBytes)
+	if err == nil && c.storedBytes > 0 {
+		c.chargeBytes(response)
 	}
 	if c.kind.hasPriority {
 		c.session.observeResponse(response)

@@ -1,0 +1,18 @@
+package groupservice
+
+import "testing"
+
+func TestOnlyTheCommitThatEndsAnEvictionIsARejoin(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		evicted := f.members[0]
+		evicted.IssueCredential(1)
+		f.evictMember(evicted, true)
+		f.commitServiceProposals(f.members[1])
+		for _, expected := range []bool{true, false} {
+			response := f.requireSuccess(evicted, evicted.BuildExternalCommit(f.getGroupInfo(evicted))).GetCommit()
+			if response.Sequence == 0 || response.IsRejoin != expected {
+				f.Fatalf("the response is %v, expected a sequence and is_rejoin %t", response, expected)
+			}
+		}
+	})
+}
