@@ -121,12 +121,31 @@ func (n *Node) getTopologyPath() string {
 	return n.config.DataFS.PathJoin(n.config.DataDirectory, topologyFileName)
 }
 
+// topologyFile is a node's copy of the topology.
+type topologyFile struct {
+	Topology
+	// JoinVersion is the version at which the data directory joined the cluster, or 0 for that of a founder.
+	// It is therefore higher on a replacement machine than on the machine that it replaces.
+	JoinVersion uint64 `json:"join_version,omitempty"`
+}
+
+// setJoinVersion must precede the first adoptTopology.
+func (n *Node) setJoinVersion(version uint64) {
+	n.joinVersion = version
+	n.transport.SetGeneration(version + 1)
+}
+
+func (n *Node) storeTopology(topology *Topology) error {
+	return durable.WriteJSON(n.config.DataFS, n.getTopologyPath(), topologyFile{*topology, n.joinVersion})
+}
+
 func (n *Node) loadTopology() error {
-	topology := &Topology{}
-	if found, err := n.host.ReadMetadata(topologyFileName, topology); !found {
+	var stored topologyFile
+	if found, err := n.host.ReadMetadata(topologyFileName, &stored); !found {
 		return cmp.Or(err, n.config.recordCluster(&Topology{}))
 	}
-	return n.adoptTopology(topology)
+	n.setJoinVersion(stored.JoinVersion)
+	return n.adoptTopology(&stored.Topology)
 }
 
 // repairTopologyFile stores the topology again if its file is missing or damaged.
@@ -137,10 +156,10 @@ func (n *Node) repairTopologyFile(host *rafthost.Host) error {
 	if current == nil {
 		return nil
 	}
-	if found, err := host.ReadMetadata(topologyFileName, &Topology{}); found || err != nil {
+	if found, err := host.ReadMetadata(topologyFileName, &topologyFile{}); found || err != nil {
 		return err
 	}
-	return durable.WriteJSON(n.config.DataFS, n.getTopologyPath(), current)
+	return n.storeTopology(current)
 }
 
 // adoptTopology stores and publishes topology if it is newer than the current one.
@@ -156,7 +175,7 @@ func (n *Node) adoptTopology(topology *Topology) error {
 	}
 	if n.host != nil {
 		// Only the first copy is essential: it marks the disk as part of a cluster.
-		if err := durable.WriteJSON(n.config.DataFS, n.getTopologyPath(), topology); err != nil && current == nil {
+		if err := n.storeTopology(topology); err != nil && current == nil {
 			return err
 		} else if err != nil {
 			n.config.Logger.Warn("storing the topology failed", "error", err)
@@ -199,10 +218,15 @@ func (n *Node) joinCluster() error {
 		if err := n.checkOrigin(topology); err != nil {
 			return err
 		}
+		initialVoters = topology.listInitialVoters(n.initialReplicaID)
+		if initialVoters != nil {
+			n.setJoinVersion(0)
+		} else if n.host != nil {
+			n.setJoinVersion(topology.Version)
+		}
 		if err := n.adoptTopology(topology); err != nil {
 			return err
 		}
-		initialVoters = topology.listInitialVoters(n.initialReplicaID)
 	}
 	if n.host == nil {
 		return nil

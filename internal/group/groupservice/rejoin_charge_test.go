@@ -1,6 +1,10 @@
 package groupservice
 
-import "testing"
+import (
+	"testing"
+
+	"korvel.example/korvel/mls"
+)
 
 func TestOnlyTheCommitThatEndsAnEvictionIsARejoin(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
@@ -9,7 +13,12 @@ func TestOnlyTheCommitThatEndsAnEvictionIsARejoin(t *testing.T) {
 		f.evictMember(evicted, true)
 		f.commitServiceProposals(f.members[1])
 		for _, expected := range []bool{true, false} {
-			response := f.requireSuccess(evicted, evicted.BuildExternalCommit(f.getGroupInfo(evicted))).GetCommit()
+			var proposals []*mls.Proposal
+			if !expected { // A resync.
+				proposals = append(proposals, evicted.BuildRemove())
+			}
+			response := f.requireSuccess(evicted, evicted.BuildExternalCommit(f.getGroupInfo(evicted), proposals...)).GetCommit()
+			f.syncMembers(evicted)
 			if response.Sequence == 0 || response.IsRejoin != expected {
 				f.Fatalf("the response is %v, expected a sequence and is_rejoin %t", response, expected)
 			}
