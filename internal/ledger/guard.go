@@ -64,6 +64,8 @@ type guard struct {
 	// needsTick is set by each of the service's commands, and cleared by a tick.
 	needsTick    atomic.Bool
 	fenceChanged chan struct{}
+	// awaitsCopies is set while this replica leads, and serves nothing until a majority of the copies answer.
+	awaitsCopies atomic.Bool
 	// replicator belongs to the latest period in which this replica served.
 	replicator atomic.Pointer[replicator]
 
@@ -175,6 +177,18 @@ func (g *guard) ExplainFence() string {
 	return g.refusal
 }
 
+// ExplainWait makes the cluster's status report a shard that can acknowledge no revocation or removal.
+func (g *guard) ExplainWait() string {
+	if g.awaitsCopies.Load() {
+		return "waiting for a majority of the ledger directories"
+	} else if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
+		if nodes := current.listFailedVoters(); len(nodes) > 0 {
+			return fmt.Sprintf("the ledger directories of nodes %v cannot be written, so revocations and removals wait", nodes)
+		}
+	}
+	return ""
+}
+
 // releaseRequests sets refusal, which may be empty, and handles the held requests again.
 func (g *guard) releaseRequests(refusal string) {
 	g.mutex.Lock()
@@ -195,8 +209,10 @@ func (g *guard) RunLeader(ctx context.Context) {
 		case status.RollbackCause != "":
 			g.refuseRequests(ctx, status)
 		default:
+			g.awaitsCopies.Store(true)
 			g.verifyAndServe(ctx, status.State)
 			shard.SleepContext(ctx, retryDelay)
+			g.awaitsCopies.Store(false)
 		}
 		g.releaseRequests("")
 	}
@@ -255,6 +271,7 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 		return
 	}
 	g.replicator.Store(current)
+	g.awaitsCopies.Store(false)
 	tasks.Go(func() { g.Service.RunLeader(ctx) })
 	tasks.Go(current.runTicks)
 	g.releaseRequests("")

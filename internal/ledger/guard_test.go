@@ -277,3 +277,18 @@ func TestVotersAreRecordedOnlyOnAMajority(t *testing.T) {
 	f.startNode(4)
 	f.waitUntil("the new voters are recorded", func() bool { return g.HasRecordedVoters(next) })
 }
+
+func TestShardReportsAMajorityOfFailedCopies(t *testing.T) {
+	f := newFixture(t)
+	f.startNode(1)
+	second := f.startNode(2)
+	requireNoError(t, f.submitEntry(t.Context(), "a"))
+	g := f.replica.Load().guard
+	if reason := g.ExplainWait(); reason != "" {
+		t.Fatalf("with two of three copies, the reason is %q", reason)
+	}
+	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) { request.Reply(nil, errStoreClosed) })
+	f.waitUntil("the shard names the nodes", func() bool { return strings.Contains(g.ExplainWait(), "nodes [2 3]") })
+	second.Serve(f.cluster.Router(2))
+	f.waitUntil("the shard is healthy", func() bool { return g.ExplainWait() == "" })
+}

@@ -53,6 +53,8 @@ type sender struct {
 	// head is the node's latest reply, and durable there. It is nil unless the copy is a prefix of the shard's ledger.
 	// Writes hold the replicator's mutex.
 	head *ledgerpb.Head
+	// hasFailed describes the latest call to the node.
+	hasFailed atomic.Bool
 	// needsProbe makes the next request an empty one, which only obtains the head.
 	needsProbe bool
 	// expiryTickCount is the shard's tick count at the latest deletion of expired entries.
@@ -144,6 +146,21 @@ func (r *replicator) hasRecordedVoters(voters []shard.Member) bool {
 		r.hasMajority(func(head *ledgerpb.Head) bool { return listsVoters(head, voters) })
 }
 
+// listFailedVoters returns the nodes whose copies cannot be written, if the others are no majority.
+func (r *replicator) listFailedVoters() (nodes []shard.NodeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, voter := range r.members.Voters {
+		if r.senders[voter].hasFailed.Load() {
+			nodes = append(nodes, voter.NodeID)
+		}
+	}
+	if 2*len(nodes) < len(r.members.Voters) {
+		return nil
+	}
+	return nodes
+}
+
 func listsVoters(head *ledgerpb.Head, voters []shard.Member) bool {
 	return slices.EqualFunc(head.GetVoterReplicaIds(), voters, func(id uint64, voter shard.Member) bool {
 		return id == voter.ReplicaID
@@ -233,13 +250,13 @@ func (r *replicator) runSenders() {
 }
 
 func (s *sender) sendEntries(ctx context.Context) {
-	for hasFailed := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		isCurrent, err := s.sendBatch(ctx)
-		if err != nil && !hasFailed && ctx.Err() == nil {
+		hadFailed := s.hasFailed.Swap(err != nil)
+		if err != nil && !hadFailed && ctx.Err() == nil {
 			s.guard.logger.Warn("copying the ledger failed and will be retried", "node", s.node.NodeID, "error", err)
 		}
-		hasFailed = err != nil
-		if hasFailed {
+		if err != nil {
 			shard.SleepContext(ctx, retryDelay)
 		} else if isCurrent {
 			select {

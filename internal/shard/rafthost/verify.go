@@ -212,6 +212,9 @@ func (r *replica) explainWait() string {
 	case !hasAllSegments || !r.host.scrub.isInitialPassDone.Load():
 		return "verifying the data files after a start"
 	}
+	if service, canWait := r.service.(interface{ ExplainWait() string }); canWait && r.explainFence() == "" {
+		return service.ExplainWait()
+	}
 	return r.explainFence()
 }
 
