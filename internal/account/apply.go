@@ -95,7 +95,7 @@ func (t *transaction) applyCommand(command *accountpb.Command) {
 		return
 	}
 	if command.SignIn != nil {
-		t.editAccount(t.caller.User).setBinding(command.SignIn.Binding)
+		t.editAccount(t.caller.User).recordSignIn(command.SignIn)
 	}
 	t.recordInLedger(command)
 	t.saveRows()

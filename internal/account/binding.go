@@ -109,6 +109,13 @@ func (t *transaction) checkSignIn(command *accountpb.Command) error {
 	return nil
 }
 
+func (e *editor) recordSignIn(signIn *servicepb.VerifiedSignIn) {
+	if e.IsNameReassigned && !e.store.IsLegacyCommand() { // The name may have returned to its owner.
+		e.IsNameReassigned, e.isModified = false, true
+	}
+	e.setBinding(signIn.Binding)
+}
+
 // setBinding requires an existing account.
 func (e *editor) setBinding(binding *servicepb.Binding) {
 	if binding == nil || proto.Equal(binding, e.Binding) {

@@ -126,6 +126,12 @@ func (s *Server) GetAccount(ctx context.Context, request *korvelv1.GetAccountReq
 	if err != nil {
 		return nil, err
 	}
+	return s.readAccount(ctx, caller, request)
+}
+
+func (s *Server) readAccount(
+	ctx context.Context, caller *servicepb.Caller, request *korvelv1.GetAccountRequest,
+) (*korvelv1.AccountSummary, error) {
 	request.User = caller.User
 	summary, err := accountservice.GetAccount.Call(ctx, s.config.Router, s.locateAccount(request.User), request)
 	if err == nil && summary.Organization != caller.Organization {
@@ -146,7 +152,7 @@ func (s *Server) DeactivateAccount(
 	if err := checkResponse(accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(caller.User), caller)); err != nil {
 		return nil, err
 	}
-	return s.GetAccount(preferUserIDs(ctx), &korvelv1.GetAccountRequest{User: caller.User})
+	return s.readAccount(ctx, caller, &korvelv1.GetAccountRequest{}) // The account may be the administrator's own.
 }
 
 // FindUsers implements korvelgrpc.AdminServer.

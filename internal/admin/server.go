@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"korvel.example/korvel/internal/account/accountservice"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -40,12 +41,14 @@ type Server struct {
 	config    Config
 	listSlots *semaphore.Weighted
 	// healthSlots is separate, because lists hold their slots for seconds while a shard is unavailable.
-	healthSlots *semaphore.Weighted
+	healthSlots   *semaphore.Weighted
+	deactivations accountservice.DeactivationChecker
 }
 
 // NewServer returns a Server.
 func NewServer(config Config) *Server {
 	s := &Server{config: config, listSlots: semaphore.NewWeighted(maxConcurrentLists), healthSlots: semaphore.NewWeighted(maxConcurrentLists)}
+	s.deactivations.Router = config.Router
 	if config.Metrics != nil {
 		s.serveMetrics()
 	}
@@ -72,6 +75,13 @@ func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.I
 	identity, err := s.config.SignIn.VerifyAdministrator(ctx, strings.TrimPrefix(values[0], "Bearer "))
 	if err != nil {
 		return nil, convertSignInError(err)
+	}
+	_, grantsAccess := request.(*korvelv1.ApproveAccountRecoveryRequest)
+	switch isDeactivated, isComplete := s.deactivations.CheckIdentity(ctx, identity, grantsAccess); {
+	case isDeactivated:
+		return nil, status.Errorf(codes.PermissionDenied, "the account of administrator %q is deactivated", identity.User)
+	case grantsAccess && !isComplete:
+		return nil, status.Error(codes.Unavailable, "an approval needs every account shard, and one is unavailable")
 	}
 	return identity, nil
 }

@@ -30,6 +30,27 @@ func (c deviceCall) verifySignIn(
 	if err := account.CheckUser(identity.User); err != nil {
 		return nil, err
 	}
+	verified := buildVerifiedSignIn(identity)
+	entry, err := c.readDirectoryEntry(c.caller.User)
+	if err != nil {
+		return nil, err
+	}
+	isOwner := account.IsOwner(entry, verified, false)
+	isRenamed := isOwner && !account.HoldsName(entry, verified.Binding.Name)
+	if action == korvelv1.SignIn_REVOKE || action == korvelv1.SignIn_APPROVE_RECOVERY {
+		if isRenamed {
+			go c.claimNameInBackground(verified)
+		}
+		return verified, nil // They never wait for another shard, and Apply checks the binding.
+	} else if isRenamed {
+		return verified, c.claimName(c.ctx, verified)
+	} else if isOwner {
+		return verified, nil
+	}
+	return verified, c.checkOwnAccount(verified, action)
+}
+
+func buildVerifiedSignIn(identity *signin.Identity) *servicepb.VerifiedSignIn {
 	verified := &servicepb.VerifiedSignIn{
 		Binding: &servicepb.Binding{
 			SubjectDigest: account.ComputeSubjectDigest(identity.IssuerURL, identity.Subject),
@@ -45,23 +66,7 @@ func (c deviceCall) verifySignIn(
 		binding.SubjectDigest = account.ComputeSubjectDigest(scope, identity.ClaimedSubject)
 		binding.ScopeDigest = account.ComputeSubjectDigest(scope, "")
 	}
-	entry, err := c.readDirectoryEntry(c.caller.User)
-	if err != nil {
-		return nil, err
-	}
-	isOwner := account.IsOwner(entry, verified, false)
-	isRenamed := isOwner && !username.AreEqual(entry.Binding.Name, verified.Binding.Name)
-	if action == korvelv1.SignIn_REVOKE || action == korvelv1.SignIn_APPROVE_RECOVERY {
-		if isRenamed {
-			go c.claimNameInBackground(verified)
-		}
-		return verified, nil // They never wait for another shard, and Apply checks the binding.
-	} else if isRenamed {
-		return verified, c.claimName(c.ctx, verified)
-	} else if isOwner {
-		return verified, nil
-	}
-	return verified, c.checkOwnAccount(verified, action)
+	return verified
 }
 
 // checkRecoverable refuses a recovery that would revoke nothing and create the account user. It passes an account
