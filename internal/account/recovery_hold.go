@@ -19,6 +19,8 @@ const (
 	recoveryApprovalLifetime = time.Hour
 	// firstHoldFormatVersion keeps the result of a command that an earlier release has logged.
 	firstHoldFormatVersion = 3
+	// noHoldClockMs is the end of the hold in an account whose revocations include no report.
+	noHoldClockMs = 1
 )
 
 // AdmitRecoveryApproval validates the fields of request other than its sign-in.
@@ -39,17 +41,36 @@ func (e *editor) holdRecovery() {
 }
 
 func (e *editor) isRecoveryHeld() bool {
-	return estimateHoldEnd(e.store, e.Account, e.unixMs) != 0
+	return e.formatVersion >= firstHoldFormatVersion && estimateHoldEnd(e.store, e.Account, e.unixMs) != 0
 }
 
 // estimateHoldEnd returns the end of the account's hold by the wall clock that reads unixMs, or zero if it has none.
 func estimateHoldEnd(reader shard.Reader, account *accountpb.Account, unixMs int64) int64 {
-	if account.RecoveryHoldEndClockMs == 0 {
+	if endClockMs := getHoldEnd(account); endClockMs == noHoldClockMs {
 		return 0
-	} else if remainingMs := account.RecoveryHoldEndClockMs - cmp.Or(GetShardState(reader).RetentionClockMs, unixMs); remainingMs > 0 {
+	} else if remainingMs := endClockMs - cmp.Or(GetShardState(reader).RetentionClockMs, unixMs); remainingMs > 0 {
 		return unixMs + remainingMs
 	}
 	return 0
+}
+
+// getHoldEnd returns the end of the latest hold by the retention clock. Earlier releases stored none, so their latest
+// revocation counts as a report.
+func getHoldEnd(account *accountpb.Account) int64 {
+	if count := len(account.Revocations); account.RecoveryHoldEndClockMs == 0 && count > 0 {
+		return account.Revocations[count-1].ReportedUnixMs + recoveryHoldDuration.Milliseconds()
+	}
+	return max(account.RecoveryHoldEndClockMs, noHoldClockMs)
+}
+
+// markUnreported lets the devices be reported after a revocation that is no report.
+func (e *editor) markUnreported(keys [][]byte) {
+	for _, key := range keys {
+		if row := getDevice(e.store, e.user, key); row != nil {
+			row.Device.IsSelfRevoked = true
+			e.setRow(tableDevice, key, row)
+		}
+	}
 }
 
 // reportSelfRevokedDevice keeps a thief from avoiding the hold by revoking the stolen device first.

@@ -89,11 +89,23 @@ func TestWrongWallClockNeitherEndsNorSkipsTheHold(t *testing.T) {
 	}
 }
 
-func TestSelfRevocationAndEarlierCommandsHoldNoRecovery(t *testing.T) {
+func TestSelfRevocationHoldsNoRecovery(t *testing.T) {
 	f := newFixture(t)
 	f.reportDevice("laptop", "laptop")
+	f.requireSuccess(f.recoverAccount("new"))
+}
+
+func TestReportToAnEarlierReleaseHoldsRecoveryForAWeek(t *testing.T) {
+	f := newFixture(t)
 	revoke := &accountpb.Command_Revoke{Revoke: &accountpb.Revoke{DeviceKey: []byte("tablet")}}
 	f.requireSuccess(f.applyCommand("", &accountpb.Command{FormatVersion: 2, Body: revoke}))
+	requireEqual(t, "the stored end of the hold", f.getAccount().RecoveryHoldEndClockMs, 0)
+	f.requireCode(f.recoverAccount("new"), korvelv1.Error_APPROVAL_REQUIRED)
+	f.reportDevice("laptop", "laptop")
+	f.confirmLeases()
+	f.advanceDays(6)
+	f.requireCode(f.recoverAccount("new"), korvelv1.Error_APPROVAL_REQUIRED)
+	f.advanceDays(1)
 	f.requireSuccess(f.recoverAccount("new"))
 }
 

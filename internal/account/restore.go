@@ -119,6 +119,9 @@ func (e *editor) revokeUnverifiedDevices() {
 		key := computeDigest(encodeUint64(start))[:ed25519.PublicKeySize]
 		e.activateDevice(&korvelv1.Device{Key: key, Name: "devices lost in a restore", CreatedUnixMs: e.unixMs})
 	}
+	if !e.store.IsLegacyCommand() {
+		e.markUnreported(e.ActiveKeys)
+	}
 	e.revokeAllDevices()
 }
 
@@ -135,6 +138,12 @@ func (t *transaction) restoreAccounts(step *servicepb.RestoreStep) {
 		return true
 	})
 	start := korvelv1.ComputeIncarnationStart(step.Incarnation)
+	// The shard stays fenced until the seals are applied, and grants no lease before then. So a replayed revocation
+	// never reads as unsealed or unacknowledged.
+	isFenced := t.getRollbackStart() == start && !t.store.IsLegacyCommand()
+	if isFenced {
+		t.confirmLeases(&accountpb.ConfirmLeases{Cursor: t.editShardState().LeaseCursor})
+	}
 	for _, user := range users {
 		e := t.editAccount(user)
 		if step.RevokesAllDevices {
@@ -146,6 +155,9 @@ func (t *transaction) restoreAccounts(step *servicepb.RestoreStep) {
 		}
 		if e.RevocationCount > 0 {
 			e.reopenRevocations()
+		}
+		if isFenced && IsPending(e.Account) {
+			e.recordSeal(&accountpb.SealProgress{RevocationCount: e.RevocationCount})
 		}
 		if e.RevocationCount >= start {
 			result.RevokedAccountCount++
