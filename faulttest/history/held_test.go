@@ -77,9 +77,7 @@ var (
 		`^D1 .*REBUILD_REQUIRED|^C[46] .*logged at \[\{[^}]*\} \{`, // TestFaultRebuildRefusalIsNotFinalAndDuplicatesMessage
 		`^C6 .*logged at \[\]`,                          // TestFaultSendWithKeySkipsMessageAfterLostAddition
 		`^H3 (acknowledged and sealed|a pending group)`, // TestFaultRestoreTurnsSealedFalse
-		`^C5 events are in log order.* restored `,       // TestFaultEventRestoredIsOutOfOrder
-		`^C9 .*invalid response from the service: head of group`,
-		`^C9 .*CALL link.*(EXPIRED|already ACTIVE)`, // docs/restore.md#what-survives
+		`^C9 .*CALL link.*(EXPIRED|already ACTIVE)`,     // docs/restore.md#what-survives
 	}, "|"))
 )
 

@@ -60,10 +60,14 @@ func (l commandLine) linkDevice(user, name, approverStore string) error {
 
 // startPreviousRelease uses KORVEL_PREVIOUS_BINARY, a build of commit 169307f, for nodes and devices.
 func startPreviousRelease(t *testing.T, options clusterOptions) (c *cluster, previous commandLine, group string) {
-	if os.Getenv("KORVEL_PREVIOUS_BINARY") == "" {
-		t.Skip("KORVEL_PREVIOUS_BINARY is not set")
+	return startRelease(t, "KORVEL_PREVIOUS_BINARY", options)
+}
+
+// startRelease uses the program that the environment variable names.
+func startRelease(t *testing.T, variable string, options clusterOptions) (c *cluster, previous commandLine, group string) {
+	if options.binary = os.Getenv(variable); options.binary == "" {
+		t.Skip(variable + " is not set")
 	}
-	options.binary = os.Getenv("KORVEL_PREVIOUS_BINARY")
 	c = startCluster(t, options)
 	previous = commandLine{c, c.binary}
 	for _, user := range []string{"ama", "bob", "kofi"} {
