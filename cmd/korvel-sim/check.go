@@ -87,11 +87,20 @@ func (f reportFlags) writeReport(output io.Writer, readFiles readFunc, paths []s
 			err = os.WriteFile(f.reportPath, append(data, '\n'), 0o666)
 		}
 	}
+	return errors.Join(err, judgeReport(r))
+}
+
+// judgeReport returns the error that decides the exit code.
+func judgeReport(r *report.Report) (err error) {
 	if len(r.Violations) > 0 {
-		err = errors.Join(err, errViolation)
+		err = errViolation
 	}
 	if len(r.Errors) > 0 {
 		err = errors.Join(err, fmt.Errorf("%d steps of the workload failed, the first: %s", len(r.Errors), r.Errors[0]))
+	}
+	if r.Traffic.FailedRequestCount > 0 || r.Probe.FailureCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d calls and %d messages of the probe failed: %v",
+			r.Traffic.FailedRequestCount, r.Probe.FailureCount, r.Traffic.Failures))
 	}
 	return err
 }
