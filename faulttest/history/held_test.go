@@ -61,6 +61,7 @@ func TestHeldHistories(t *testing.T) {
 			c := startCluster(t, config.cluster)
 			runWorkload(c, config.workload)
 			reportResults(t, checkHistory(c.history))
+			harness.CompareReplicas(t, c.nodes[0].getPath("node.toml"))
 		})
 	}
 }
