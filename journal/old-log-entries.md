@@ -55,5 +55,4 @@ At the first start after the upgrade, a shard serves only when a quorum has read
 | `TestVersion2CommandsApplyAsTheyDid` in `internal/compatibility` | 5,286 stored commands of 0.2.0, row by row. It cannot catch a new check on inputs that no trace has |
 | `TestUpgradeMakesReplicasEqualAndRevokesNobody`, there too | Three stored nodes of 0.1.0, and the same after 0.2.0, with late and killed nodes |
 | `TestHeldUpgradeUnderLoad` in `faulttest/operator` | The real releases under load, with one node that flushes often, one rebuilt and one killed |
-
-No test has a shard wait for the only node with the last leader's state.
+| `TestHeldUpgradeOfDivergentReplicas`, there too | Clusters that 0.2.0 has made diverge: the last leader starts late, a shard is already fenced, or a user has recovered after a resume |

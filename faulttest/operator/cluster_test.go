@@ -204,6 +204,7 @@ type shardStatus struct {
 	Name     string
 	Leader   int
 	Replicas []int
+	Targets  []int
 }
 
 func (c *cluster) listShards() []shardStatus {
