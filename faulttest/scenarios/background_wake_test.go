@@ -11,7 +11,6 @@ import (
 
 // A hidden application disconnects while its gateway still batches a message.
 func TestWakePhoneThatDisconnectedDuringABatch(t *testing.T) {
-	t.Parallel()
 	c, push := startClusterWithPush(t)
 	s := c.prepareTheft()
 	s.laptop.closeDevice()
