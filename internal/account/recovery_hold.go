@@ -67,7 +67,7 @@ func getHoldEnd(account *accountpb.Account) int64 {
 func (e *editor) markUnreported(keys [][]byte) {
 	for _, key := range keys {
 		if row := getDevice(e.store, e.user, key); row != nil {
-			row.Device.IsSelfRevoked = true
+			row.Device.IsUnreported = true
 			e.setRow(tableDevice, key, row)
 		}
 	}
@@ -75,7 +75,7 @@ func (e *editor) markUnreported(keys [][]byte) {
 
 // reportSelfRevokedDevice keeps a thief from avoiding the hold by revoking the stolen device first.
 func (e *editor) reportSelfRevokedDevice(row *accountpb.DeviceRow) {
-	row.Device.IsSelfRevoked = false
+	row.Device.IsUnreported = false
 	e.setRow(tableDevice, row.Device.Key, row)
 	e.appendAuditEntry(korvelv1.AuditEntry_THEFT_REPORTED, row.Device.Key)
 	e.holdRecovery()

@@ -26,9 +26,9 @@ let searchCursor = "";
 function revokeDevice(account, device) {
   const isLastDevice = listActiveDevices(account).every((active) => active.key === device.key);
   const run = () => callApi("RevokeDevice", { user: account.user, deviceKey: device.key });
-  confirmAction(device.isSelfRevoked ? {
+  confirmAction(device.isUnreported ? {
     title: `Report device ${formatDeviceId(device.key)} as stolen`, buttonText: "Report", nextFocusId: "user",
-    text: `The device has revoked itself. For a week, recovering the account of ${account.user} will need approval.`, run,
+    text: `The device is already revoked. For a week, recovering the account of ${account.user} will need approval.`, run,
   } : {
     title: `Revoke device ${formatDeviceId(device.key)} of ${account.user}`, buttonText: "Revoke", nextFocusId: "user",
     text: `This cannot be undone. User ${account.user} loses the device "${device.name}". ${describeHolder(account)}`,

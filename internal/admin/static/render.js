@@ -47,14 +47,14 @@ export function renderUsers({ matches, selectedUser, limit, afterCursor }, showP
 
 export function renderDevices(account, revokeDevice) {
   const stateClasses = { ACTIVE: "good", LINKING: "warning", REVOKED: "bad" };
-  const describeAction = (device) => device.isSelfRevoked ? "Report as stolen" : "Revoke";
+  const describeAction = (device) => device.isUnreported ? "Report as stolen" : "Revoke";
   const rows = account.devices.map((device) => [
     createName(device.name),
     createElement("code", { title: formatHex(device.key) }, formatDeviceId(device.key)),
     createLabel(stateClasses[device.state], formatEnum(device.state)),
     formatTime(device.createdUnixMs),
     device.connected ? "Connected now" : formatTime(device.lastSeenUnixMs),
-    device.state === "REVOKED" && !device.isSelfRevoked ? "" : createElement("button", {
+    device.state === "REVOKED" && !device.isUnreported ? "" : createElement("button", {
       id: `revoke-${formatHex(device.key)}`, className: "danger", onclick: () => revokeDevice(account, device),
       ariaLabel: `${describeAction(device)} ${device.name} ${formatDeviceId(device.key)}`,
     }, describeAction(device)),

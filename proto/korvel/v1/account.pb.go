@@ -387,8 +387,8 @@ type Device struct {
 	Connected      bool  `protobuf:"varint,8,opt,name=connected,proto3" json:"connected,omitempty"`
 	// The device has authenticated with handles_deposits.
 	HandlesDeposits bool `protobuf:"varint,9,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
-	// With REVOKED: the device revoked itself, and nobody has reported it as stolen since.
-	IsSelfRevoked bool `protobuf:"varint,80,opt,name=is_self_revoked,json=isSelfRevoked,proto3" json:"is_self_revoked,omitempty"`
+	// With REVOKED: the device itself or a restore revoked it, and nobody has reported it as stolen since.
+	IsUnreported bool `protobuf:"varint,80,opt,name=is_unreported,json=isUnreported,proto3" json:"is_unreported,omitempty"`
 	// From the request in which the device first named its present escrow key.
 	EscrowKeyEndorsement []byte `protobuf:"bytes,81,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -488,9 +488,9 @@ func (x *Device) GetHandlesDeposits() bool {
 	return false
 }
 
-func (x *Device) GetIsSelfRevoked() bool {
+func (x *Device) GetIsUnreported() bool {
 	if x != nil {
-		return x.IsSelfRevoked
+		return x.IsUnreported
 	}
 	return false
 }
@@ -2469,7 +2469,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
 	"\aRECOVER\x10\x04\x12\x14\n" +
-	"\x10APPROVE_RECOVERY\x10\x05\"\xe3\x03\n" +
+	"\x10APPROVE_RECOVERY\x10\x05\"\xe0\x03\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -2480,8 +2480,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12)\n" +
 	"\x11last_seen_unix_ms\x18\a \x01(\x03R\x0elastSeenUnixMs\x12\x1c\n" +
 	"\tconnected\x18\b \x01(\bR\tconnected\x12)\n" +
-	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\x12&\n" +
-	"\x0fis_self_revoked\x18P \x01(\bR\risSelfRevoked\x124\n" +
+	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\x12#\n" +
+	"\ris_unreported\x18P \x01(\bR\fisUnreported\x124\n" +
 	"\x16escrow_key_endorsement\x18Q \x01(\fR\x14escrowKeyEndorsement\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +

@@ -55,7 +55,7 @@ func (m *Device) CloneVT() *Device {
 	r.LastSeenUnixMs = m.LastSeenUnixMs
 	r.Connected = m.Connected
 	r.HandlesDeposits = m.HandlesDeposits
-	r.IsSelfRevoked = m.IsSelfRevoked
+	r.IsUnreported = m.IsUnreported
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -907,9 +907,9 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
-	if m.IsSelfRevoked {
+	if m.IsUnreported {
 		i--
-		if m.IsSelfRevoked {
+		if m.IsUnreported {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2789,7 +2789,7 @@ func (m *Device) SizeVT() (n int) {
 	if m.HandlesDeposits {
 		n += 2
 	}
-	if m.IsSelfRevoked {
+	if m.IsUnreported {
 		n += 3
 	}
 	l = len(m.EscrowKeyEndorsement)
@@ -3867,7 +3867,7 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 			m.HandlesDeposits = bool(v != 0)
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSelfRevoked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnreported", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3884,7 +3884,7 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsSelfRevoked = bool(v != 0)
+			m.IsUnreported = bool(v != 0)
 		case 81:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKeyEndorsement", wireType)
