@@ -123,6 +123,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.editAccount(t.caller.User).approveRecovery(body.ApproveRecovery)
 	case *accountpb.Command_SaveProviderKeys:
 		t.saveProviderKeys(body.SaveProviderKeys)
+	case *accountpb.Command_ReserveSubject:
+		return t.reserveSubject(body.ReserveSubject)
 	case *accountpb.Command_Deactivate:
 		return t.editAccount(t.caller.User).deactivateAccount()
 	case *accountpb.Command_ReserveGenerations:

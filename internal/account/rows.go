@@ -29,6 +29,7 @@ const (
 	tableName         table = 'N' // folded name, user: user
 	tableProviderKeys table = 'K' // issuer URL: ProviderKeys.encoded
 	tableSubject      table = 'J' // subject digest, user: user
+	tableReservation  table = 'R' // subject digest: SubjectReservation
 )
 
 // Tables whose keys buildUserKey builds from an organization.

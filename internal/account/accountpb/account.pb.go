@@ -1319,6 +1319,7 @@ type Command struct {
 	//	*Command_RecordAuthentications
 	//	*Command_ApproveRecovery
 	//	*Command_SaveProviderKeys
+	//	*Command_ReserveSubject
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1639,6 +1640,15 @@ func (x *Command) GetSaveProviderKeys() *servicepb.ProviderKeys {
 	return nil
 }
 
+func (x *Command) GetReserveSubject() *servicepb.Binding {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ReserveSubject); ok {
+			return x.ReserveSubject
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1753,6 +1763,10 @@ type Command_SaveProviderKeys struct {
 	SaveProviderKeys *servicepb.ProviderKeys `protobuf:"bytes,81,opt,name=save_provider_keys,json=saveProviderKeys,proto3,oneof"`
 }
 
+type Command_ReserveSubject struct {
+	ReserveSubject *servicepb.Binding `protobuf:"bytes,120,opt,name=reserve_subject,json=reserveSubject,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1806,6 +1820,8 @@ func (*Command_RecordAuthentications) isCommand_Body() {}
 func (*Command_ApproveRecovery) isCommand_Body() {}
 
 func (*Command_SaveProviderKeys) isCommand_Body() {}
+
+func (*Command_ReserveSubject) isCommand_Body() {}
 
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
@@ -2872,6 +2888,59 @@ func (x *Replay) GetAuditEntry() *v1.AuditEntry {
 	return nil
 }
 
+// SubjectReservation is the only name under which a subject may create an account until expiry_unix_ms.
+type SubjectReservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ExpiryUnixMs  int64                  `protobuf:"varint,2,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubjectReservation) Reset() {
+	*x = SubjectReservation{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubjectReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubjectReservation) ProtoMessage() {}
+
+func (x *SubjectReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubjectReservation.ProtoReflect.Descriptor instead.
+func (*SubjectReservation) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *SubjectReservation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SubjectReservation) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
 type SealProgress_Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2882,7 +2951,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2963,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3003,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3015,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3176,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xda\x0f\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\x9e\x10\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3146,7 +3215,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"recordUndo\x12X\n" +
 	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthentications\x12L\n" +
 	"\x10approve_recovery\x18P \x01(\v2\x1f.korvel.account.ApproveRecoveryH\x00R\x0fapproveRecovery\x12L\n" +
-	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeysB\x06\n" +
+	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeys\x12B\n" +
+	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubjectB\x06\n" +
 	"\x04body\"\xa7\x03\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -3236,7 +3306,10 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x17.korvel.account.CommandR\acommand\x121\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x17.korvel.account.AccountR\aoutcome\x126\n" +
 	"\vaudit_entry\x182 \x01(\v2\x15.korvel.v1.AuditEntryR\n" +
-	"auditEntryB2Z0korvel.example/korvel/internal/account/accountpbb\x06proto3"
+	"auditEntry\"N\n" +
+	"\x12SubjectReservation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x02 \x01(\x03R\fexpiryUnixMsB2Z0korvel.example/korvel/internal/account/accountpbb\x06proto3"
 
 var (
 	file_internal_account_accountpb_account_proto_rawDescOnce sync.Once
@@ -3250,7 +3323,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -3283,89 +3356,91 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ExpireRows)(nil),                   // 28: korvel.account.ExpireRows
 	(*IndexAccounts)(nil),                // 29: korvel.account.IndexAccounts
 	(*Replay)(nil),                       // 30: korvel.account.Replay
-	(*SealProgress_Shard)(nil),           // 31: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 32: korvel.account.Upload.Entry
-	(*servicepb.Binding)(nil),            // 33: korvel.service.Binding
-	(*v1.RevocationStatus)(nil),          // 34: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 35: korvel.v1.Device
-	(*v1.Membership)(nil),                // 36: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 37: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 38: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 39: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 40: korvel.service.Quota
-	(*servicepb.VerifiedSignIn)(nil),     // 41: korvel.service.VerifiedSignIn
-	(*v1.InnerMessageRequest)(nil),       // 42: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 43: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 44: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 45: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 46: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 47: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 48: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 49: korvel.service.SetQuotaRequest
-	(*servicepb.ProviderKeys)(nil),       // 50: korvel.service.ProviderKeys
-	(*v1.GetLinkResponse)(nil),           // 51: korvel.v1.GetLinkResponse
-	(*v1.Replacement)(nil),               // 52: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 53: korvel.v1.AuditEntry
+	(*SubjectReservation)(nil),           // 31: korvel.account.SubjectReservation
+	(*SealProgress_Shard)(nil),           // 32: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 33: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 34: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 35: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 36: korvel.v1.Device
+	(*v1.Membership)(nil),                // 37: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 38: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 39: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 40: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 41: korvel.service.Quota
+	(*servicepb.VerifiedSignIn)(nil),     // 42: korvel.service.VerifiedSignIn
+	(*v1.InnerMessageRequest)(nil),       // 43: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 44: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 45: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 46: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 47: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 48: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 49: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 50: korvel.service.SetQuotaRequest
+	(*servicepb.ProviderKeys)(nil),       // 51: korvel.service.ProviderKeys
+	(*v1.GetLinkResponse)(nil),           // 52: korvel.v1.GetLinkResponse
+	(*v1.Replacement)(nil),               // 53: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 54: korvel.v1.AuditEntry
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	33, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	34, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
 	4,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	4,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	34, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	35, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	3,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
 	2,  // 5: korvel.account.Account.recovery_approvals:type_name -> korvel.account.RecoveryApproval
-	31, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	35, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	34, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	36, // 9: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	37, // 10: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	38, // 11: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	32, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	36, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	35, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	37, // 9: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	38, // 10: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	39, // 11: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	8,  // 12: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	39, // 13: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	40, // 14: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	41, // 15: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	40, // 13: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	41, // 14: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	42, // 15: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
 	15, // 16: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	16, // 17: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
 	14, // 18: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	42, // 19: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	43, // 19: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
 	17, // 20: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
 	19, // 21: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	43, // 22: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	44, // 22: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
 	20, // 23: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	44, // 24: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	45, // 25: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	46, // 26: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	45, // 24: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	46, // 25: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	47, // 26: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
 	21, // 27: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
 	24, // 28: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
 	28, // 29: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
 	23, // 30: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	47, // 31: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	48, // 31: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
 	30, // 32: korvel.account.Command.replay:type_name -> korvel.account.Replay
 	3,  // 33: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	48, // 34: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	49, // 35: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	49, // 34: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	50, // 35: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
 	29, // 36: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
 	25, // 37: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
 	26, // 38: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
 	18, // 39: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
-	50, // 40: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
-	6,  // 41: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	51, // 42: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	14, // 43: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	14, // 44: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	32, // 45: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	52, // 46: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	22, // 47: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	27, // 48: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	13, // 49: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 50: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	53, // 51: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	11, // 52: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	51, // 40: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
+	34, // 41: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
+	6,  // 42: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	52, // 43: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	14, // 44: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	14, // 45: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	33, // 46: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	53, // 47: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	22, // 48: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	27, // 49: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	13, // 50: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 51: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	54, // 52: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	11, // 53: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -3401,6 +3476,7 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_RecordAuthentications)(nil),
 		(*Command_ApproveRecovery)(nil),
 		(*Command_SaveProviderKeys)(nil),
+		(*Command_ReserveSubject)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3408,7 +3484,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,8 +107,13 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 		}
 		return refusal
 	}
-	if action != korvelv1.SignIn_LINK {
-		return c.markFormerHolders(c.ctx, entries, signIn)
+	if action == korvelv1.SignIn_LINK {
+		return nil
 	}
-	return nil
+	if !slices.ContainsFunc(entries, func(entry *servicepb.DirectoryEntry) bool { return entry.User == user }) {
+		if err := c.requestReservation(signIn.Binding); err != nil {
+			return err
+		}
+	}
+	return c.markFormerHolders(c.ctx, entries, signIn)
 }

@@ -1,0 +1,24 @@
+package account
+
+import (
+	"time"
+
+	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// subjectReservationLifetime outlasts an enrolment. After that, a lookup finds its account.
+const subjectReservationLifetime = 5 * time.Minute
+
+// reserveSubject orders the enrolments of one subject, whose names select different shards.
+func (t *transaction) reserveSubject(binding *servicepb.Binding) error {
+	key := tableReservation.buildKey(binding.SubjectDigest)
+	if row := getRow[accountpb.SubjectReservation](t.store, key); t.unixMs < row.GetExpiryUnixMs() && row.Name != binding.Name {
+		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS,
+			"the user %q has begun to enrol as %q in the last %v", binding.Name, row.Name, subjectReservationLifetime)
+	}
+	expiryUnixMs := t.unixMs + subjectReservationLifetime.Milliseconds()
+	t.store.Set(key, encodeRow(&accountpb.SubjectReservation{Name: binding.Name, ExpiryUnixMs: expiryUnixMs}))
+	return nil
+}
