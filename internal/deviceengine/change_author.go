@@ -56,3 +56,13 @@ func (t *transaction) reportAuthoredChanges(epoch uint64, record *korvelv1.Recor
 	}
 	t.memberHistory = t.memberHistory.WithCommit(epoch, users)
 }
+
+// findChangeAuthor returns the Sender with which the transaction has reported the change of user in record.
+func (t *transaction) findChangeAuthor(record *korvelv1.Record, user string) string {
+	for _, event := range t.events {
+		if event.Sequence == record.Sequence && slices.ContainsFunc(event.Changes, func(c MemberChange) bool { return c.User == user }) {
+			return event.Sender
+		}
+	}
+	return record.User
+}

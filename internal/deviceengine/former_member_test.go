@@ -5,6 +5,10 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/pendingchange"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 func TestAdditionBeforeTheFirstMessageOfAnEvictionIsReported(t *testing.T) {
@@ -29,5 +33,33 @@ func TestAdditionBeforeTheFirstMessageOfAnEvictionIsReported(t *testing.T) {
 		} else if event.Kind == deviceengine.EventJoined {
 			t.Fatal("the device has rejoined without reporting the addition")
 		}
+	}
+}
+
+func TestRemovedEventNamesTheAuthorOfACarriedRemoval(t *testing.T) {
+	h := newHarness(t)
+	p, author, committer := h.startProxy(), h.enrolUser(), h.enrolUser()
+	removed := h.enrolUser(p.configureDevice)
+	group := h.createGroup(committer, author, removed)
+	carrier := h.copyDevice(committer, group)
+	state := carrier.Groups[group].Group
+	edit := &korvelv1.MembershipEdit{
+		Nonce: make([]byte, pendingchange.NonceBytes), GroupId: group[:], BaseEpoch: state.Epoch(), RemovedUsers: []string{removed.User()},
+	}
+	content := &korvelv1.ChangeContent{Author: author.User(), Kind: &korvelv1.ChangeContent_Edit{Edit: edit}}
+	change, err := pendingchange.Sign(h.copyDevice(author, group).Groups[group].Group, content)
+	h.requireNoError(err)
+	index, _, err := state.Tree().FindLeaf([]byte(removed.User()))
+	h.requireNoError(err)
+	generation := virtualclient.Generation{EpochID: carrier.Keyring.Current().ID(), Number: 1000}
+	result, err := carrier.Keyring.Commit(generation, state, mls.CommitOptions{
+		Proposals: []*mls.Proposal{mls.NewRemoveProposal(index)}, AuthenticatedData: pendingchange.EncodeCarried([]*korvelv1.PendingChange{change}),
+	})
+	h.requireNoError(err)
+	// The service accepts only edits that it has offered, so the proxy substitutes the commit.
+	p.setRecordEditor(func(record *korvelv1.Record) { record.Body = result.Message.Marshal() })
+	h.requireSuccess(committer.RemoveMembers(h.ctx, group, removed.User()))
+	if event := h.receiveEvent(removed, deviceengine.EventRemoved); event.Sender != author.User() {
+		t.Fatalf("Sender is %q, expected the author %q", event.Sender, author.User())
 	}
 }

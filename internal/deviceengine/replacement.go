@@ -167,6 +167,7 @@ func (t *transaction) applyOwnRemoval(record *korvelv1.Record) {
 		t.loseSecrets(0)
 		return
 	}
-	t.addEvent(EventRemoved, record, nil)
+	author := t.findChangeAuthor(record, d.User())
+	t.addEvent(EventRemoved, record, nil).Sender = author
 	t.endMembership()
 }

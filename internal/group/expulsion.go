@@ -36,7 +36,11 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 	t.proposeRemovals(group, command.Removals[:firstCount])
 	var reports []*servicepb.MembershipReport
 	for _, user := range command.Users {
-		reports = append(reports, t.endMembership(group, user, t.GetMember(id, user), true))
+		member := t.GetMember(id, user)
+		if t.rulesVersion > 0 { // The user's commits are as suspect as the revoked device's.
+			markRevokedCommits(group, member, func(uint64) bool { return true })
+		}
+		reports = append(reports, t.endMembership(group, user, member, true))
 	}
 	t.proposeRemovals(group, command.Removals[firstCount:])
 	t.logChange(group, &servicepb.ChangeLogEntry{RemovedUsers: command.Users})

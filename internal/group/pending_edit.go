@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // maxOfferedKeyPackageBytes keeps an offer within one frame.
@@ -56,6 +57,9 @@ func ParsePendingEdit(h *Handshake, deviceKey []byte) (*PendingEdit, error) {
 			continue
 		}
 		keyPackage := entry.Proposal.KeyPackage
+		if virtualclient.IsReplacement(keyPackage) { // Each commit that carried it would get a conflict.
+			return nil, newInvalidError("pending_change adds a Replacement")
+		}
 		if encoded := keyPackage.Marshal(); len(encoded) <= maxOfferedKeyPackageBytes && slices.Equal(keyPackage.Ref(), references[0]) {
 			edit.Users = append(edit.Users, pendingchange.ReadUser(keyPackage.Leaf))
 			edit.offered.KeyPackages, references = append(edit.offered.KeyPackages, encoded), references[1:]

@@ -3,6 +3,8 @@ package groupservice
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -47,22 +49,38 @@ func (c *call) prepareJoins(joins []*servicepb.PrepareJoin, inviter *servicepb.I
 }
 
 func (c *call) listDevices(users []string) (map[string][]*korvelv1.Device, error) {
+	if len(users) == 0 {
+		return nil, nil
+	}
+	lists := make([][]*korvelv1.Device, len(users))
+	calls, ctx := errgroup.WithContext(c.ctx)
+	calls.SetLimit(maxConcurrentEvictions)
+	for index, user := range users {
+		calls.Go(func() (err error) { lists[index], err = c.listUserDevices(ctx, user); return err })
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
 	devices := map[string][]*korvelv1.Device{}
-	for _, user := range users {
-		destination := servicepb.LocateAccount(c.router.Layout(), user)
-		response, err := servicepb.ServeDevice.Call(c.ctx, c.router, destination, &servicepb.DeviceRequest{
-			Caller:  &servicepb.Caller{User: user, Administrator: serviceAdministrator},
-			Request: &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}},
-		})
-		if refusal := response.GetError(); refusal != nil {
-			err = refusal
-		}
-		if err != nil {
-			return nil, newAccountUnavailableError(destination, err)
-		}
-		devices[user] = response.GetDevices().GetDevices()
+	for index, user := range users {
+		devices[user] = lists[index]
 	}
 	return devices, nil
+}
+
+func (s *service) listUserDevices(ctx context.Context, user string) ([]*korvelv1.Device, error) {
+	destination := servicepb.LocateAccount(s.router.Layout(), user)
+	response, err := servicepb.ServeDevice.Call(ctx, s.router, destination, &servicepb.DeviceRequest{
+		Caller:  &servicepb.Caller{User: user, Administrator: serviceAdministrator},
+		Request: &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}},
+	})
+	if refusal := response.GetError(); refusal != nil {
+		err = refusal
+	}
+	if err != nil {
+		return nil, newAccountUnavailableError(destination, err)
+	}
+	return response.GetDevices().GetDevices(), nil
 }
 
 func listActiveKeys(devices []*korvelv1.Device) (keys [][]byte) {

@@ -201,3 +201,14 @@ func TestMalformedPendingChangeIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestPendingChangeCannotAddAReplacement(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		author := f.members[0]
+		keyPackage := grouptest.Must(mls.ParseKeyPackage(f.authority.NewMember("outsider").BuildReplacement().KeyPackage))
+		edit := &testEdit{removed: f.members[1], proposals: []*mls.Proposal{mls.NewAddProposal(keyPackage), f.members[1].BuildRemove()}}
+		request := author.BuildCommit(nil, edit.proposals...)
+		request.PendingChange = edit.signEdit(author, author.User)
+		f.requireError(author, request, korvelv1.Error_INVALID_ARGUMENT)
+	})
+}

@@ -51,6 +51,19 @@ func TestUndoneUserReadsNothingAfterARestore(t *testing.T) {
 	})
 }
 
+func TestUndoRequiresTheRepairOfTheAddedUsersCommits(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		owner, added, query := f.members[0], f.authority.NewMember("added"), f.startTheft()
+		f.addMembers(owner, added)
+		f.commitProposals(added)
+		f.requireUndo(query, 1, added.User)
+		f.commitServiceProposals(owner)
+		message := owner.BuildMessage("text")
+		message.CanRepair = true
+		f.requireError(owner, message, korvelv1.Error_REPAIR_REQUIRED)
+	})
+}
+
 func TestLastMemberReadsTheEpochOfItsLeave(t *testing.T) {
 	runWithGroup(t, 1, func(f *fixture) {
 		last := f.members[0]

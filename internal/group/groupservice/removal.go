@@ -42,19 +42,26 @@ func (c *call) requestLeave(request *korvelv1.LeaveRequest) error {
 	return c.proposeRemoval(removal, c.buildActor())
 }
 
-// cancelRevokedLeave turns removal into an eviction if devices shows that each leaving device is revoked. The account's
-// seal may still be in flight, so it first stores the surviving devices as the recipients of deposits (P8).
-func (c *call) cancelRevokedLeave(removal *grouppb.Removal, devices []*korvelv1.Device) error {
-	wasLeaving := len(removal.LeavingDevices) > 0
+// applyDeviceList precedes a commit that affects the user of removal. It turns a leave into an eviction if each leaving
+// device is revoked. It also stores the active devices as the recipients of an eviction's deposits, because the
+// account's seal may be in flight (P8), and it sends none for a link before a repair's eviction (P7).
+func (c *call) applyDeviceList(removal *grouppb.Removal, devices []*korvelv1.Device) error {
 	group.DropRevokedLeavers(removal, devices)
-	if !wasLeaving || len(removal.LeavingDevices) > 0 {
+	if len(devices) == 0 || len(removal.LeavingDevices) > 0 {
 		return nil
 	}
-	seal := &servicepb.SealRequest{User: removal.User, GroupIds: [][]byte{c.id[:]}, DeviceKeys: listActiveKeys(devices)}
+	var minimum *grouppb.Minimum
+	err := c.readSnapshot(func(view *group.View) error { minimum = view.GetMinimum(removal.User); return nil })
+	seal := &servicepb.SealRequest{
+		User: removal.User, RevocationCount: minimum.GetRevocationCount(), GroupIds: [][]byte{c.id[:]},
+		DeviceKeys: listActiveKeys(devices),
+	}
 	for _, device := range devices {
 		seal.RevocationCount = max(seal.RevocationCount, device.RevocationCount)
 	}
-	_, err := c.sealGroups(c.ctx, seal)
+	if err == nil && group.RaisesMinimum(seal, minimum) {
+		_, err = c.sealGroups(c.ctx, seal)
+	}
 	return err
 }
 

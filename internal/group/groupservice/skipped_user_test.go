@@ -21,3 +21,16 @@ func TestWelcomeCancelsTheEvictionOfASkippedUser(t *testing.T) {
 		f.requireSuccess(rebuilder, finish)
 	})
 }
+
+func TestDeviceLinkedAfterTheProposalOfAnEvictionGetsTheDeposit(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		repairer, skipped, tablet := f.members[0], f.members[1], generateDeviceKey()
+		f.accounts.devices = []*korvelv1.Device{{Key: generateDeviceKey(), State: korvelv1.Device_ACTIVE}}
+		f.requireSuccess(repairer, &korvelv1.LeaseRepairRequest{UnrepairedEpoch: 1, SkippedUsers: []string{skipped.User}})
+		f.accounts.devices = append(f.accounts.devices, &korvelv1.Device{Key: tablet, State: korvelv1.Device_ACTIVE})
+		f.commitServiceProposals(repairer)
+		epoch := f.sendWithDeposit(repairer).Epoch
+		f.rejoinGroup(skipped, 0)
+		f.requireRelease(skipped, tablet, epoch, 0)
+	})
+}
