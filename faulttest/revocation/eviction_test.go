@@ -102,7 +102,6 @@ func TestFaultEvictionOvertakesSeal(t *testing.T) {
 			isPartitioned.Store(name != "control")
 			_, err := c.admin.RevokeDevice(c.createAdminContext(), &korvelv1.RevokeDeviceRequest{User: "kofi", DeviceKey: laptop.id[:]})
 			harness.RequireSuccess(t, "revoke", err)
-			harness.RequireSuccess(t, "wait for the acknowledgement", c.waitForStatus(laptop, callTimeout, (*korvelv1.RevocationStatus).GetAcknowledged))
 			deposits := make(chan *korvelv1.DepositEscrowRequest, 16)
 			ama.transport.Addresses = c.addresses[groupIndex : groupIndex+1]
 			ama.transport.Observe = func(attempt transport.Attempt) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -9,7 +10,7 @@ import (
 )
 
 func TestConfirmationReportsTheRevokedDevicesUnansweredWrite(t *testing.T) {
-	for name, expected := range map[string]uint64{"answered": 0, "unanswered": 1, "session closed": 1} {
+	for name, expected := range map[string]uint64{"answered": 0, "unanswered": 1, "closed": 1, "closed and answered": 0} {
 		runWithGateway(t, Limits{}, func(t *testing.T, b *backend, g *Gateway) {
 			b.appendRecord(testGroup, nil, []string{"kofi"}, nil)
 			client := connectClient(t, g)
@@ -18,13 +19,14 @@ func TestConfirmationReportsTheRevokedDevicesUnansweredWrite(t *testing.T) {
 			laptop.sendRequest(buildSend(testGroup, 1))
 			sendReply := <-held
 			b.interceptReply.Store(nil)
-			if name == "answered" {
+			if strings.HasPrefix(name, "closed") {
+				laptop.sendRequest(&korvelv1.Request{Body: &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}})
+				synctest.Wait()
+			}
+			if expected == 0 {
 				sendReply()
 			} else {
 				defer sendReply()
-			}
-			if name == "session closed" {
-				laptop.sendRequest(&korvelv1.Request{Body: &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}})
 			}
 			synctest.Wait()
 

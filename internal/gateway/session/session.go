@@ -46,6 +46,7 @@ type Session struct {
 
 	activeRevocationCount atomic.Uint64 // as in servicepb.Caller
 	unresolvedWriteCount  atomic.Int32
+	isCountedAsUnresolved bool // guarded by Table.unresolvedMutex
 
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication

@@ -18,12 +18,36 @@ func (s *Session) BeginWrite() (endCause *korvelv1.Error) {
 }
 
 // ResolveWrite records that a write has been applied or never will be.
-func (s *Session) ResolveWrite() { s.unresolvedWriteCount.Add(-1) }
+func (s *Session) ResolveWrite() {
+	if s.unresolvedWriteCount.Add(-1) == 0 && s.IsEnded() {
+		s.updateUnresolvedDevices()
+	}
+}
 
 // rememberUnresolvedWrites follows the end of s.
 func (s *Session) rememberUnresolvedWrites() {
 	if s.unresolvedWriteCount.Load() > 0 {
-		s.lease.table.unresolvedDevices.Add(string(s.DeviceKey), struct{}{})
+		s.updateUnresolvedDevices()
+	}
+}
+
+// updateUnresolvedDevices counts the ended session s for its device while it has an unresolved write.
+func (s *Session) updateUnresolvedDevices() {
+	t, key := s.lease.table, string(s.DeviceKey)
+	t.unresolvedMutex.Lock()
+	defer t.unresolvedMutex.Unlock()
+	sessionCount, _ := t.unresolvedDevices.Peek(key)
+	if s.isCountedAsUnresolved {
+		sessionCount--
+	}
+	s.isCountedAsUnresolved = s.unresolvedWriteCount.Load() > 0
+	if s.isCountedAsUnresolved {
+		sessionCount++
+	}
+	if sessionCount > 0 {
+		t.unresolvedDevices.Add(key, sessionCount)
+	} else {
+		t.unresolvedDevices.Remove(key)
 	}
 }
 
