@@ -18,24 +18,50 @@ func (e *editor) appendAuditEntry(action korvelv1.AuditEntry_Action, deviceKey [
 }
 
 func (e *editor) recordUndo(command *accountpb.RecordUndo) {
+	removedUsers := e.selectUnrecorded(command.UndoId, korvelv1.AuditEntry_ADDITIONS_UNDONE, command.RemovedUsers)
+	reinstatedUsers := e.selectUnrecorded(command.UndoId, korvelv1.AuditEntry_REMOVALS_UNDONE, command.ReinstatedUsers)
 	if command.RemovedUserCount > 0 {
 		e.storeAuditEntry(&korvelv1.AuditEntry{
 			Action: korvelv1.AuditEntry_ADDITIONS_UNDONE, DeviceKey: command.DeviceKey,
 			GroupId: command.GroupId, RemovedUserCount: command.RemovedUserCount,
 		})
 	}
-	for users := range slices.Chunk(command.RemovedUsers, maxUsersPerAuditEntry) {
+	for users := range slices.Chunk(removedUsers, maxUsersPerAuditEntry) {
 		e.storeAuditEntry(&korvelv1.AuditEntry{
 			Action: korvelv1.AuditEntry_ADDITIONS_UNDONE, DeviceKey: command.DeviceKey,
 			GroupId: command.GroupId, RemovedUserCount: uint32(len(users)), AffectedUsers: users,
 		})
 	}
-	for users := range slices.Chunk(command.ReinstatedUsers, maxUsersPerAuditEntry) {
+	for users := range slices.Chunk(reinstatedUsers, maxUsersPerAuditEntry) {
 		e.storeAuditEntry(&korvelv1.AuditEntry{
 			Action: korvelv1.AuditEntry_REMOVALS_UNDONE, DeviceKey: command.DeviceKey,
 			GroupId: command.GroupId, ReinstatedUserCount: uint32(len(users)), AffectedUsers: users,
 		})
 	}
+}
+
+// selectUnrecorded returns users only the first time, since both the reply and the group's report describe an undo.
+// A command of release 0.2.0 has no undoID.
+func (e *editor) selectUnrecorded(undoID []byte, action korvelv1.AuditEntry_Action, users []string) []string {
+	if len(undoID) == 0 || len(users) == 0 {
+		return users
+	}
+	key := computeDigest(slices.Concat(undoID, encodeRow(&korvelv1.AuditEntry{Action: action, AffectedUsers: users})))
+	if e.hasRow(tableRecordedUndo, key) {
+		return nil
+	}
+	e.store.Set(tableRecordedUndo.buildUserKey(e.user, key), nil)
+	return users
+}
+
+func (e *editor) recordUndoReport(undo *servicepb.UndoReport) {
+	reporter := e.caller
+	e.caller = &servicepb.Caller{DeviceKey: undo.ActorDeviceKey, Administrator: undo.Administrator}
+	e.recordUndo(&accountpb.RecordUndo{
+		UndoId: undo.UndoId, DeviceKey: undo.DeviceKey, GroupId: undo.GroupId,
+		RemovedUsers: undo.RemovedUsers, ReinstatedUsers: undo.ReinstatedUsers,
+	})
+	e.caller = reporter
 }
 
 // storeAuditEntry completes entry and stores it for good. Its cursor is the time, the shard's entry count

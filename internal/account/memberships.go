@@ -54,6 +54,10 @@ func (e *editor) getMembership(groupID []byte) *accountpb.MembershipRow {
 // applyReport updates the index and closes the intent in one step, so that a leaf is always
 // covered by one of them. Reports may arrive in any order and any number of times.
 func (e *editor) applyReport(report *servicepb.MembershipReport) {
+	if report.Undo != nil {
+		e.recordUndoReport(report.Undo)
+		return
+	}
 	var intent *accountpb.Intent
 	if report.ClosedAttempt != nil {
 		intent = e.getIntent(report.ClosedAttempt)

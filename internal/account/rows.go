@@ -40,23 +40,24 @@ const (
 
 // Tables whose keys buildUserKey builds.
 const (
-	tableUserAudit   table = 'u' // audit cursor: AuditEntry
-	tableDevice      table = 'd' // device key: DeviceRow
-	tableLink        table = 'w' // device key: GetLinkResponse
-	tableGenerations table = 'g' // device key: GenerationCounters
-	tableEpochID     table = 'e' // epoch ID that has been certified: empty
-	tableInnerGroup  table = 'n' // InnerGroup
-	tableRecord      table = 'r' // sequence: AccountRecord
-	tableReceipt     table = 't' // digest of a record: sequence
-	tableMembership  table = 'm' // group ID: MembershipRow
-	tableChange      table = 'v' // membership version: Membership
-	tableIntent      table = 'i' // group ID, epoch, commit hash: Intent
-	tableKeyPackage  table = 'k' // KeyPackageRef: KeyPackageRow
-	tableReplacement table = 'x' // Replacement
-	tablePool        table = 'p' // pool index: KeyPackageRef
-	tableClaim       table = 'c' // digest of claimer and claim ID: KeyPackageRef
-	tableQuota       table = 'q' // QuotaRow
-	tableHeldSlots   table = 's' // inviter: number of rows with that slot_holder
+	tableUserAudit    table = 'u' // audit cursor: AuditEntry
+	tableDevice       table = 'd' // device key: DeviceRow
+	tableLink         table = 'w' // device key: GetLinkResponse
+	tableGenerations  table = 'g' // device key: GenerationCounters
+	tableEpochID      table = 'e' // epoch ID that has been certified: empty
+	tableInnerGroup   table = 'n' // InnerGroup
+	tableRecord       table = 'r' // sequence: AccountRecord
+	tableReceipt      table = 't' // digest of a record: sequence
+	tableMembership   table = 'm' // group ID: MembershipRow
+	tableChange       table = 'v' // membership version: Membership
+	tableIntent       table = 'i' // group ID, epoch, commit hash: Intent
+	tableKeyPackage   table = 'k' // KeyPackageRef: KeyPackageRow
+	tableReplacement  table = 'x' // Replacement
+	tablePool         table = 'p' // pool index: KeyPackageRef
+	tableClaim        table = 'c' // digest of claimer and claim ID: KeyPackageRef
+	tableQuota        table = 'q' // QuotaRow
+	tableRecordedUndo table = 'z' // digest of an undo's ID, action and users: empty
+	tableHeldSlots    table = 's' // inviter: number of rows with that slot_holder
 )
 
 func (t table) buildKey(suffix []byte) []byte { return append([]byte{byte(t)}, suffix...) }

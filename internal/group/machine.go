@@ -108,6 +108,8 @@ type transaction struct {
 	hasStartedEpoch bool
 	// repeatedRemovals are the users whose leaves the command removes after their memberships have ended.
 	repeatedRemovals []string
+	// undoReport is that of the command, until it is queued.
+	undoReport *servicepb.MembershipReport
 }
 
 // Apply implements shard.StateMachine. It returns a *Result. It panics on a command or row that
@@ -136,6 +138,7 @@ func (m *Machine) Apply(store shard.Store, command []byte) any {
 func (t *transaction) applyCommand(command *grouppb.Command) error {
 	t.result.Effects, t.actor, t.rulesVersion = &Effects{}, command.Actor, command.RulesVersion
 	copy(t.result.GroupID[:], command.GroupId)
+	t.undoReport = command.UndoReport
 	t.loadHints(command.Hints)
 	if err := t.checkWriters(t.result.GroupID, command); err != nil {
 		return err

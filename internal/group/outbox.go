@@ -2,6 +2,7 @@ package group
 
 import (
 	"math"
+	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
@@ -32,6 +33,9 @@ func BuildLeaveReport(id ID, user string, member *grouppb.Member) *servicepb.Mem
 
 // queueReports stores all reports of the command as one outbox row.
 func (t *transaction) queueReports(reports ...*servicepb.MembershipReport) {
+	if t.undoReport != nil {
+		reports, t.undoReport = append(slices.Clip(reports), t.undoReport), nil
+	}
 	if len(reports) == 0 {
 		return
 	}

@@ -167,9 +167,13 @@ type ChangeQuery struct {
 	// For ListChanges.
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// For UndoChanges.
-	Undo          *v1.UndoMembershipChangesRequest `protobuf:"bytes,6,opt,name=undo,proto3" json:"undo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Undo *v1.UndoMembershipChangesRequest `protobuf:"bytes,6,opt,name=undo,proto3" json:"undo,omitempty"`
+	// For the audit entries of UndoChanges: a random ID of the call, and who has requested it.
+	UndoId         []byte `protobuf:"bytes,20,opt,name=undo_id,json=undoId,proto3" json:"undo_id,omitempty"`
+	ActorDeviceKey []byte `protobuf:"bytes,21,opt,name=actor_device_key,json=actorDeviceKey,proto3" json:"actor_device_key,omitempty"`
+	Administrator  string `protobuf:"bytes,22,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeQuery) Reset() {
@@ -242,6 +246,27 @@ func (x *ChangeQuery) GetUndo() *v1.UndoMembershipChangesRequest {
 		return x.Undo
 	}
 	return nil
+}
+
+func (x *ChangeQuery) GetUndoId() []byte {
+	if x != nil {
+		return x.UndoId
+	}
+	return nil
+}
+
+func (x *ChangeQuery) GetActorDeviceKey() []byte {
+	if x != nil {
+		return x.ActorDeviceKey
+	}
+	return nil
+}
+
+func (x *ChangeQuery) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
+	}
+	return ""
 }
 
 type ChangeCount struct {
@@ -356,7 +381,7 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
 	"addedUsers\x12#\n" +
 	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\x12\x14\n" +
-	"\x05clock\x18\x04 \x01(\rR\x05clock\"\xe4\x01\n" +
+	"\x05clock\x18\x04 \x01(\rR\x05clock\"\xcd\x02\n" +
 	"\vChangeQuery\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -364,7 +389,10 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12)\n" +
 	"\x10is_administrator\x18\x04 \x01(\bR\x0fisAdministrator\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12;\n" +
-	"\x04undo\x18\x06 \x01(\v2'.korvel.v1.UndoMembershipChangesRequestR\x04undo\"#\n" +
+	"\x04undo\x18\x06 \x01(\v2'.korvel.v1.UndoMembershipChangesRequestR\x04undo\x12\x17\n" +
+	"\aundo_id\x18\x14 \x01(\fR\x06undoId\x12(\n" +
+	"\x10actor_device_key\x18\x15 \x01(\fR\x0eactorDeviceKey\x12$\n" +
+	"\radministrator\x18\x16 \x01(\tR\radministrator\"#\n" +
 	"\vChangeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"\\\n" +
 	"\n" +

@@ -75,7 +75,7 @@ func (x ExpediteResponse_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExpediteResponse_Verdict.Descriptor instead.
 func (ExpediteResponse_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Caller is the identity that a gateway authenticated.
@@ -514,8 +514,10 @@ type MembershipReport struct {
 	IsLeaving bool `protobuf:"varint,10,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// In a restore: the highest revocation count of user that the group's shard has seen.
 	KnownRevocationCount uint64 `protobuf:"varint,15,opt,name=known_revocation_count,json=knownRevocationCount,proto3" json:"known_revocation_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set instead of membership: the group has undone changes by a device of user.
+	Undo          *UndoReport `protobuf:"bytes,30,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipReport) Reset() {
@@ -583,6 +585,107 @@ func (x *MembershipReport) GetKnownRevocationCount() uint64 {
 	return 0
 }
 
+func (x *MembershipReport) GetUndo() *UndoReport {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+// UndoReport lets the audit log have an undo even if the request's reply is lost.
+type UndoReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ChangeQuery.
+	UndoId          []byte   `protobuf:"bytes,1,opt,name=undo_id,json=undoId,proto3" json:"undo_id,omitempty"`
+	DeviceKey       []byte   `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	ActorDeviceKey  []byte   `protobuf:"bytes,3,opt,name=actor_device_key,json=actorDeviceKey,proto3" json:"actor_device_key,omitempty"`
+	Administrator   string   `protobuf:"bytes,4,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	GroupId         []byte   `protobuf:"bytes,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	RemovedUsers    []string `protobuf:"bytes,6,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
+	ReinstatedUsers []string `protobuf:"bytes,7,rep,name=reinstated_users,json=reinstatedUsers,proto3" json:"reinstated_users,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UndoReport) Reset() {
+	*x = UndoReport{}
+	mi := &file_internal_servicepb_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoReport) ProtoMessage() {}
+
+func (x *UndoReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoReport.ProtoReflect.Descriptor instead.
+func (*UndoReport) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UndoReport) GetUndoId() []byte {
+	if x != nil {
+		return x.UndoId
+	}
+	return nil
+}
+
+func (x *UndoReport) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *UndoReport) GetActorDeviceKey() []byte {
+	if x != nil {
+		return x.ActorDeviceKey
+	}
+	return nil
+}
+
+func (x *UndoReport) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
+	}
+	return ""
+}
+
+func (x *UndoReport) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *UndoReport) GetRemovedUsers() []string {
+	if x != nil {
+		return x.RemovedUsers
+	}
+	return nil
+}
+
+func (x *UndoReport) GetReinstatedUsers() []string {
+	if x != nil {
+		return x.ReinstatedUsers
+	}
+	return nil
+}
+
 type MembershipReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*MembershipReport    `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
@@ -592,7 +695,7 @@ type MembershipReports struct {
 
 func (x *MembershipReports) Reset() {
 	*x = MembershipReports{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[7]
+	mi := &file_internal_servicepb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +707,7 @@ func (x *MembershipReports) String() string {
 func (*MembershipReports) ProtoMessage() {}
 
 func (x *MembershipReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[7]
+	mi := &file_internal_servicepb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +720,7 @@ func (x *MembershipReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReports.ProtoReflect.Descriptor instead.
 func (*MembershipReports) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MembershipReports) GetReports() []*MembershipReport {
@@ -637,7 +740,7 @@ type ResolveJoinRequest struct {
 
 func (x *ResolveJoinRequest) Reset() {
 	*x = ResolveJoinRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[8]
+	mi := &file_internal_servicepb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +752,7 @@ func (x *ResolveJoinRequest) String() string {
 func (*ResolveJoinRequest) ProtoMessage() {}
 
 func (x *ResolveJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[8]
+	mi := &file_internal_servicepb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +765,7 @@ func (x *ResolveJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveJoinRequest.ProtoReflect.Descriptor instead.
 func (*ResolveJoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveJoinRequest) GetAttempts() []*JoinAttempt {
@@ -686,7 +789,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[9]
+	mi := &file_internal_servicepb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +801,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[9]
+	mi := &file_internal_servicepb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +814,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EvictRequest) GetUser() string {
@@ -757,7 +860,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[10]
+	mi := &file_internal_servicepb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +872,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[10]
+	mi := &file_internal_servicepb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +885,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SealRequest) GetUser() string {
@@ -828,7 +931,7 @@ type OfferRequest struct {
 
 func (x *OfferRequest) Reset() {
 	*x = OfferRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_servicepb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +943,7 @@ func (x *OfferRequest) String() string {
 func (*OfferRequest) ProtoMessage() {}
 
 func (x *OfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_servicepb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +956,7 @@ func (x *OfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRequest.ProtoReflect.Descriptor instead.
 func (*OfferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OfferRequest) GetUser() string {
@@ -895,7 +998,7 @@ type UnattendedGroups struct {
 
 func (x *UnattendedGroups) Reset() {
 	*x = UnattendedGroups{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_servicepb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1010,7 @@ func (x *UnattendedGroups) String() string {
 func (*UnattendedGroups) ProtoMessage() {}
 
 func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_servicepb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1023,7 @@ func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnattendedGroups.ProtoReflect.Descriptor instead.
 func (*UnattendedGroups) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnattendedGroups) GetUser() string {
@@ -952,7 +1055,7 @@ type ExpediteRequest struct {
 
 func (x *ExpediteRequest) Reset() {
 	*x = ExpediteRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1067,7 @@ func (x *ExpediteRequest) String() string {
 func (*ExpediteRequest) ProtoMessage() {}
 
 func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_servicepb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1080,7 @@ func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteRequest.ProtoReflect.Descriptor instead.
 func (*ExpediteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpediteRequest) GetGroupId() []byte {
@@ -1018,7 +1121,7 @@ type ExpediteResponse struct {
 
 func (x *ExpediteResponse) Reset() {
 	*x = ExpediteResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1133,7 @@ func (x *ExpediteResponse) String() string {
 func (*ExpediteResponse) ProtoMessage() {}
 
 func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_servicepb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1146,7 @@ func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteResponse.ProtoReflect.Descriptor instead.
 func (*ExpediteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExpediteResponse) GetVerdicts() []ExpediteResponse_Verdict {
@@ -1074,7 +1177,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1189,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_servicepb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1202,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupEvent) GetGroupId() []byte {
@@ -1167,7 +1270,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1282,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_servicepb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1295,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LeaseRequest) GetGatewayId() uint64 {
@@ -1235,7 +1338,7 @@ type RevokedDevice struct {
 
 func (x *RevokedDevice) Reset() {
 	*x = RevokedDevice{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1350,7 @@ func (x *RevokedDevice) String() string {
 func (*RevokedDevice) ProtoMessage() {}
 
 func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_servicepb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1363,7 @@ func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedDevice.ProtoReflect.Descriptor instead.
 func (*RevokedDevice) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokedDevice) GetUser() string {
@@ -1304,7 +1407,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1419,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_servicepb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1432,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaseGrant) GetCursor() uint64 {
@@ -1383,7 +1486,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1498,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1511,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeviceState) GetError() *v1.Error {
@@ -1484,7 +1587,7 @@ type HeadsRequest struct {
 
 func (x *HeadsRequest) Reset() {
 	*x = HeadsRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1599,7 @@ func (x *HeadsRequest) String() string {
 func (*HeadsRequest) ProtoMessage() {}
 
 func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1612,7 @@ func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
 func (*HeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeadsRequest) GetUsers() []string {
@@ -1555,7 +1658,7 @@ type HeadsResponse struct {
 
 func (x *HeadsResponse) Reset() {
 	*x = HeadsResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1670,7 @@ func (x *HeadsResponse) String() string {
 func (*HeadsResponse) ProtoMessage() {}
 
 func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1683,7 @@ func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
 func (*HeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
@@ -1620,7 +1723,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1735,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1748,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -1663,7 +1766,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1778,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_servicepb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1791,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
 }
 
 // ChunkedResponse is an encoded korvel.v1.Response: the concatenation of its chunks.
@@ -1701,7 +1804,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1816,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_servicepb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1829,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -1747,7 +1850,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_servicepb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1862,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_servicepb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1875,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_servicepb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1829,7 +1932,7 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x05joins\x18\x01 \x03(\v2\x1b.korvel.service.PrepareJoinR\x05joins\x121\n" +
 	"\ainviter\x18\x02 \x01(\v2\x17.korvel.service.InviterR\ainviter\"=\n" +
 	"\x13PrepareJoinResponse\x12&\n" +
-	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xf6\x01\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xa6\x02\n" +
 	"\x10MembershipReport\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x125\n" +
 	"\n" +
@@ -1839,7 +1942,18 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
 	"is_leaving\x18\n" +
 	" \x01(\bR\tisLeaving\x124\n" +
-	"\x16known_revocation_count\x18\x0f \x01(\x04R\x14knownRevocationCount\"O\n" +
+	"\x16known_revocation_count\x18\x0f \x01(\x04R\x14knownRevocationCount\x12.\n" +
+	"\x04undo\x18\x1e \x01(\v2\x1a.korvel.service.UndoReportR\x04undo\"\xff\x01\n" +
+	"\n" +
+	"UndoReport\x12\x17\n" +
+	"\aundo_id\x18\x01 \x01(\fR\x06undoId\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12(\n" +
+	"\x10actor_device_key\x18\x03 \x01(\fR\x0eactorDeviceKey\x12$\n" +
+	"\radministrator\x18\x04 \x01(\tR\radministrator\x12\x19\n" +
+	"\bgroup_id\x18\x05 \x01(\fR\agroupId\x12#\n" +
+	"\rremoved_users\x18\x06 \x03(\tR\fremovedUsers\x12)\n" +
+	"\x10reinstated_users\x18\a \x03(\tR\x0freinstatedUsers\"O\n" +
 	"\x11MembershipReports\x12:\n" +
 	"\areports\x18\x01 \x03(\v2 .korvel.service.MembershipReportR\areports\"M\n" +
 	"\x12ResolveJoinRequest\x127\n" +
@@ -1948,7 +2062,7 @@ func file_internal_servicepb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_servicepb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_servicepb_service_proto_goTypes = []any{
 	(ExpediteResponse_Verdict)(0), // 0: korvel.service.ExpediteResponse.Verdict
 	(*Caller)(nil),                // 1: korvel.service.Caller
@@ -1958,61 +2072,63 @@ var file_internal_servicepb_service_proto_goTypes = []any{
 	(*PrepareJoinRequest)(nil),    // 5: korvel.service.PrepareJoinRequest
 	(*PrepareJoinResponse)(nil),   // 6: korvel.service.PrepareJoinResponse
 	(*MembershipReport)(nil),      // 7: korvel.service.MembershipReport
-	(*MembershipReports)(nil),     // 8: korvel.service.MembershipReports
-	(*ResolveJoinRequest)(nil),    // 9: korvel.service.ResolveJoinRequest
-	(*EvictRequest)(nil),          // 10: korvel.service.EvictRequest
-	(*SealRequest)(nil),           // 11: korvel.service.SealRequest
-	(*OfferRequest)(nil),          // 12: korvel.service.OfferRequest
-	(*UnattendedGroups)(nil),      // 13: korvel.service.UnattendedGroups
-	(*ExpediteRequest)(nil),       // 14: korvel.service.ExpediteRequest
-	(*ExpediteResponse)(nil),      // 15: korvel.service.ExpediteResponse
-	(*GroupEvent)(nil),            // 16: korvel.service.GroupEvent
-	(*LeaseRequest)(nil),          // 17: korvel.service.LeaseRequest
-	(*RevokedDevice)(nil),         // 18: korvel.service.RevokedDevice
-	(*LeaseGrant)(nil),            // 19: korvel.service.LeaseGrant
-	(*DeviceState)(nil),           // 20: korvel.service.DeviceState
-	(*HeadsRequest)(nil),          // 21: korvel.service.HeadsRequest
-	(*HeadsResponse)(nil),         // 22: korvel.service.HeadsResponse
-	(*RenewalRequest)(nil),        // 23: korvel.service.RenewalRequest
-	(*Empty)(nil),                 // 24: korvel.service.Empty
-	(*ChunkedResponse)(nil),       // 25: korvel.service.ChunkedResponse
-	(*Chunk)(nil),                 // 26: korvel.service.Chunk
-	(*v1.HistoryReceipt)(nil),     // 27: korvel.v1.HistoryReceipt
-	(*v1.Request)(nil),            // 28: korvel.v1.Request
-	(*Inviter)(nil),               // 29: korvel.service.Inviter
-	(*v1.Error)(nil),              // 30: korvel.v1.Error
-	(*v1.Membership)(nil),         // 31: korvel.v1.Membership
-	(*v1.Replacement)(nil),        // 32: korvel.v1.Replacement
-	(*v1.Record)(nil),             // 33: korvel.v1.Record
-	(v1.Device_State)(0),          // 34: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),      // 35: korvel.v1.AccountUpdate
+	(*UndoReport)(nil),            // 8: korvel.service.UndoReport
+	(*MembershipReports)(nil),     // 9: korvel.service.MembershipReports
+	(*ResolveJoinRequest)(nil),    // 10: korvel.service.ResolveJoinRequest
+	(*EvictRequest)(nil),          // 11: korvel.service.EvictRequest
+	(*SealRequest)(nil),           // 12: korvel.service.SealRequest
+	(*OfferRequest)(nil),          // 13: korvel.service.OfferRequest
+	(*UnattendedGroups)(nil),      // 14: korvel.service.UnattendedGroups
+	(*ExpediteRequest)(nil),       // 15: korvel.service.ExpediteRequest
+	(*ExpediteResponse)(nil),      // 16: korvel.service.ExpediteResponse
+	(*GroupEvent)(nil),            // 17: korvel.service.GroupEvent
+	(*LeaseRequest)(nil),          // 18: korvel.service.LeaseRequest
+	(*RevokedDevice)(nil),         // 19: korvel.service.RevokedDevice
+	(*LeaseGrant)(nil),            // 20: korvel.service.LeaseGrant
+	(*DeviceState)(nil),           // 21: korvel.service.DeviceState
+	(*HeadsRequest)(nil),          // 22: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),         // 23: korvel.service.HeadsResponse
+	(*RenewalRequest)(nil),        // 24: korvel.service.RenewalRequest
+	(*Empty)(nil),                 // 25: korvel.service.Empty
+	(*ChunkedResponse)(nil),       // 26: korvel.service.ChunkedResponse
+	(*Chunk)(nil),                 // 27: korvel.service.Chunk
+	(*v1.HistoryReceipt)(nil),     // 28: korvel.v1.HistoryReceipt
+	(*v1.Request)(nil),            // 29: korvel.v1.Request
+	(*Inviter)(nil),               // 30: korvel.service.Inviter
+	(*v1.Error)(nil),              // 31: korvel.v1.Error
+	(*v1.Membership)(nil),         // 32: korvel.v1.Membership
+	(*v1.Replacement)(nil),        // 33: korvel.v1.Replacement
+	(*v1.Record)(nil),             // 34: korvel.v1.Record
+	(v1.Device_State)(0),          // 35: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),      // 36: korvel.v1.AccountUpdate
 }
 var file_internal_servicepb_service_proto_depIdxs = []int32{
-	27, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
+	28, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
 	1,  // 1: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	28, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	29, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	3,  // 3: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	4,  // 4: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	29, // 5: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
-	30, // 6: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	31, // 7: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	30, // 5: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
+	31, // 6: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	32, // 7: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	3,  // 8: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
-	7,  // 9: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
-	3,  // 10: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	32, // 11: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
-	0,  // 12: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
-	33, // 13: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
-	18, // 14: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	30, // 15: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	34, // 16: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	27, // 17: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	35, // 18: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	26, // 19: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 9: korvel.service.MembershipReport.undo:type_name -> korvel.service.UndoReport
+	7,  // 10: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
+	3,  // 11: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
+	33, // 12: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
+	0,  // 13: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
+	34, // 14: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	19, // 15: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
+	31, // 16: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	35, // 17: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	28, // 18: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	36, // 19: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	27, // 20: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_service_proto_init() }
@@ -2027,7 +2143,7 @@ func file_internal_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_service_proto_rawDesc), len(file_internal_servicepb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2554,8 +2554,10 @@ type RecordUndo struct {
 	RemovedUserCount uint32   `protobuf:"varint,3,opt,name=removed_user_count,json=removedUserCount,proto3" json:"removed_user_count,omitempty"`
 	RemovedUsers     []string `protobuf:"bytes,5,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
 	ReinstatedUsers  []string `protobuf:"bytes,6,rep,name=reinstated_users,json=reinstatedUsers,proto3" json:"reinstated_users,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in korvel.service.UndoReport, which repeats this command.
+	UndoId        []byte `protobuf:"bytes,7,opt,name=undo_id,json=undoId,proto3" json:"undo_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordUndo) Reset() {
@@ -2619,6 +2621,13 @@ func (x *RecordUndo) GetRemovedUsers() []string {
 func (x *RecordUndo) GetReinstatedUsers() []string {
 	if x != nil {
 		return x.ReinstatedUsers
+	}
+	return nil
+}
+
+func (x *RecordUndo) GetUndoId() []byte {
+	if x != nil {
+		return x.UndoId
 	}
 	return nil
 }
@@ -3280,7 +3289,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0eRecordEviction\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
-	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\xca\x01\n" +
+	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\xe3\x01\n" +
 	"\n" +
 	"RecordUndo\x12\x1d\n" +
 	"\n" +
@@ -3288,7 +3297,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12,\n" +
 	"\x12removed_user_count\x18\x03 \x01(\rR\x10removedUserCount\x12#\n" +
 	"\rremoved_users\x18\x05 \x03(\tR\fremovedUsers\x12)\n" +
-	"\x10reinstated_users\x18\x06 \x03(\tR\x0freinstatedUsersJ\x04\b\x04\x10\x05\"K\n" +
+	"\x10reinstated_users\x18\x06 \x03(\tR\x0freinstatedUsers\x12\x17\n" +
+	"\aundo_id\x18\a \x01(\fR\x06undoIdJ\x04\b\x04\x10\x05\"K\n" +
 	"\x0fAuthentications\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.korvel.account.AuthenticationR\aentries\"\x87\x01\n" +
 	"\x0eAuthentication\x12\x12\n" +

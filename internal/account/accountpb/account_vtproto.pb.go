@@ -1216,6 +1216,11 @@ func (m *RecordUndo) CloneVT() *RecordUndo {
 		copy(tmpContainer, rhs)
 		r.ReinstatedUsers = tmpContainer
 	}
+	if rhs := m.UndoId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UndoId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4160,6 +4165,13 @@ func (m *RecordUndo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UndoId) > 0 {
+		i -= len(m.UndoId)
+		copy(dAtA[i:], m.UndoId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UndoId)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.ReinstatedUsers) > 0 {
 		for iNdEx := len(m.ReinstatedUsers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ReinstatedUsers[iNdEx])
@@ -5784,6 +5796,10 @@ func (m *RecordUndo) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.UndoId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12511,6 +12527,40 @@ func (m *RecordUndo) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReinstatedUsers = append(m.ReinstatedUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndoId = append(m.UndoId[:0], dAtA[iNdEx:postIndex]...)
+			if m.UndoId == nil {
+				m.UndoId = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

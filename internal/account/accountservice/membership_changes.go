@@ -2,6 +2,7 @@ package accountservice
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -129,13 +130,14 @@ func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) 
 
 func (c deviceCall) undoInGroup(groupID []byte, query *servicepb.ChangeQuery) (*servicepb.UndoResult, error) {
 	destination := servicepb.LocateGroup(c.router.Layout(), groupID)
+	query.UndoId, query.ActorDeviceKey, query.Administrator = []byte(rand.Text()), c.caller.DeviceKey, c.caller.Administrator
 	reply, err := servicepb.UndoChanges.Call(c.ctx, c.router, destination, query)
 	if err != nil {
 		return nil, korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "shard %s has not confirmed the undo: %v", destination, err)
 	}
 	if len(reply.RemovedUsers)+len(reply.ReinstatedUsers) > 0 {
 		_, err = c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_RecordUndo{RecordUndo: &accountpb.RecordUndo{
-			DeviceKey: query.DeviceKey, GroupId: groupID,
+			DeviceKey: query.DeviceKey, GroupId: groupID, UndoId: query.UndoId,
 			RemovedUsers: reply.RemovedUsers, ReinstatedUsers: reply.ReinstatedUsers,
 		}}})
 	}

@@ -35,7 +35,7 @@ func (s *service) serveDevice(request shard.Request) {
 		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
 			return servicepb.NewErrorResponse(refusal), nil
 		}
-		if response.GetAccount() != nil || response.GetRevocation() != nil {
+		if response.GetAccount() != nil || response.GetRevocation() != nil || response.GetUndo() != nil {
 			response.HistoryReceipt = ledger.GetReceipt(s.replica)
 		}
 		return response, err

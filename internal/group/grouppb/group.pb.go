@@ -2287,6 +2287,8 @@ type Command struct {
 	RulesVersion uint32 `protobuf:"varint,70,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	// What the leader has read of the command's groups. They never affect the result.
 	Hints []*Hint `protobuf:"bytes,80,rep,name=hints,proto3" json:"hints,omitempty"`
+	// Queued with the membership reports of an Expel or a Reinstate.
+	UndoReport *servicepb.MembershipReport `protobuf:"bytes,120,opt,name=undo_report,json=undoReport,proto3" json:"undo_report,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Commit
@@ -2373,6 +2375,13 @@ func (x *Command) GetRulesVersion() uint32 {
 func (x *Command) GetHints() []*Hint {
 	if x != nil {
 		return x.Hints
+	}
+	return nil
+}
+
+func (x *Command) GetUndoReport() *servicepb.MembershipReport {
+	if x != nil {
+		return x.UndoReport
 	}
 	return nil
 }
@@ -2987,14 +2996,16 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x126\n" +
-	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\x9d\n" +
+	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\xe0\n" +
 	"\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
 	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12,\n" +
 	"\x06writer\x18\f \x01(\v2\x14.korvel.group.WriterR\x06writer\x12#\n" +
 	"\rrules_version\x18F \x01(\rR\frulesVersion\x12(\n" +
-	"\x05hints\x18P \x03(\v2\x12.korvel.group.HintR\x05hints\x12.\n" +
+	"\x05hints\x18P \x03(\v2\x12.korvel.group.HintR\x05hints\x12A\n" +
+	"\vundo_report\x18x \x01(\v2 .korvel.service.MembershipReportR\n" +
+	"undoReport\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.korvel.group.CommitH\x00R\x06commit\x12G\n" +
 	"\x0frequest_removal\x18\x03 \x01(\v2\x1c.korvel.group.RequestRemovalH\x00R\x0erequestRemoval\x12E\n" +
 	"\rcancel_rejoin\x18\x05 \x01(\v2\x1e.korvel.v1.CancelRejoinRequestH\x00R\fcancelRejoin\x121\n" +
@@ -3035,44 +3046,45 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 
 var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
-	(*Group)(nil),                  // 0: korvel.group.Group
-	(*Rebuild)(nil),                // 1: korvel.group.Rebuild
-	(*Epoch)(nil),                  // 2: korvel.group.Epoch
-	(*Span)(nil),                   // 3: korvel.group.Span
-	(*Member)(nil),                 // 4: korvel.group.Member
-	(*DeviceCommits)(nil),          // 5: korvel.group.DeviceCommits
-	(*VerifiedEpochs)(nil),         // 6: korvel.group.VerifiedEpochs
-	(*SealBudget)(nil),             // 7: korvel.group.SealBudget
-	(*Join)(nil),                   // 8: korvel.group.Join
-	(*Removal)(nil),                // 9: korvel.group.Removal
-	(*Minimum)(nil),                // 10: korvel.group.Minimum
-	(*Escrow)(nil),                 // 11: korvel.group.Escrow
-	(*PendingDeposit)(nil),         // 12: korvel.group.PendingDeposit
-	(*Counters)(nil),               // 13: korvel.group.Counters
-	(*MemberChange)(nil),           // 14: korvel.group.MemberChange
-	(*Commit)(nil),                 // 15: korvel.group.Commit
-	(*CarriedEdit)(nil),            // 16: korvel.group.CarriedEdit
-	(*RequestRemoval)(nil),         // 17: korvel.group.RequestRemoval
-	(*Expel)(nil),                  // 18: korvel.group.Expel
-	(*Reinstate)(nil),              // 19: korvel.group.Reinstate
-	(*DepositEscrow)(nil),          // 20: korvel.group.DepositEscrow
-	(*StoreAttestation)(nil),       // 21: korvel.group.StoreAttestation
-	(*Resolve)(nil),                // 22: korvel.group.Resolve
-	(*Refuse)(nil),                 // 23: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),     // 24: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                 // 25: korvel.group.Expire
-	(*Writer)(nil),                 // 26: korvel.group.Writer
-	(*Command)(nil),                // 27: korvel.group.Command
-	(*Hint)(nil),                   // 28: korvel.group.Hint
-	(*PendingDeposit_User)(nil),    // 29: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),       // 30: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),   // 31: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),              // 32: korvel.v1.Record
-	(*servicepb.Actor)(nil),        // 33: korvel.service.Actor
-	(*servicepb.JoinAttempt)(nil),  // 34: korvel.service.JoinAttempt
-	(*v1.CancelRejoinRequest)(nil), // 35: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),  // 36: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),  // 37: korvel.service.SealRequest
+	(*Group)(nil),                      // 0: korvel.group.Group
+	(*Rebuild)(nil),                    // 1: korvel.group.Rebuild
+	(*Epoch)(nil),                      // 2: korvel.group.Epoch
+	(*Span)(nil),                       // 3: korvel.group.Span
+	(*Member)(nil),                     // 4: korvel.group.Member
+	(*DeviceCommits)(nil),              // 5: korvel.group.DeviceCommits
+	(*VerifiedEpochs)(nil),             // 6: korvel.group.VerifiedEpochs
+	(*SealBudget)(nil),                 // 7: korvel.group.SealBudget
+	(*Join)(nil),                       // 8: korvel.group.Join
+	(*Removal)(nil),                    // 9: korvel.group.Removal
+	(*Minimum)(nil),                    // 10: korvel.group.Minimum
+	(*Escrow)(nil),                     // 11: korvel.group.Escrow
+	(*PendingDeposit)(nil),             // 12: korvel.group.PendingDeposit
+	(*Counters)(nil),                   // 13: korvel.group.Counters
+	(*MemberChange)(nil),               // 14: korvel.group.MemberChange
+	(*Commit)(nil),                     // 15: korvel.group.Commit
+	(*CarriedEdit)(nil),                // 16: korvel.group.CarriedEdit
+	(*RequestRemoval)(nil),             // 17: korvel.group.RequestRemoval
+	(*Expel)(nil),                      // 18: korvel.group.Expel
+	(*Reinstate)(nil),                  // 19: korvel.group.Reinstate
+	(*DepositEscrow)(nil),              // 20: korvel.group.DepositEscrow
+	(*StoreAttestation)(nil),           // 21: korvel.group.StoreAttestation
+	(*Resolve)(nil),                    // 22: korvel.group.Resolve
+	(*Refuse)(nil),                     // 23: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),         // 24: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                     // 25: korvel.group.Expire
+	(*Writer)(nil),                     // 26: korvel.group.Writer
+	(*Command)(nil),                    // 27: korvel.group.Command
+	(*Hint)(nil),                       // 28: korvel.group.Hint
+	(*PendingDeposit_User)(nil),        // 29: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),           // 30: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),       // 31: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),                  // 32: korvel.v1.Record
+	(*servicepb.Actor)(nil),            // 33: korvel.service.Actor
+	(*servicepb.JoinAttempt)(nil),      // 34: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 35: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 36: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 37: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 38: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
@@ -3100,28 +3112,29 @@ var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	33, // 22: korvel.group.Command.actor:type_name -> korvel.service.Actor
 	26, // 23: korvel.group.Command.writer:type_name -> korvel.group.Writer
 	28, // 24: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	15, // 25: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	17, // 26: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	35, // 27: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	22, // 28: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	23, // 29: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	24, // 30: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	25, // 31: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	36, // 32: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	37, // 33: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	20, // 34: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	12, // 35: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	21, // 36: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 37: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	6,  // 38: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	7,  // 39: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	18, // 40: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	19, // 41: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	35, // 25: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	15, // 26: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	17, // 27: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	36, // 28: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	22, // 29: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	23, // 30: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	24, // 31: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	25, // 32: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	37, // 33: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	38, // 34: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	20, // 35: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	12, // 36: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	21, // 37: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 38: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	6,  // 39: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	7,  // 40: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	18, // 41: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	19, // 42: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }

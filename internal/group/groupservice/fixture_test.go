@@ -39,6 +39,7 @@ type fakeAccounts struct {
 	intents          map[string]bool
 	unattendedCounts map[string]int
 	devices          []*korvelv1.Device
+	undoReports      []*servicepb.MembershipReport
 }
 
 func (*fakeAccounts) ObserveApplied([]any)      {}
@@ -105,6 +106,10 @@ func (a *fakeAccounts) recordReports(_ context.Context, request *servicepb.Membe
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, report := range request.Reports {
+		if report.Undo != nil {
+			a.undoReports = append(a.undoReports, report)
+			continue
+		}
 		delete(a.intents, formatIntent(report.ClosedAttempt))
 		if report.Membership.GetSequence() >= a.memberships[report.User].GetSequence() {
 			a.memberships[report.User] = report.Membership

@@ -62,8 +62,8 @@ func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ er
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_Expel{Expel: command}})
-	return users, err
+	body := &grouppb.Command_Expel{Expel: command}
+	return users, c.proposeUndo(&grouppb.Command{Body: body}, query, &servicepb.UndoReport{RemovedUsers: users})
 }
 
 func (c *call) undoRemovals(query *servicepb.ChangeQuery) (users []string, _ error) {
@@ -86,6 +86,14 @@ func (c *call) undoRemovals(query *servicepb.ChangeQuery) (users []string, _ err
 		return nil, err
 	}
 	body := &grouppb.Command_Reinstate{Reinstate: command}
-	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
-	return users, err
+	return users, c.proposeUndo(&grouppb.Command{Body: body}, query, &servicepb.UndoReport{ReinstatedUsers: users})
+}
+
+// proposeUndo completes undo from query, and proposes it with command.
+func (c *call) proposeUndo(command *grouppb.Command, query *servicepb.ChangeQuery, undo *servicepb.UndoReport) error {
+	undo.UndoId, undo.DeviceKey, undo.GroupId = query.UndoId, query.DeviceKey, c.id[:]
+	undo.ActorDeviceKey, undo.Administrator = query.ActorDeviceKey, query.Administrator
+	command.GroupId, command.UndoReport = c.id[:], &servicepb.MembershipReport{User: query.User, Undo: undo}
+	_, err := c.proposeCommand(c.ctx, command)
+	return err
 }
