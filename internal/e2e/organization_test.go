@@ -56,7 +56,10 @@ func TestInvitationsNeedTheConsentOfBothOrganizations(t *testing.T) {
 	// A provider that asserts the name of another organization's user creates a separate account.
 	s.startAs(enrolAfterRefusedRecovery, acme, s.user, s.user, s.user+"#2")
 	s.requireResolution(s.colleague, strings.ToLower(s.user), s.user)
-	s.requireResolution(partner, s.user, s.user+"#2")
+	_, err = partner.ClaimKeyPackage(s.ctx, s.user)
+	s.requireErrorIs(err, deviceengine.ErrInvalidArgument)
+	s.requireResolution(partner, s.user+"#1", s.user)
+	s.requireResolution(partner, s.user+"#2", s.user+"#2")
 }
 
 func TestAdministratorSeesOnlyOwnOrganization(t *testing.T) {
