@@ -9,13 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/crypto/chacha20poly1305"
 	"modernc.org/sqlite"
 	sqlite3 "modernc.org/sqlite/lib"
@@ -40,13 +40,18 @@ var (
 // SQLite is a Store in one SQLite file. Values are encrypted and bound to their keys; keys are not
 // encrypted. A replaced or deleted value leaves the files about a second later, and at Close.
 type SQLite struct {
-	aead      cipher.AEAD
-	lock      *flock.Flock
-	database  *sql.DB
-	writes    chan pendingWrite
-	closing   chan struct{}
-	closeOnce sync.Once
-	writer    sync.WaitGroup
+	aead        cipher.AEAD
+	path        string
+	releaseLock func() error
+	database    *sql.DB
+	writes      chan pendingWrite
+	closing     chan struct{}
+	closeOnce   sync.Once
+	writer      sync.WaitGroup
+	// erasures takes the channel for the result of an Erase.
+	erasures chan chan error
+	// logGeneration belongs to the writer.
+	logGeneration int32
 
 	getStatement, setStatement, deleteStatement *sql.Stmt
 }
@@ -58,24 +63,38 @@ func OpenSQLite(path string, key []byte) (*SQLite, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: key has %d bytes, expected %d", len(key), KeyBytes)
 	}
-	s := &SQLite{aead: aead, writes: make(chan pendingWrite), closing: make(chan struct{})}
-	resolvedPath, err := resolveFile(path)
+	s := &SQLite{aead: aead, writes: make(chan pendingWrite), erasures: make(chan chan error), closing: make(chan struct{})}
+	s.path, err = resolveFile(path)
 	if err == nil {
-		s.lock, err = acquireLock(resolvedPath)
+		s.releaseLock, err = acquireLock(s.path)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", path, err)
 	}
-	err = s.openDatabase(resolvedPath, "NORMAL", min(runtime.GOMAXPROCS(0), 4)+1)
-	if lacksSharedMemory(err) {
-		// A device with a full disk must still report a theft. One exclusive connection needs no -shm file.
-		err = s.openDatabase(resolvedPath, "EXCLUSIVE", 1)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.lock.Close())
+	if err := s.openFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.releaseLock())
 	}
 	s.writer.Go(s.runWriter)
 	return s, nil
+}
+
+func (s *SQLite) openFiles() error {
+	hasLog, err := deleteForeignLog(s.path)
+	if err != nil {
+		return err
+	}
+	err = s.openDatabase(s.path, "NORMAL", min(runtime.GOMAXPROCS(0), 4)+1)
+	if lacksSharedMemory(err) {
+		// A device with a full disk must still report a theft. One exclusive connection needs no -shm file.
+		err = s.openDatabase(s.path, "EXCLUSIVE", 1)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.selectLogGeneration(!hasLog); err != nil {
+		return errors.Join(err, s.database.Close())
+	}
+	return nil
 }
 
 func lacksSharedMemory(err error) bool {
@@ -86,9 +105,10 @@ func lacksSharedMemory(err error) bool {
 func (s *SQLite) openDatabase(path, lockingMode string, connectionCount int) (err error) {
 	// On Apple systems fsync leaves data in the drive's cache, and fullfsync flushes it. Others ignore it.
 	// Each write empties the page caches of the other connections, so more than 256 KiB only costs memory.
+	// Only the writer makes checkpoints, because it reads the log before each.
 	// The driver sorts separate pragmas, and locking_mode must precede the first read.
 	pragmas := "locking_mode(" + lockingMode + `); PRAGMA journal_mode(WAL); PRAGMA synchronous(FULL);
-		PRAGMA fullfsync(ON); PRAGMA secure_delete(ON); PRAGMA cache_size(-256)`
+		PRAGMA fullfsync(ON); PRAGMA secure_delete(ON); PRAGMA cache_size(-256); PRAGMA wal_autocheckpoint(0)`
 	query := url.Values{"_pragma": {"busy_timeout(10000)", pragmas}}
 	if s.database, err = sql.Open("sqlite", "file:"+url.PathEscape(path)+"?"+query.Encode()); err != nil {
 		return err
@@ -177,15 +197,28 @@ func (s *SQLite) AppendValue(destination []byte, key string) (result []byte, err
 
 // Scan implements Store.
 func (s *SQLite) Scan(prefix string, visit func(key string, value []byte) error) error {
-	entries, err := s.readEntries(prefix)
+	entries, err := s.readEntries(prefix, true)
 	if err != nil {
 		return fmt.Errorf("store: scan prefix %q: %w", prefix, err)
 	}
 	return visitEntries(entries, visit)
 }
 
-func (s *SQLite) readEntries(prefix string) ([]Change, error) {
-	rows, err := s.database.Query("SELECT key, value FROM entries WHERE key >= ? ORDER BY key", []byte(prefix))
+// ScanKeys implements KeyScanner.
+func (s *SQLite) ScanKeys(prefix string, visit func(key string) error) error {
+	entries, err := s.readEntries(prefix, false)
+	if err != nil {
+		return fmt.Errorf("store: scan prefix %q: %w", prefix, err)
+	}
+	return visitEntries(entries, func(key string, _ []byte) error { return visit(key) })
+}
+
+func (s *SQLite) readEntries(prefix string, needsValues bool) ([]Change, error) {
+	query := "SELECT key, NULL FROM entries WHERE key >= ? ORDER BY key"
+	if needsValues {
+		query = "SELECT key, value FROM entries WHERE key >= ? ORDER BY key"
+	}
+	rows, err := s.database.Query(query, []byte(prefix))
 	if err != nil {
 		return nil, err
 	}
@@ -199,8 +232,10 @@ func (s *SQLite) readEntries(prefix string) ([]Change, error) {
 		if !strings.HasPrefix(entry.Key, prefix) {
 			break
 		}
-		if entry.Value, err = s.decryptValue(nil, entry.Key, entry.Value); err != nil {
-			return nil, err
+		if needsValues {
+			if entry.Value, err = s.decryptValue(nil, entry.Key, entry.Value); err != nil {
+				return nil, err
+			}
 		}
 		entries = append(entries, entry)
 	}
@@ -208,9 +243,33 @@ func (s *SQLite) readEntries(prefix string) ([]Change, error) {
 }
 
 // Erase implements Eraser. When it returns, the files hold no key or value.
+// It needs no free space, and must not overlap a read.
 func (s *SQLite) Erase() error {
-	if _, err := s.database.Exec("DELETE FROM entries; VACUUM"); err != nil {
+	result := make(chan error, 1)
+	select {
+	case s.erasures <- result:
+		return <-result
+	case <-s.closing:
+		return ErrClosed
+	}
+}
+
+// truncateFiles replaces the database by an empty one.
+func (s *SQLite) truncateFiles() error {
+	_ = s.database.Close() // Its content is not needed.
+	// SQLite ignores the log of an empty database.
+	if err := errors.Join(os.Truncate(s.path, 0), os.RemoveAll(s.path+"-wal")); err != nil {
 		return fmt.Errorf("store: erase: %w", err)
+	}
+	if err := s.openFiles(); err != nil {
+		return fmt.Errorf("store: the entries are erased, but creating an empty store failed: %w", err)
+	}
+	return nil
+}
+
+func (s *SQLite) eraseEntries() error {
+	if _, err := s.database.Exec("DELETE FROM entries; VACUUM"); err != nil {
+		return s.truncateFiles()
 	}
 	for {
 		isEmpty, err := s.truncateLog()
@@ -219,7 +278,7 @@ func (s *SQLite) Erase() error {
 		} else if isEmpty {
 			return nil
 		}
-		time.Sleep(time.Millisecond) // The writer's own checkpoint is running.
+		time.Sleep(time.Millisecond) // A reader is finishing.
 	}
 }
 
@@ -227,5 +286,5 @@ func (s *SQLite) Erase() error {
 func (s *SQLite) Close() error {
 	s.closeOnce.Do(func() { close(s.closing) })
 	s.writer.Wait()
-	return errors.Join(s.database.Close(), s.lock.Close())
+	return errors.Join(s.database.Close(), s.releaseLock())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/gofrs/flock"
 )
@@ -28,11 +29,18 @@ func resolveFile(path string) (string, error) {
 
 // acquireLock excludes every other opener of the store at resolvedPath. The lock belongs to its descriptor.
 // SQLite's own POSIX locks end when the process closes any descriptor of the file, as a backup does.
-func acquireLock(resolvedPath string) (*flock.Flock, error) {
+func acquireLock(resolvedPath string) (release func() error, _ error) {
 	lock := flock.New(resolvedPath + "-lock")
 	isLocked, err := lock.TryLock()
 	if err == nil && !isLocked {
 		err = ErrInUse
 	}
-	return lock, err
+	if err != nil {
+		return nil, err
+	}
+	releaseInode, err := lockInode(resolvedPath)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return sync.OnceValue(func() error { return errors.Join(releaseInode(), lock.Close()) }), nil
 }

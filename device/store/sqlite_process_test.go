@@ -26,7 +26,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// readAndWrite is the child process. It prints the value of "key" and then replaces it.
+// readAndWrite is the child process. It prints the value of "key" and then replaces it. The value "erase" makes
+// it erase the store instead.
 func readAndWrite(path string) error {
 	if os.Getenv(childFullDiskVariable) != "" {
 		if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{}); err != nil {
@@ -38,6 +39,9 @@ func readAndWrite(path string) error {
 		return err
 	}
 	value, err := s.Get("key")
+	if string(value) == "erase" {
+		return s.Erase()
+	}
 	fmt.Printf("read %s, ", value)
 	return errors.Join(err, s.Write([]Change{{"key", []byte("second")}}), s.Close())
 }
@@ -65,6 +69,16 @@ func TestSecondProcessIsRefused(t *testing.T) {
 	requireChildOutput(t, link, "read first, <nil>")
 	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 		t.Fatalf("Stat returned %v and %v, expected mode 0600", info, err)
+	}
+}
+
+func TestEraseNeedsNoFreeSpace(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "store")
+	s := openTestStore(t, path)
+	requireNoError(t, errors.Join(s.Write([]Change{{"key", []byte("erase")}}), s.Close()))
+	requireChildOutput(t, path, "", childFullDiskVariable+"=1")
+	if entries := listEntries(t, openTestStore(t, path), ""); len(entries) > 0 {
+		t.Errorf("the erased store has %v", entries)
 	}
 }
 

@@ -27,6 +27,19 @@ type ValueAppender interface {
 	AppendValue(destination []byte, key string) ([]byte, error)
 }
 
+// KeyScanner is an optional interface of a Store that can list keys without reading their values.
+type KeyScanner interface {
+	ScanKeys(prefix string, visit func(key string) error) error
+}
+
+// ScanKeys is s.Scan for a caller that needs no values.
+func ScanKeys(s Store, prefix string, visit func(key string) error) error {
+	if scanner, isScanner := s.(KeyScanner); isScanner {
+		return scanner.ScanKeys(prefix, visit)
+	}
+	return s.Scan(prefix, func(key string, _ []byte) error { return visit(key) })
+}
+
 // Eraser is an optional interface of a Store that can delete all entries without reading them.
 type Eraser interface {
 	Erase() error

@@ -240,7 +240,7 @@ func (w *Writer) AppendValue(destination []byte, key string) ([]byte, error) {
 
 // ScanKeys visits the keys with prefix that have reached the store, until visit returns an error.
 func (w *Writer) ScanKeys(prefix string, visit func(key string) error) error {
-	return w.store.Scan(prefix, func(key string, _ []byte) error { return visit(key) })
+	return store.ScanKeys(w.store, prefix, visit)
 }
 
 func (w *Writer) getQueued(key string) (value []byte, isQueued bool, err error) {
