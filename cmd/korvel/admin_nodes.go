@@ -16,6 +16,7 @@ import (
 
 	"korvel.example/korvel/internal/profile"
 	"korvel.example/korvel/internal/proxydial"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -47,6 +48,7 @@ func dialAdmin(cluster profile.Profile) (*adminNodePool, error) {
 	if err != nil {
 		return nil, err
 	}
+	tlsConfig.NextProtos = []string{korvelv1.UrgentProtocol} // A revocation must pass the devices that reconnect.
 	p := &adminNodePool{options: []grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {

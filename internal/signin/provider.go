@@ -90,11 +90,13 @@ func (v *Verifier) downloadProvider() (*provider, error) {
 	p.Metadata.Algorithms = slices.DeleteFunc(p.Metadata.Algorithms, func(name string) bool {
 		return !slices.Contains(signatureAlgorithms, jose.SignatureAlgorithm(name))
 	})
-	p.Keys, err = v.downloadKeys(ctx, p.Metadata.KeySetURL)
+	p.Keys, err = v.downloadKeys(p.Metadata.KeySetURL)
 	return p, err
 }
 
-func (v *Verifier) downloadKeys(ctx context.Context, keySetURL string) (keys []jose.JSONWebKey, err error) {
+func (v *Verifier) downloadKeys(keySetURL string) (keys []jose.JSONWebKey, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), providerTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, keySetURL, nil)
 	if err != nil {
 		return nil, err
@@ -119,6 +121,9 @@ func (v *Verifier) downloadKeys(ctx context.Context, keySetURL string) (keys []j
 		if key := new(jose.JSONWebKey); key.UnmarshalJSON(encoded) == nil && key.IsPublic() && key.Use != "enc" {
 			keys = append(keys, jose.JSONWebKey{Key: key.Key, KeyID: key.KeyID})
 		}
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("key set %s has no signing key", keySetURL)
 	}
 	return keys, nil
 }
