@@ -84,6 +84,7 @@ func (d *Device) Sync(ctx context.Context) error {
 }
 
 // SyncAccount reads the account, after which ListGroups has every group that the account lists.
+// It also refills a low pool of KeyPackages.
 func (d *Device) SyncAccount(ctx context.Context) error {
 	return d.engine.SyncAccount(ctx)
 }

@@ -151,6 +151,10 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 	if err != nil {
 		return fmt.Errorf("the device is revoked, but some groups may still be pending: %w", err)
 	}
+	// A device with a full disk revokes, but cannot upload.
+	if err := s.device.SyncAccount(ctx); err != nil && !errors.Is(s.device.Err(), device.ErrStorage) {
+		return fmt.Errorf("the revocation is done, but new KeyPackages may be missing: %w", err)
+	}
 	return s.showRevocation(ctx, target)
 }
 

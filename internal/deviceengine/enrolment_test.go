@@ -61,3 +61,20 @@ func TestDeactivationInAReplyIsStored(t *testing.T) {
 		t.Errorf("ListDevices returned %v and Open %v, expected %v", listError, openError, deviceengine.ErrDeactivated)
 	}
 }
+
+func TestSyncAccountFinishesTheUploadAfterARevocation(t *testing.T) {
+	h := newHarness(t)
+	p := h.startProxy()
+	phone := h.enrolUser(p.configureDevice)
+	laptop := h.linkDevice(phone)
+	h.requireNoError(laptop.Close())
+	p.setExchangeEditor(func(request *korvelv1.Request, response *korvelv1.Response) {
+		if request.GetCountKeyPackages() != nil { // This delays the background upload once.
+			response.Body = &korvelv1.Response_Error{Error: &korvelv1.Error{Code: korvelv1.Error_OVERLOADED, RetryAfterMs: 2000}}
+			p.editResponse = nil
+		}
+	})
+	h.revokeDevice(phone, laptop)
+	h.requireNoError(errors.Join(phone.SyncAccount(h.ctx), phone.Close()))
+	h.requireSuccess(h.enrolUser().ClaimKeyPackage(h.ctx, phone.User()))
+}

@@ -62,16 +62,22 @@ func (d *Device) runMaintenance(ctx context.Context) error {
 // finishAccountWork does the background work that a device would miss if it closed now. Only the end of ctx is an
 // error, because the background repeats that work.
 func (d *Device) finishAccountWork(ctx context.Context) error {
-	err := d.maintainKeyring(ctx)
-	if err == nil && d.account.mayNeedUpload.Swap(false) {
-		err = d.replenishKeyPackages(ctx)
+	if err := d.maintainKeyring(ctx); err != nil {
+		d.config.Logger.Warn("maintaining the keyring failed", "error", err)
 	}
-	if err == nil {
-		return nil
-	}
-	d.account.mayNeedUpload.Store(true)
-	d.config.Logger.Warn("maintaining the account failed", "error", err)
+	d.finishUpload(ctx)
 	return context.Cause(ctx)
+}
+
+// finishUpload refills the pool if an account update has shown it to be low.
+func (d *Device) finishUpload(ctx context.Context) {
+	if !d.account.mayNeedUpload.Swap(false) {
+		return
+	}
+	if err := d.replenishKeyPackages(ctx); err != nil {
+		d.account.mayNeedUpload.Store(true)
+		d.config.Logger.Warn("uploading KeyPackages failed", "error", err)
+	}
 }
 
 func (d *Device) maintainKeyring(ctx context.Context) error {

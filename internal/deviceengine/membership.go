@@ -206,7 +206,14 @@ func (d *Device) SyncGroup(ctx context.Context, id GroupID) error {
 }
 
 // SyncAccount reads the account, after which ListGroups has every group that the account lists.
-func (d *Device) SyncAccount(ctx context.Context) error { return d.account.sync(ctx) }
+// It also refills a low pool of KeyPackages.
+func (d *Device) SyncAccount(ctx context.Context) error {
+	if err := d.account.sync(ctx); err != nil {
+		return err
+	}
+	d.finishUpload(ctx)
+	return context.Cause(ctx)
+}
 
 // Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
 // connected device stays current without this; Sync is for a caller that must know that it is.
