@@ -248,6 +248,16 @@ func (h *history) revokeDevice(target *application) {
 
 func (h *history) recoverUser(user string) {
 	replacement := h.createDevice(user)
+	replacement.config.ShowRecoveryCode = func(code string) {
+		request := &korvelv1.ApproveAccountRecoveryRequest{User: user, RecoveryCode: code}
+		err := retryCall(callTimeout, func() error {
+			_, err := h.admin.ApproveRecovery(h.createAdminContext(), request)
+			return err
+		})
+		if err != nil {
+			h.reportViolation("approving the recovery of %s: %v", user, err)
+		}
+	}
 	err := replacement.startDevice(device.Recover)
 	if h.checkResult(replacement, "recovers", err); err == nil {
 		h.markRevoked(func(a *application) bool { return a.config.User == user })
@@ -349,7 +359,7 @@ func (h *history) checkFinalState() {
 		}
 	}
 	for _, revoked := range h.revoked {
-		if err := h.waitForStatus(revoked, 2*callTimeout, h.isFinished); err != nil {
+		if err := h.waitForStatus(revoked, 2*callTimeout, (*korvelv1.RevocationStatus).GetDone); err != nil {
 			h.reportViolation("deactivated=%t: %v", h.isDeactivated[revoked.config.User], err)
 			return
 		}
@@ -377,13 +387,6 @@ func (h *history) checkFinalState() {
 			}
 		}
 	}
-}
-
-// isFinished excuses a pending group without members: see TestFaultDeactivationOfAllMembersNeverFinishes.
-func (h *history) isFinished(status *korvelv1.RevocationStatus) bool {
-	return status.Acknowledged && status.Sealed && !slices.ContainsFunc(status.Pending, func(group *korvelv1.PendingGroup) bool {
-		return len(h.isDeactivated) == 0 || len(h.listMemberDevices(device.GroupID(group.GroupId))) > 0
-	})
 }
 
 func (h *history) listMemberDevices(group device.GroupID) []*application {
