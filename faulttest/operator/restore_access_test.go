@@ -113,7 +113,7 @@ func TestFaultStatusIsHealthyWithFailedLedgers(t *testing.T) {
 			directory := c.getLedgerDirectory(id)
 			copyDirectory(t, directory, directory+"-copy")
 			harness.RequireSuccess(t, "mount", syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=16m"))
-			defer syscall.Unmount(directory, syscall.MNT_DETACH)
+			defer func() { _ = syscall.Unmount(directory, syscall.MNT_DETACH) }()
 			harness.RequireSuccess(t, "copy", os.CopyFS(directory, os.DirFS(directory+"-copy")))
 		}
 		c.startNodes(1, 2, 3)
