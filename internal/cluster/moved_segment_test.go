@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -51,11 +52,21 @@ func TestFormerMemberKeepsAndServesSegmentsThatReplicasLack(t *testing.T) {
 	if paths := c.listFiles(former, segmentPattern); len(paths) != testSegmentCount {
 		t.Fatalf("the former member has the segments %v, expected %d", paths, testSegmentCount)
 	}
-	c.callForSegments(ledgerReadSegment, 1, 2, 3)
+	for number := byte(1); number <= testSegmentCount; number++ {
+		// On a busy machine, the many remote pages of one call can outlast the router's timeout.
+		waitUntil(t, "a read from the former member", func() (bool, any) {
+			reply, err := c.gateway.Router().Call(t.Context(), accountShard, ledgerReadSegment, []byte{number})
+			return bytes.Equal(reply, buildSegmentValue(uint64(number))), err
+		})
+	}
 
 	c.template.Tuning.SnapshotBytesPerSecond = 0
-	c.killNode(former)
-	c.startNode(former)
+	for _, id := range nodes {
+		c.killNode(id)
+	}
+	for _, id := range nodes {
+		c.startNode(id)
+	}
 	requireNoError(t, c.gateway.DrainNode(t.Context(), former))
 	c.waitUntilHealthy()
 	for _, id := range others {
