@@ -18,6 +18,10 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
+// forwardedWriteLifetime is how long after a gateway's last lease a revocation still waits for the seal. It is several
+// times the period in which that gateway repeats a write or keeps a silent connection.
+const forwardedWriteLifetime = 30 * time.Second
+
 var errUnknownHolder = errors.New("the gateway is not a stored lease holder")
 
 // leaseTable records the leases that one leader has granted, to decide when every gateway enforces
@@ -47,6 +51,8 @@ type leaseTable struct {
 	holders map[uint64]*leaseHolder
 	// unresolvedCursor is that of the next ConfirmLeases.
 	unresolvedCursor uint64
+	// lastExpiry is when a gateway was last found to have no grant left.
+	lastExpiry time.Time
 }
 
 type leaseHolder struct {
@@ -193,7 +199,9 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 			if max(holder.confirmedCursor, holder.grants[0].cursor) < headCursor { // Its writes in flight are unknown.
 				l.unresolvedCursor = max(l.unresolvedCursor, headCursor)
 			}
-			holder.grants = holder.grants[1:]
+			if holder.grants = holder.grants[1:]; len(holder.grants) == 0 {
+				l.lastExpiry = now
+			}
 		}
 		if len(holder.grants) == 0 {
 			continue
@@ -208,6 +216,9 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 func (l *leaseTable) buildConfirmation(enforcedCursor uint64) *accountpb.ConfirmLeases {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if time.Since(l.lastExpiry) < forwardedWriteLifetime {
+		l.unresolvedCursor = max(l.unresolvedCursor, enforcedCursor)
+	}
 	return &accountpb.ConfirmLeases{Cursor: enforcedCursor, UnresolvedCursor: l.unresolvedCursor}
 }
 

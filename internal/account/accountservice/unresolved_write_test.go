@@ -13,10 +13,14 @@ func TestAcknowledgementWaitsForTheSealIfAWriteMayBeInFlight(t *testing.T) {
 		"no write":         {GatewayId: 2, Cursor: 1},
 		"unanswered write": {GatewayId: 2, Cursor: 1, UnresolvedCursor: 1},
 		"silent gateway":   nil,
+		"expired lease":    nil,
 	} {
 		runWithFixture(t, func(f *fixture) {
 			f.joinGroup("first")
 			f.renewLease(0)
+			if name == "expired lease" {
+				advanceClock(3 * DefaultLeaseTerm)
+			}
 			f.cluster.SetAvailable(groupShard, false)
 			f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
 			if confirmation != nil {
