@@ -28,3 +28,26 @@ func TestWakePhoneThatDisconnectedDuringABatch(t *testing.T) {
 		push.expectWake(s.phone, "message", 90*time.Second)
 	}
 }
+
+// A message waits for the end of its recipient's wake interval while every shard changes its leader.
+func TestWakePhoneAcrossARollingRestart(t *testing.T) {
+	t.Parallel()
+	for name, restartCount := range map[string]int{"restart": nodeCount, "control": 0} {
+		t.Run(name, func(t *testing.T) {
+			c, push := startClusterWithWakeInterval(t, "30s")
+			time.Sleep(5 * time.Second) // Leaders reach their preferred nodes.
+			s := c.prepareTheft()
+			s.phone.closeDevice()
+			s.host.sendMessages(s.group, "first")
+			push.expectWake(s.phone, "message", time.Minute)
+			push.takeReasons(s.phone)
+			s.host.sendMessages(s.group, "second")
+			for id := 1; id <= restartCount; id++ {
+				c.stopNode(id)
+				c.nodes[id-1] = c.launchNode(c.korvel, id)
+				c.waitUntilHealthy(c.korvel)
+			}
+			push.expectWake(s.phone, "message", time.Minute)
+		})
+	}
+}

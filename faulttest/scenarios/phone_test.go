@@ -118,6 +118,10 @@ type pushService struct {
 }
 
 func startClusterWithPush(t *testing.T) (*cluster, *pushService) {
+	return startClusterWithWakeInterval(t, "2s")
+}
+
+func startClusterWithWakeInterval(t *testing.T, interval string) (*cluster, *pushService) {
 	c, p := createCluster(t, clusterOptions{}), &pushService{reasons: map[string][]string{}}
 	server := startServer(func(_ http.ResponseWriter, request *http.Request) {
 		var body struct {
@@ -133,7 +137,7 @@ func startClusterWithPush(t *testing.T) (*cluster, *pushService) {
 		}
 	})
 	t.Cleanup(server.Close)
-	c.editConfigs("[service]\n", fmt.Sprintf("[service]\nwake_webhook_url = %q\nwake_interval = \"2s\"\n", server.URL))
+	c.editConfigs("[service]\n", fmt.Sprintf("[service]\nwake_webhook_url = %q\nwake_interval = %q\n", server.URL, interval))
 	c.startNodes(c.korvel)
 	return c, p
 }
