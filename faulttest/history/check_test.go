@@ -80,7 +80,7 @@ func (k *checker) checkWrites() {
 				isPossiblyApplied = true
 			case code == korvelv1.Error_DEVICE_REVOKED || code == korvelv1.Error_ACCOUNT_DEACTIVATED || code == korvelv1.Error_UNAUTHENTICATED:
 				k.expect("D1 a refused session is final for every copy", sequence == 0, "%s, logged at %d", a, sequence)
-			case code != korvelv1.Error_UNAVAILABLE && code != korvelv1.Error_OVERLOADED && code != korvelv1.Error_ESCROW_REQUIRED:
+			case code != korvelv1.Error_UNAVAILABLE && code != korvelv1.Error_OVERLOADED && code != korvelv1.Error_ESCROW_REQUIRED && code != korvelv1.Error_REPAIR_REQUIRED:
 				k.expect("D1 a conflict or refusal is final for every copy", sequence == 0 || slices.ContainsFunc(copies, func(other *attempt) bool {
 					return !bytes.Equal(other.request.GetCommit().GetWelcome(), a.request.GetCommit().GetWelcome()) // Another request has the same commit.
 				}), "%s, logged at %d", a, sequence)
@@ -212,6 +212,17 @@ func (k *checker) checkAcknowledgements(c *client) {
 	}
 }
 
+func containsAll(changes, subset []device.MemberChange) bool {
+	return !slices.ContainsFunc(subset, func(change device.MemberChange) bool { return !slices.Contains(changes, change) })
+}
+
+// isAuthor reports whether user has made the commit in entry, or had sent a change for another member to carry.
+func (k *checker) isAuthor(log *groupLog, entry *logEntry, user string) bool {
+	return user == entry.User || slices.ContainsFunc(k.attempts, func(a *attempt) bool {
+		return a.client.user == user && a.getGroup() == log.id && a.request.GetCommit().GetPendingChange() != nil && a.start < entry.end
+	})
+}
+
 func isDepositEvent(event device.Event) bool {
 	return len(event.Changes) > 0 && event.Changes[0].Kind == device.MemberEvicted
 }
@@ -266,13 +277,19 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 	}
 	events, byKey, gaps := k.events[c][log.id], map[eventKey]*delivery{}, []*delivery{}
 	var cursor uint64
+	reported := map[uint64][]device.MemberChange{}
 	for _, event := range events {
 		key, text := eventKey{event.Kind, event.Sequence}, formatEvent(event.Event)
+		isRepeated := byKey[key] != nil
+		if event.Kind == device.EventMembersChanged {
+			isRepeated = len(event.Changes) > 0 && slices.Contains(reported[event.Sequence], event.Changes[0])
+			reported[event.Sequence] = append(reported[event.Sequence], event.Changes...)
+		}
 		if isDepositEvent(event.Event) {
-			k.expect("C5 group, sequence and kind identify an event", byKey[key] == nil, "%s %s", c, text)
+			k.expect("C5 group, sequence and kind identify an event", !isRepeated, "%s %s", c, text)
 			continue
 		}
-		k.expect("C5 an acknowledged event never returns", byKey[key] == nil, "%s %s", c, text)
+		k.expect("C5 an acknowledged event never returns", !isRepeated, "%s %s", c, text)
 		k.expect("C5 events are in log order", event.Sequence >= cursor, "%s %s after sequence %d", c, text, cursor)
 		k.expect("S7 no honest commit is malformed", event.Kind != device.EventMalformedCommit, "%s %s", c, text)
 		byKey[key], cursor = event, event.Sequence
@@ -294,13 +311,16 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 				k.expect("P6 a revoked device gets no later message", entry.start < r.acknowledgedTime, "%s %s", c, text)
 			}
 		case event.Kind == device.EventMembersChanged:
-			k.expect("C7 a membership event matches its commit", slices.Equal(event.Changes, entry.changes) && event.Sender == entry.User, "%s %s, expected %v", c, text, entry.changes)
+			k.expect("C7 a membership event matches its commit", len(event.Changes) > 0 && containsAll(slices.Concat(entry.changes, entry.replacements), event.Changes) && k.isAuthor(log, entry, event.Sender), "%s %s, expected %v", c, text, entry.changes)
 		}
 	}
 	for _, entry := range log.entries {
 		hasStarted := entry.start > c.readyTime || len(events) > 0 && entry.Sequence > events[0].Sequence
 		if !hasStarted || c.finalDigest == nil && entry.Sequence >= cursor || !hasLeaf(entry.before, c.user) && !entry.evicted[c.user] {
 			continue
+		}
+		if byKey[eventKey{device.EventMembersChanged, entry.Sequence}] != nil {
+			k.expect("C7 a membership event matches its commit", containsAll(reported[entry.Sequence], entry.changes), "%s %s sequence=%d %v, expected %v", c, log, entry.Sequence, reported[entry.Sequence], entry.changes)
 		}
 		isInGap := slices.ContainsFunc(gaps, func(gap *delivery) bool { return gap.Sequence <= entry.Sequence && entry.Sequence <= gap.LastSequence })
 		switch {

@@ -66,21 +66,8 @@ func TestHeldHistories(t *testing.T) {
 	}
 }
 
-// These violations are counted, but fail only the tests named here. Delete each pattern with its fix.
-var (
-	knownViolations = regexp.MustCompile(strings.Join([]string{
-		`^C5 group, sequence and kind`,    // TestFaultDocumentedDeduplicationDropsMemberEvicted
-		`^C7 a commit during an eviction`, // TestFaultMembershipChangeDuringEvictionIsNotReported
-		`^H5 an eviction has an entry`,    // TestFaultEvictionForSenderHasNoAuditEntry
-		`^D1 a refused session|^C9 a refused Send.*(revoked|deactivated): OUTCOME_UNKNOWN`, // TestFaultRetryAfterRevocationDeniesAppliedMessage
-	}, "|"))
-	knownRestoreViolations = regexp.MustCompile(strings.Join([]string{
-		`^D1 .*REBUILD_REQUIRED|^C[46] .*logged at \[\{[^}]*\} \{`, // TestFaultRebuildRefusalIsNotFinalAndDuplicatesMessage
-		`^C6 .*logged at \[\]`,                          // TestFaultSendWithKeySkipsMessageAfterLostAddition
-		`^H3 (acknowledged and sealed|a pending group)`, // TestFaultRestoreTurnsSealedFalse
-		`^C9 .*CALL link.*(EXPIRED|already ACTIVE)`,     // docs/restore.md#what-survives
-	}, "|"))
-)
+// lostLinkViolation is documented in docs/restore.md#what-survives.
+var lostLinkViolation = regexp.MustCompile(`^C9 .*CALL link.*(EXPIRED|already ACTIVE)`)
 
 func reportResults(t *testing.T, k *checker) {
 	k.counts["(faults)"], k.counts["(devices)"], k.counts["(revocations)"], k.counts["(transmissions)"] = len(k.faults), len(k.clients), len(k.revocations), len(k.attempts)
@@ -88,8 +75,7 @@ func reportResults(t *testing.T, k *checker) {
 		violations := k.violations[name]
 		t.Logf("RESULT\t%s\t%d\t%d", name, k.counts[name], len(violations))
 		violations = slices.DeleteFunc(slices.Clone(violations), func(violation string) bool {
-			text := name + ": " + violation
-			return knownViolations.MatchString(text) || k.overlapsFault("restore", interval{0, never}) && knownRestoreViolations.MatchString(text)
+			return k.overlapsFault("restore", interval{0, never}) && lostLinkViolation.MatchString(name+": "+violation)
 		})
 		if len(violations) > 0 {
 			t.Errorf("VIOLATED %s:\n%s", name, strings.Join(violations[:min(len(violations), 4)], "\n"))

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // checker uses no server code. It rebuilds each group's members from the public part of its final log.
@@ -41,8 +42,10 @@ type logEntry struct {
 	// before and after map each user with a leaf to its revocation count.
 	before, after map[string]uint64
 	// evicted holds the users without a leaf who rejoin later.
-	evicted       map[string]bool
-	changes       []device.MemberChange
+	evicted map[string]bool
+	changes []device.MemberChange
+	// replacements are reported only if their users have not signed them.
+	replacements  []device.MemberChange
 	removedUser   string
 	rejoinedUsers []string
 	submitter     *client
@@ -195,6 +198,12 @@ func (k *checker) replayLog(log *groupLog, creation *korvelv1.CreateGroupRequest
 			}
 			members, proposals = listLeaves(public), nil
 			entry.changes = listChanges(summary, entry.before, members)
+			for _, addition := range summary.Added {
+				if user := readLeafCredential(addition.New).User; addition.KeyPackage != nil && virtualclient.IsReplacement(addition.KeyPackage) {
+					entry.changes = slices.DeleteFunc(entry.changes, func(change device.MemberChange) bool { return change.User == user })
+					entry.replacements = append(entry.replacements, device.MemberChange{User: user, Kind: device.MemberResynced})
+				}
+			}
 		}
 		entry.after = members
 	}

@@ -277,6 +277,14 @@ func (w *workload) addDevice(user, origin string, start startFunc) {
 	c.recordCall(origin, device.GroupID{}, "", callTimeout, func(context.Context) (device.Position, error) { return device.Position{}, c.startInstance(start) })
 }
 
+func (w *workload) recoverWithApproval(ctx context.Context, config device.Config) (*device.Device, error) {
+	config.ShowRecoveryCode = func(code string) {
+		request := &korvelv1.ApproveAccountRecoveryRequest{User: config.User, RecoveryCode: code}
+		_, _ = retryAdmin(w.cluster, korvelgrpc.AdminClient.ApproveRecovery, request) // After a failure, Recover times out.
+	}
+	return device.Recover(ctx, config)
+}
+
 // approveWithCrash is approveDevice with a crash of the new device during Link.Wait. It resumes as docs/sdk.md says.
 func (i *instance) approveWithCrash(ctx context.Context, config device.Config) (*device.Device, error) {
 	first, disk := config, &crashableStore{Store: config.Store}
@@ -369,7 +377,7 @@ func (w *workload) runDeviceAction(ctx context.Context, user, action string) {
 			w.watchRevocation(sibling)
 		}
 		if action == "recover" {
-			w.addDevice(user, "recover", device.Recover)
+			w.addDevice(user, "recover", w.recoverWithApproval)
 			return
 		}
 		c.recordCall("deactivate", device.GroupID{}, "", callTimeout, func(context.Context) (device.Position, error) {

@@ -239,6 +239,7 @@ func (m *model) executeStep() {
 			m.recordRevocation(a)
 		}
 		actor = m.installApplication(user, m.generateName("device-"))
+		actor.config.ShowRecoveryCode = func(code string) { m.requireAdmin("approve-recovery", actor.config.User, code) }
 		harness.RequireSuccess(m.t, "recover", actor.startDevice(device.Recover))
 		m.active = append(m.active, prepareActor())
 	case number < 70:
