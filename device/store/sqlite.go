@@ -50,8 +50,9 @@ type SQLite struct {
 	writer      sync.WaitGroup
 	// erasures takes the channel for the result of an Erase.
 	erasures chan chan error
-	// logGeneration belongs to the writer.
+	// The remaining fields belong to the writer. reopenError is why no empty database could follow an Erase.
 	logGeneration int32
+	reopenError   error
 
 	getStatement, setStatement, deleteStatement *sql.Stmt
 }
@@ -243,7 +244,7 @@ func (s *SQLite) readEntries(prefix string, needsValues bool) ([]Change, error) 
 }
 
 // Erase implements Eraser. When it returns, the files hold no key or value.
-// It needs no free space, and must not overlap a read.
+// It must not overlap a read. It needs no free space, but the store may then have to be opened again.
 func (s *SQLite) Erase() error {
 	result := make(chan error, 1)
 	select {
@@ -261,9 +262,7 @@ func (s *SQLite) truncateFiles() error {
 	if err := errors.Join(os.Truncate(s.path, 0), os.RemoveAll(s.path+"-wal")); err != nil {
 		return fmt.Errorf("store: erase: %w", err)
 	}
-	if err := s.openFiles(); err != nil {
-		return fmt.Errorf("store: the entries are erased, but creating an empty store failed: %w", err)
-	}
+	s.reopenError = s.openFiles()
 	return nil
 }
 
