@@ -63,6 +63,9 @@ func (t *transaction) logChange(group *groupState, entry *servicepb.ChangeLogEnt
 	if userCount == 0 {
 		return
 	}
+	if len(entry.AddedUsers) > 0 && t.rulesVersion > 0 {
+		entry.Sequence = group.head
+	}
 	group.LastChangeNumber++
 	entry.Clock, t.loggedChanges = t.loadCounters().Clock, append(t.loggedChanges, entry)
 	t.saveRow(changeLogTable.buildNumberKey(group.id, group.LastChangeNumber), entry)
@@ -121,7 +124,9 @@ func (t *transaction) logRemoval(group *groupState, user string) {
 func (t *transaction) getLoggedRemovals() (removals []*servicepb.ChangeLogEntry) {
 	for _, entry := range t.loggedChanges {
 		if len(entry.RemovedUsers) > 0 {
-			removals = append(removals, &servicepb.ChangeLogEntry{Actor: entry.Actor, RemovedUsers: entry.RemovedUsers})
+			removals = append(removals, &servicepb.ChangeLogEntry{
+				Actor: entry.Actor, RemovedUsers: entry.RemovedUsers, FirstUndoneSequences: entry.FirstUndoneSequences,
+			})
 		}
 	}
 	return removals
@@ -133,9 +138,7 @@ func (t *transaction) logRepeatedRemovals(entries []*servicepb.ChangeLogEntry, r
 		group := t.loadGroup(ID(repeated[0].Membership.GroupId))
 		for _, entry := range entries {
 			t.logChange(group, entry)
-			if entry.Actor == nil && len(entry.RemovedUsers) > 0 {
-				t.markRepeatedUndo(group.id, repeated)
-			}
+			t.markUndoneSpans(group.id, entry)
 		}
 		t.saveGroup(group)
 	}

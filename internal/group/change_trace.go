@@ -23,6 +23,8 @@ type changeTrace struct {
 	id    ID
 	// addedUsers holds the users whose latest membership stems from the device.
 	addedUsers map[string]bool
+	// firstAdditions holds the sequence of the first of those users' successive additions through the device.
+	firstAdditions map[string]uint64
 	// reinstatedUsers holds the users whose removal through the device an undo has reversed.
 	reinstatedUsers map[string]bool
 	changes         map[changeKey]*korvelv1.MembershipChange
@@ -100,17 +102,35 @@ func isSelected(change *korvelv1.MembershipChange, undo *korvelv1.UndoMembership
 
 // traceChanges returns the sorted changes of one group, from the device's entry first on.
 func (v *View) traceChanges(query *servicepb.ChangeQuery, first changeIndexRow) []*korvelv1.MembershipChange {
+	trace := v.replayChanges(query, first)
+	trace.compareWithMembers(v)
+	return slices.SortedFunc(maps.Values(trace.changes), servicepb.CompareChanges)
+}
+
+// ListFirstAdditions returns Expel.first_undone_sequences for the result of [View.ListUsersToExpel].
+func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []string) (sequences []uint64) {
+	if len(users) == 0 {
+		return nil
+	}
+	first, _ := v.findFirstChange(query, id[:])
+	trace := v.replayChanges(query, first)
+	for _, user := range users {
+		sequences = append(sequences, trace.firstAdditions[user])
+	}
+	return sequences
+}
+
+func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
 	trace := &changeTrace{
 		query: query, id: first.id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
-		changes: map[changeKey]*korvelv1.MembershipChange{},
+		changes: map[changeKey]*korvelv1.MembershipChange{}, firstAdditions: map[string]uint64{},
 	}
 	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(first.id))
 	v.reader.Scan(changeLogTable.buildNumberKey(first.id, first.number), end, func(_, value []byte) bool {
 		trace.applyEntry(decodeRow[servicepb.ChangeLogEntry](v, value))
 		return true
 	})
-	trace.compareWithMembers(v)
-	return slices.SortedFunc(maps.Values(trace.changes), servicepb.CompareChanges)
+	return trace
 }
 
 func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
@@ -121,6 +141,9 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 		t.applyRemoval(actor, user, isTraced)
 	}
 	for _, user := range entry.AddedUsers {
+		if isTraced && !t.addedUsers[user] {
+			t.firstAdditions[user] = entry.Sequence
+		}
 		t.applyAddition(actor, user, isTraced)
 	}
 }

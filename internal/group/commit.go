@@ -162,8 +162,6 @@ func (t *transaction) changeCommitter(
 	member.IsDelegated, member.IsReinstated, member.EscrowKey = change.IsDelegated, change.IsReinstated, nil
 	if isEvicted(member) {
 		member.EscrowKey = change.EscrowKey
-	} else if change.IsUndone && !t.store.IsLegacyCommand() {
-		member.Spans[len(member.Spans)-1].IsUndone = true
 	}
 	minimum := t.GetMinimum(change.User)
 	if isRefresh && minimum.GetRevocationCount() < change.RevocationCount { // No seal has named the revoked device yet.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
@@ -40,24 +41,32 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 		if t.rulesVersion > 0 { // The user's commits are as suspect as the revoked device's.
 			markRevokedCommits(group, member, func(uint64) bool { return true })
 		}
-		reports = append(reports, t.endMembership(group, user, member, true))
+		reports = append(reports, t.endMembership(group, user, member))
 	}
 	t.proposeRemovals(group, command.Removals[firstCount:])
-	t.logChange(group, &servicepb.ChangeLogEntry{RemovedUsers: command.Users})
+	entry := &servicepb.ChangeLogEntry{RemovedUsers: command.Users, FirstUndoneSequences: command.FirstUndoneSequences}
+	t.logChange(group, entry)
+	t.markUndoneSpans(id, entry)
 	t.queueReports(append(reports, t.expelIfAllDeactivated(group)...)...)
 	t.saveGroup(group)
 	return nil
 }
 
-// markRepeatedUndo takes the removals of one expulsion that a restore has repeated.
-func (t *transaction) markRepeatedUndo(id ID, removals []*servicepb.MembershipReport) {
-	if t.store.IsLegacyCommand() {
-		return
-	}
-	for _, removal := range removals {
-		member := t.GetMember(id, removal.User)
-		member.Spans[len(member.Spans)-1].IsUndone = true
-		t.saveRow(memberTable.buildNameKey(id, removal.User), member)
+// markUndoneSpans follows the removals of entry. It does nothing unless they are those of an undo.
+func (t *transaction) markUndoneSpans(id ID, entry *servicepb.ChangeLogEntry) {
+	for index, firstSequence := range entry.FirstUndoneSequences {
+		user := entry.RemovedUsers[index]
+		member := t.GetMember(id, user)
+		if member.GetState() != korvelv1.Membership_REMOVED { // A restore has not repeated this removal.
+			continue
+		}
+		firstSequence = cmp.Or(firstSequence, member.Spans[len(member.Spans)-1].FirstSequence)
+		for _, span := range member.Spans {
+			if span.FirstSequence >= firstSequence {
+				span.IsUndone, span.FirstUndoneSequence = true, cmp.Or(span.FirstUndoneSequence, firstSequence)
+			}
+		}
+		t.saveRow(memberTable.buildNameKey(id, user), member)
 	}
 }
 
@@ -76,7 +85,7 @@ func (t *transaction) expelIfAllDeactivated(group *groupState) (reports []*servi
 	for _, removal := range removals {
 		removal.IsExpelled = true
 		t.saveRemoval(group, removal)
-		reports = append(reports, t.endMembership(group, removal.User, t.GetMember(group.id, removal.User), false))
+		reports = append(reports, t.endMembership(group, removal.User, t.GetMember(group.id, removal.User)))
 	}
 	return reports
 }

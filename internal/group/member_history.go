@@ -65,6 +65,6 @@ func (v *View) findReadableSpans(id ID, user string, current *grouppb.Member, cu
 // isUndoneAt reports whether sequence lies in a membership of member that an undo has ended.
 func isUndoneAt(member *grouppb.Member, sequence uint64) bool {
 	return slices.ContainsFunc(member.Spans, func(span *grouppb.Span) bool {
-		return span.IsUndone && span.FirstSequence <= sequence && sequence <= span.LastSequence
+		return span.IsUndone && span.FirstUndoneSequence <= sequence && sequence <= span.LastSequence
 	})
 }

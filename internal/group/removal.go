@@ -138,14 +138,10 @@ func (t *transaction) applyCancelRejoin(id ID, user string) error {
 }
 
 func (t *transaction) removeWithoutCommit(group *groupState, user string, member *grouppb.Member) {
-	t.queueReports(t.endMembership(group, user, member, false))
+	t.queueReports(t.endMembership(group, user, member))
 }
 
-func (t *transaction) endMembership(
-	group *groupState, user string, member *grouppb.Member, isUndone bool,
-) *servicepb.MembershipReport {
-	change := &grouppb.MemberChange{
-		User: user, State: korvelv1.Membership_REMOVED, RevocationCount: member.RevocationCount, IsUndone: isUndone,
-	}
+func (t *transaction) endMembership(group *groupState, user string, member *grouppb.Member) *servicepb.MembershipReport {
+	change := &grouppb.MemberChange{User: user, State: korvelv1.Membership_REMOVED, RevocationCount: member.RevocationCount}
 	return buildReport(group.id, user, t.changeMember(group, change))
 }

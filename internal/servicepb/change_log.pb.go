@@ -94,9 +94,13 @@ type ChangeLogEntry struct {
 	// A request to leave lists the actor's user.
 	RemovedUsers []string `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
 	// The shard's clock, for retention.
-	Clock         uint32 `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Clock uint32 `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	// With added_users: the group's head. It is zero in an entry of release 0.2.0.
+	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// As in korvel.group.Expel, for removed_users.
+	FirstUndoneSequences []uint64 `protobuf:"varint,6,rep,packed,name=first_undone_sequences,json=firstUndoneSequences,proto3" json:"first_undone_sequences,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChangeLogEntry) Reset() {
@@ -155,6 +159,20 @@ func (x *ChangeLogEntry) GetClock() uint32 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *ChangeLogEntry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ChangeLogEntry) GetFirstUndoneSequences() []uint64 {
+	if x != nil {
+		return x.FirstUndoneSequences
+	}
+	return nil
 }
 
 // ChangeQuery selects the changes of one device in a group shard. The account has authorized it.
@@ -375,13 +393,15 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x99\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xeb\x01\n" +
 	"\x0eChangeLogEntry\x12+\n" +
 	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x1f\n" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
 	"addedUsers\x12#\n" +
 	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\x12\x14\n" +
-	"\x05clock\x18\x04 \x01(\rR\x05clock\"\xcd\x02\n" +
+	"\x05clock\x18\x04 \x01(\rR\x05clock\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x124\n" +
+	"\x16first_undone_sequences\x18\x06 \x03(\x04R\x14firstUndoneSequences\"\xcd\x02\n" +
 	"\vChangeQuery\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

@@ -441,9 +441,11 @@ type Span struct {
 	// If the span ends with an eviction, and the user was removed later: the group's head at that time.
 	EvictionEndSequence uint64 `protobuf:"varint,5,opt,name=eviction_end_sequence,json=evictionEndSequence,proto3" json:"eviction_end_sequence,omitempty"`
 	// An undo has ended the membership, so the user may read nothing of it any more.
-	IsUndone      bool `protobuf:"varint,6,opt,name=is_undone,json=isUndone,proto3" json:"is_undone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUndone bool `protobuf:"varint,6,opt,name=is_undone,json=isUndone,proto3" json:"is_undone,omitempty"`
+	// With is_undone: the undo covers all memberships from this record on, including archived ones.
+	FirstUndoneSequence uint64 `protobuf:"varint,7,opt,name=first_undone_sequence,json=firstUndoneSequence,proto3" json:"first_undone_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
@@ -516,6 +518,13 @@ func (x *Span) GetIsUndone() bool {
 		return x.IsUndone
 	}
 	return false
+}
+
+func (x *Span) GetFirstUndoneSequence() uint64 {
+	if x != nil {
+		return x.FirstUndoneSequence
+	}
+	return 0
 }
 
 // Member is the row of a present or former member.
@@ -1402,8 +1411,6 @@ type MemberChange struct {
 	IsRemovedByMember bool `protobuf:"varint,8,opt,name=is_removed_by_member,json=isRemovedByMember,proto3" json:"is_removed_by_member,omitempty"`
 	// That of a leaf whose removal the service has proposed.
 	EscrowKey []byte `protobuf:"bytes,9,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
-	// As in Span.
-	IsUndone bool `protobuf:"varint,10,opt,name=is_undone,json=isUndone,proto3" json:"is_undone,omitempty"`
 	// As in Member.
 	IsReinstated  bool `protobuf:"varint,15,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1501,13 +1508,6 @@ func (x *MemberChange) GetEscrowKey() []byte {
 		return x.EscrowKey
 	}
 	return nil
-}
-
-func (x *MemberChange) GetIsUndone() bool {
-	if x != nil {
-		return x.IsUndone
-	}
-	return false
 }
 
 func (x *MemberChange) GetIsReinstated() bool {
@@ -1774,12 +1774,14 @@ func (x *RequestRemoval) GetIsImmediate() bool {
 
 // Expel ends the memberships of users. removals has an element for each of them who has a leaf.
 type Expel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Users         []string               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
-	Removals      []*Removal             `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Users    []string               `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	Removals []*Removal             `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	// For each of users: the first of their successive additions through the device, or zero if that is unknown.
+	FirstUndoneSequences []uint64 `protobuf:"varint,4,rep,packed,name=first_undone_sequences,json=firstUndoneSequences,proto3" json:"first_undone_sequences,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Expel) Reset() {
@@ -1829,6 +1831,13 @@ func (x *Expel) GetUsers() []string {
 func (x *Expel) GetRemovals() []*Removal {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+func (x *Expel) GetFirstUndoneSequences() []uint64 {
+	if x != nil {
+		return x.FirstUndoneSequences
 	}
 	return nil
 }
@@ -2836,7 +2845,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10abridgement_plan\x18\x0e \x01(\fR\x0fabridgementPlan\x12\x17\n" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12.\n" +
 	"\x13last_external_epoch\x18\a \x01(\x04R\x11lastExternalEpoch\x120\n" +
-	"\x14last_confirmed_epoch\x18\b \x01(\x04R\x12lastConfirmedEpoch\"\xe3\x01\n" +
+	"\x14last_confirmed_epoch\x18\b \x01(\x04R\x12lastConfirmedEpoch\"\x97\x02\n" +
 	"\x04Span\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x04R\n" +
@@ -2845,7 +2854,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
 	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\x12\x1b\n" +
-	"\tis_undone\x18\x06 \x01(\bR\bisUndone\"\xc1\x04\n" +
+	"\tis_undone\x18\x06 \x01(\bR\bisUndone\x122\n" +
+	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\xc1\x04\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -2931,7 +2941,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
 	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xb8\x03\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\x9b\x03\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
@@ -2942,9 +2952,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\fis_delegated\x18\a \x01(\bR\visDelegated\x12/\n" +
 	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\x12\x1d\n" +
 	"\n" +
-	"escrow_key\x18\t \x01(\fR\tescrowKey\x12\x1b\n" +
-	"\tis_undone\x18\n" +
-	" \x01(\bR\bisUndone\x12#\n" +
+	"escrow_key\x18\t \x01(\fR\tescrowKey\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\"\x9e\x04\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
@@ -2965,11 +2973,12 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0eRequestRemoval\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\aremoval\x18\x02 \x01(\v2\x15.korvel.group.RemovalR\aremoval\x12!\n" +
-	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"f\n" +
+	"\fis_immediate\x18\x03 \x01(\bR\visImmediate\"\x9c\x01\n" +
 	"\x05Expel\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
-	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"j\n" +
+	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\x124\n" +
+	"\x16first_undone_sequences\x18\x04 \x03(\x04R\x14firstUndoneSequences\"j\n" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +

@@ -135,6 +135,7 @@ func (m *Span) CloneVT() *Span {
 	r.LastEpoch = m.LastEpoch
 	r.EvictionEndSequence = m.EvictionEndSequence
 	r.IsUndone = m.IsUndone
+	r.FirstUndoneSequence = m.FirstUndoneSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -488,7 +489,6 @@ func (m *MemberChange) CloneVT() *MemberChange {
 	r.IsNewLeaf = m.IsNewLeaf
 	r.IsDelegated = m.IsDelegated
 	r.IsRemovedByMember = m.IsRemovedByMember
-	r.IsUndone = m.IsUndone
 	r.IsReinstated = m.IsReinstated
 	if rhs := m.EscrowKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -642,6 +642,11 @@ func (m *Expel) CloneVT() *Expel {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Removals = tmpContainer
+	}
+	if rhs := m.FirstUndoneSequences; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FirstUndoneSequences = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1441,6 +1446,11 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstUndoneSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUndoneSequence))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsUndone {
 		i--
@@ -2336,16 +2346,6 @@ func (m *MemberChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.IsUndone {
-		i--
-		if m.IsUndone {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
 	if len(m.EscrowKey) > 0 {
 		i -= len(m.EscrowKey)
 		copy(dAtA[i:], m.EscrowKey)
@@ -2728,6 +2728,26 @@ func (m *Expel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FirstUndoneSequences) > 0 {
+		var pksize2 int
+		for _, num := range m.FirstUndoneSequences {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.FirstUndoneSequences {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Removals) > 0 {
 		for iNdEx := len(m.Removals) - 1; iNdEx >= 0; iNdEx-- {
@@ -3895,6 +3915,9 @@ func (m *Span) SizeVT() (n int) {
 	if m.IsUndone {
 		n += 2
 	}
+	if m.FirstUndoneSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUndoneSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4272,9 +4295,6 @@ func (m *MemberChange) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsUndone {
-		n += 2
-	}
 	if m.IsReinstated {
 		n += 2
 	}
@@ -4420,6 +4440,13 @@ func (m *Expel) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.FirstUndoneSequences) > 0 {
+		l = 0
+		for _, e := range m.FirstUndoneSequences {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5938,6 +5965,25 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUndone = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUndoneSequence", wireType)
+			}
+			m.FirstUndoneSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUndoneSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8250,26 +8296,6 @@ func (m *MemberChange) UnmarshalVT(dAtA []byte) error {
 				m.EscrowKey = []byte{}
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUndone", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUndone = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReinstated", wireType)
@@ -9119,6 +9145,82 @@ func (m *Expel) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.FirstUndoneSequences = append(m.FirstUndoneSequences, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.FirstUndoneSequences) == 0 {
+					m.FirstUndoneSequences = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.FirstUndoneSequences = append(m.FirstUndoneSequences, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUndoneSequences", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

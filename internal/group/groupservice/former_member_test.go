@@ -36,6 +36,26 @@ func TestUndoneUserReadsNothingOfThatMembership(t *testing.T) {
 	}
 }
 
+func TestUndoCoversEachAdditionByTheDeviceAndNoEarlierOne(t *testing.T) {
+	for _, additionCount := range []int{2, 12} {
+		runWithGroup(t, 2, func(f *fixture) {
+			owner, added, query := f.members[0], f.members[1], f.startTheft()
+			const firstRemoval = 3
+			for range additionCount {
+				f.commitProposals(owner, added.BuildRemove())
+				f.addMembers(owner, added)
+			}
+			f.requireUndo(query, 1, added.User)
+			for cursor := range owner.Cursor {
+				if records := f.fetchRecords(added, cursor).Records; len(records) > 0 != (cursor < firstRemoval) {
+					f.Fatalf("fetched %d records after sequence %d, expected only those up to %d", len(records), cursor, firstRemoval)
+				}
+			}
+			f.requireError(added, &korvelv1.GetJoinRequest{MinSequence: firstRemoval}, korvelv1.Error_NOT_MEMBER)
+		})
+	}
+}
+
 func TestUndoneUserReadsNothingAfterARestore(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		added := f.members[1]
@@ -43,7 +63,7 @@ func TestUndoneUserReadsNothingAfterARestore(t *testing.T) {
 		ledgerEntry := &servicepb.RestoreStep{
 			Kind:    servicepb.RestoreStep_APPLY_REMOVALS,
 			Reports: []*servicepb.MembershipReport{{User: added.User, Membership: membership}},
-			Changes: []*servicepb.ChangeLogEntry{{RemovedUsers: []string{added.User}}},
+			Changes: []*servicepb.ChangeLogEntry{{RemovedUsers: []string{added.User}, FirstUndoneSequences: []uint64{2}}},
 		}
 		grouptest.Must(servicepb.Restore.Call(f.Context(), f.cluster.Router(1), groupShard, ledgerEntry))
 		f.restoreGroup()

@@ -48,7 +48,12 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 }
 
 func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ error) {
-	err := c.readSnapshot(func(view *group.View) error { users = view.ListUsersToExpel(c.id, query); return nil })
+	var firstAdditions []uint64
+	err := c.readSnapshot(func(view *group.View) error {
+		users = view.ListUsersToExpel(c.id, query)
+		firstAdditions = view.ListFirstAdditions(c.id, query, users)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	} else if len(users) == 0 { // An earlier copy of the request may not have reached the ledger yet (P9).
@@ -62,6 +67,7 @@ func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ er
 	if err != nil {
 		return nil, err
 	}
+	command.FirstUndoneSequences = firstAdditions
 	body := &grouppb.Command_Expel{Expel: command}
 	return users, c.proposeUndo(&grouppb.Command{Body: body}, query, &servicepb.UndoReport{RemovedUsers: users})
 }
