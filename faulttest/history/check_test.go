@@ -212,6 +212,17 @@ func (k *checker) checkAcknowledgements(c *client) {
 	}
 }
 
+// isUndone reports whether an undo has ended the membership that user had at entry, which hides all of it.
+func (k *checker) isUndone(user string, log *groupLog, entry *logEntry) bool {
+	return slices.ContainsFunc(k.undos, func(u *undo) bool {
+		return entry.start < u.end && slices.ContainsFunc(u.after, func(change *korvelv1.MembershipChange) bool {
+			return device.GroupID(change.GroupId) == log.id && change.User == user && change.State == korvelv1.MembershipChange_UNDONE
+		}) && !slices.ContainsFunc(log.entries, func(later *logEntry) bool {
+			return later.Sequence > entry.Sequence && later.end < u.start && slices.Contains(later.changes, device.MemberChange{User: user, Kind: device.MemberAdded})
+		})
+	})
+}
+
 func containsAll(changes, subset []device.MemberChange) bool {
 	return !slices.ContainsFunc(subset, func(change device.MemberChange) bool { return !slices.Contains(changes, change) })
 }
@@ -237,6 +248,8 @@ func (k *checker) explainGap(c *client, log *groupLog, entry *logEntry) string {
 	}
 	if recoveryCount > 0 && !slices.ContainsFunc(log.entries, func(e *logEntry) bool { return e.Sequence < entry.Sequence && e.after[c.user] >= recoveryCount }) {
 		return "recovery"
+	} else if k.isUndone(c.user, log, entry) {
+		return "undone membership"
 	} else if entry.submitter != nil && entry.start < c.startTime {
 		return "sent before the link"
 	} else if entry.submitter != nil && entry.start < c.readyTime && slices.ContainsFunc(k.attempts, func(a *attempt) bool {

@@ -21,6 +21,7 @@ import (
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/restore"
 	kv "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 // The TestHeld* tests passed when they were written.
@@ -116,7 +117,12 @@ func TestHeldFullDisks(t *testing.T) {
 		e.ok2(v.phone.Revoke(ctx, d.ID()))
 		e.ok2(v.phone.WatchRevocation(ctx, d.ID(), nil))
 	}
-	recovered := e.start(de.Recover, v.phone.User(), "recovered")
+	recovered := e.start(fixture.RecoverWithApprover(func(user, code string) error {
+		return e.admin(e.ctx, func(ctx context.Context, admin korvelgrpc.AdminClient) error {
+			_, err := admin.ApproveRecovery(ctx, &kv.ApproveAccountRecoveryRequest{User: user, RecoveryCode: code})
+			return err
+		})
+	}), v.phone.User(), "recovered")
 	e.ok2(recovered.WatchRevocation(ctx, v.phone.ID(), nil))
 	setReserve(0)
 	for _, id := range v.groups {
