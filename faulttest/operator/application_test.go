@@ -42,6 +42,7 @@ func (c *cluster) installApplication(user, name string) *application {
 	a.config.SignIn = func(_ context.Context, nonce string) (string, error) {
 		return c.provider.SignToken(user, nonce), nil
 	}
+	a.config.ShowRecoveryCode = func(code string) { _, _ = c.runAdmin("approve-recovery", user, code) }
 	c.t.Cleanup(func() {
 		if a.closeDevice(); c.t.Failed() && len(a.logLines) > 0 {
 			c.t.Logf("%s logged %d lines, the last: %s", a, len(a.logLines), a.logLines[len(a.logLines)-1])

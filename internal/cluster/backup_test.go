@@ -16,6 +16,7 @@ import (
 	"korvel.example/korvel/internal/backup"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/durable"
+	"korvel.example/korvel/internal/shard/rafthost"
 )
 
 func ignoreProgress(shard.ID, int64) {}
@@ -143,6 +144,30 @@ func TestNodeRefusesTheRestoredShardsOfAnother(t *testing.T) {
 	var err error
 	if c.machines[2].node, err = Start(config); err == nil || !strings.Contains(err.Error(), "restored for another node") {
 		t.Fatalf("Start returned %v, expected a refusal", err)
+	}
+}
+
+// All nodes have restarted after the first stored the topology, and before any created its replicas.
+func TestRestoredClusterFormsAfterAnInterruptedFirstStart(t *testing.T) {
+	t.Parallel()
+	original := startTestCluster(t, 3)
+	original.storeUnreadValues()
+	source, _ := original.createBackup()
+	c, replicaIDs := newTestCluster(t, 3), map[shard.NodeID]rafthost.ReplicaID{}
+	for _, id := range firstNodes {
+		requireNoError(t, c.restoreNode(id, source))
+		replicaIDs[id] = rafthost.NewReplicaID(id)
+	}
+	config := c.buildConfig(1)
+	config.applyDefaults()
+	topology := createTopology(&config, replicaIDs)
+	topology.Origin = source.ID + config.buildOriginSuffix()
+	requireNoError(t, durable.WriteJSON(config.DataFS, filepath.Join(config.DataDirectory, topologyFileName), topology))
+	c.startInitialMembers()
+	for _, id := range firstNodes {
+		if valueCount := c.countValues(id); valueCount != 100 {
+			t.Errorf("node %d has %d values, expected 100", id, valueCount)
+		}
 	}
 }
 

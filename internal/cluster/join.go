@@ -219,7 +219,7 @@ func (n *Node) joinCluster() error {
 			return err
 		}
 		initialVoters = topology.listInitialVoters(n.initialReplicaID)
-		if initialVoters != nil {
+		if initialVoters != nil || n.listInterruptedVoters(topology) != nil {
 			n.setJoinVersion(0)
 		} else if n.host != nil {
 			n.setJoinVersion(topology.Version)
@@ -231,7 +231,20 @@ func (n *Node) joinCluster() error {
 	if n.host == nil {
 		return nil
 	}
+	if voters := n.listInterruptedVoters(n.topology.Load()); initialVoters == nil && voters != nil {
+		return n.host.StartInterruptedImport(voters)
+	}
 	return n.host.Start(initialVoters)
+}
+
+// listInterruptedVoters is listInitialVoters for a restored founder that has restarted before it created its replicas.
+// If a majority did, the cluster would otherwise never form. A later version of the topology shows that it has formed.
+func (n *Node) listInterruptedVoters(topology *Topology) map[shard.ID][]rafthost.ReplicaID {
+	index := slices.IndexFunc(topology.Founders, func(f founder) bool { return f.ID == n.config.NodeID })
+	if index < 0 || topology.Version > 1 || topology.Origin == "" || topology.Origin != n.getOrigin() {
+		return nil
+	}
+	return topology.listInitialVoters(topology.Founders[index].ReplicaID)
 }
 
 // sampleNewerTopology asks one known node and one seed, at random. It may return nil.

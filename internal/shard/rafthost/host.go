@@ -172,7 +172,17 @@ func openHostOnce(config HostConfig) (*Host, error) {
 // initialVoters holds the first voters of each shard that has a replica here;
 // the local ReplicaID must have been drawn by this process (I8).
 func (h *Host) Start(initialVoters map[shard.ID][]ReplicaID) error {
-	if err := h.createInitialReplicas(initialVoters); err != nil {
+	return h.startWithTrust(initialVoters, TrustVerified)
+}
+
+// StartInterruptedImport is Start for imported shards whose local ReplicaID an earlier process has drawn. That
+// replica may have run, so the new ones count as its disk after a reboot (I8).
+func (h *Host) StartInterruptedImport(initialVoters map[shard.ID][]ReplicaID) error {
+	return h.startWithTrust(initialVoters, TrustUnverified)
+}
+
+func (h *Host) startWithTrust(initialVoters map[shard.ID][]ReplicaID, trust Trust) error {
+	if err := h.createInitialReplicas(initialVoters, trust); err != nil {
 		return err
 	}
 	transport := h.config.Transport
@@ -194,7 +204,7 @@ func (h *Host) Start(initialVoters map[shard.ID][]ReplicaID) error {
 	})
 }
 
-func (h *Host) createInitialReplicas(initialVoters map[shard.ID][]ReplicaID) error {
+func (h *Host) createInitialReplicas(initialVoters map[shard.ID][]ReplicaID, trust Trust) error {
 	// The log starts after index 1, so a later replica always begins with a snapshot.
 	states := map[shard.ID]appliedState{}
 	for id, voters := range initialVoters {
@@ -210,12 +220,24 @@ func (h *Host) createInitialReplicas(initialVoters map[shard.ID][]ReplicaID) err
 	if err := h.storage.finishImport(states); err != nil || len(states) == 0 {
 		return err
 	}
+	// After a crash, a state without its record in the log would count as an old disk.
+	err := h.runOnLoop(func() error {
+		for id, state := range states {
+			record := replicaRecord{ID: state.ReplicaID, Term: state.Applied.Term, Trust: trust, Compacted: state.Applied}
+			appendJSONRecord(&h.loop.nextWrite.batch, recordReset, id, state.Applied)
+			appendJSONRecord(&h.loop.nextWrite.batch, recordReplica, id, record)
+		}
+		return nil
+	})
+	if err = cmp.Or(err, h.waitForSync()); err != nil {
+		return err
+	}
 	if err := h.storage.persistAppliedStates(states); err != nil {
 		return err
 	}
-	err := h.runOnLoop(func() error {
+	err = h.runOnLoop(func() error {
 		for id, state := range states {
-			if err := h.createReplica(id, state); err != nil {
+			if err := h.createReplica(id, state, trust); err != nil {
 				return err
 			}
 		}

@@ -202,7 +202,7 @@ func (h *Host) createEmptyReplica(id shard.ID, committed Membership) (ReplicaID,
 		return 0, fmt.Errorf("node %d already has a replica of shard %s", h.nodeID, id)
 	}
 	created := NewReplicaID(h.nodeID)
-	if err := h.createReplica(id, appliedState{ReplicaID: created}); err != nil {
+	if err := h.createReplica(id, appliedState{ReplicaID: created}, TrustVerified); err != nil {
 		return 0, err
 	}
 	h.getReplicas()[id].creatorMembership = committed

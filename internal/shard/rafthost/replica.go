@@ -112,9 +112,9 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 }
 
 // createReplica adds a verified replica with an empty log.
-func (h *Host) createReplica(id shard.ID, state appliedState) error {
+func (h *Host) createReplica(id shard.ID, state appliedState, trust Trust) error {
 	logged := loggedState{
-		replicaRecord{ID: state.ReplicaID, Term: state.Applied.Term, Trust: TrustVerified},
+		replicaRecord{ID: state.ReplicaID, Term: state.Applied.Term, Trust: trust},
 		raftLog{base: state.Applied}, state.Applied.Index,
 	}
 	r, err := h.addReplica(id, recoveredReplica{logged, state})

@@ -1,0 +1,63 @@
+//go:build faulttest
+
+package operator
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/faulttest/internal/harness"
+)
+
+// No acknowledgement waits for the copy beside the backups, so --trust-ledger readmits a device that it lacks (P9).
+func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isCopyBehind bool) {
+		c := startCluster(t, clusterOptions{})
+		s := c.prepareTheft("kofi")
+		backupDirectory := c.createBackup("backup")
+		c.requireOperator("backup", "ledger", backupDirectory)
+		if s.revokeLaptop(); !isCopyBehind {
+			c.requireOperator("backup", "ledger", backupDirectory)
+		}
+		c.site = "standby"
+		c.restoreCluster(backupDirectory, "--ledger", backupDirectory, "--trust-ledger")
+		s.laptop.expectLockout(s.colleague, s.group)
+	})
+}
+
+// A copy by hand that loses only the last second of messages is not fenced, so a sequence is used twice (P7, O14).
+func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) {
+	c := startCluster(t, clusterOptions{shardCount: 1})
+	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
+	group := ama.createGroup("bob")
+	bob.expectMessage(group, ama.sendMessages(group, "first")[0])
+	bob.closeDevice()
+	time.Sleep(4 * time.Second) // The shards become idle.
+	signalAll := func(signal syscall.Signal) {
+		for _, process := range c.processes {
+			harness.RequireSuccess(t, "signal a node", process.Process.Signal(signal))
+		}
+	}
+	signalAll(syscall.SIGSTOP)
+	for _, id := range c.listNodes() {
+		copyDirectory(t, c.getDataDirectory(id), c.buildPath("copy-%d", id))
+	}
+	signalAll(syscall.SIGCONT)
+	lost, err := ama.Send(ama.createContext(), group, []byte("lost"))
+	c.signalNodes(syscall.SIGKILL, c.listNodes()...)
+	harness.RequireSuccess(t, "send", err)
+	ama.closeDevice()
+	for _, id := range c.listNodes() {
+		copyDirectory(t, c.buildPath("copy-%d", id), c.getDataDirectory(id))
+		harness.RequireSuccess(t, "reboot", os.RemoveAll(c.buildPath("primary/runtime-%d", id)))
+	}
+	c.startNodes(c.listNodes()...)
+	t.Log(c.requireOperator("backup", "resume"))
+	later, err := bob.openDevice().Send(bob.createContext(), group, []byte("later"))
+	harness.RequireSuccess(t, "send after the rollback", err)
+	if later.Sequence <= lost.Sequence {
+		t.Errorf("sequence %d is used twice", later.Sequence)
+	}
+}
