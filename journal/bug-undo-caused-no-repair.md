@@ -6,8 +6,8 @@ Found by an independent model tester of revocation.
 
 **Cause.** Only a seal or a refresh put commits in doubt.
 
-**Fix.** An undo does so for every commit of the users whom it removes.
+**Fix.** An undo does so for every commit of the users whom it removes. Another tester then had the user leave first, so `undo --all` also covers the added users who are already out.
 
-**Cost.** The [repair](group-repair.md), if such a user has committed. One who has left before the undo still causes none, like any other member.
+**Cost.** The [repair](group-repair.md), if such a user has committed. An undo of selected changes does not cover a user who is already out.
 
 **Test.** `TestUndoRequiresTheRepairOfTheAddedUsersCommits`.

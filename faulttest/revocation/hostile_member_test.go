@@ -10,7 +10,7 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// TestFaultNoRepairAfterAddedUserHasLeft covers P7. No undo removes that user, so its commits cause no repair.
+// TestFaultNoRepairAfterAddedUserHasLeft covers P7. The undo has nobody to remove, but must cause a repair.
 func TestFaultNoRepairAfterAddedUserHasLeft(t *testing.T) {
 	runWithControl(t, func(t *testing.T, hasLeft bool) {
 		c := startCluster(t, "")

@@ -86,6 +86,20 @@ func (v *View) ListUsersToReinstate(id ID, query *servicepb.ChangeQuery) (users 
 	return slices.Compact(users)
 }
 
+// ListSuspectFormerMembers returns the added users who are already removed, and whose commits no repair has covered.
+func (v *View) ListSuspectFormerMembers(id ID, query *servicepb.ChangeQuery) (users []string) {
+	row, found := v.findFirstChange(query, id[:])
+	if !found || row.id != id {
+		return nil
+	}
+	for user := range v.replayChanges(query, row).addedUsers {
+		if member := v.GetMember(id, user); !hasMembership(member) && len(member.GetDeviceCommits()) > 0 {
+			users = append(users, user)
+		}
+	}
+	return users
+}
+
 func (v *View) listUndoableChanges(id ID, query *servicepb.ChangeQuery) []*korvelv1.MembershipChange {
 	row, found := v.findFirstChange(query, id[:])
 	if !found || row.id != id {

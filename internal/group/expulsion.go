@@ -37,11 +37,10 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 	t.proposeRemovals(group, command.Removals[:firstCount])
 	var reports []*servicepb.MembershipReport
 	for _, user := range command.Users {
-		member := t.GetMember(id, user)
-		if t.rulesVersion > 0 { // The user's commits are as suspect as the revoked device's.
-			markRevokedCommits(group, member, func(uint64) bool { return true })
-		}
-		reports = append(reports, t.endMembership(group, user, member))
+		reports = append(reports, t.endMembership(group, user, t.GetMember(id, user)))
+	}
+	if t.rulesVersion > 0 {
+		t.markSuspectCommits(group, command.Users)
 	}
 	t.proposeRemovals(group, command.Removals[firstCount:])
 	entry := &servicepb.ChangeLogEntry{RemovedUsers: command.Users, FirstUndoneSequences: command.FirstUndoneSequences}
@@ -50,6 +49,25 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 	t.queueReports(append(reports, t.expelIfAllDeactivated(group)...)...)
 	t.saveGroup(group)
 	return nil
+}
+
+func (t *transaction) applySuspectCommits(id ID, users []string) {
+	if group := t.loadGroup(id); group != nil {
+		t.markSuspectCommits(group, users)
+		t.saveGroup(group)
+	}
+}
+
+// markSuspectCommits takes users whom a revoked device has added. Their commits are as suspect as its own.
+// The caller saves group.
+func (t *transaction) markSuspectCommits(group *groupState, users []string) {
+	for _, user := range users {
+		member := t.GetMember(group.id, user)
+		if len(member.GetDeviceCommits()) > 0 {
+			markRevokedCommits(group, member, func(uint64) bool { return true })
+			t.saveRow(memberTable.buildNameKey(group.id, user), member)
+		}
+	}
 }
 
 // markUndoneSpans follows the removals of entry. It does nothing unless they are those of an undo.

@@ -154,6 +154,8 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyExpel(id, body.Expel)
 	case *grouppb.Command_Reinstate:
 		return t.applyReinstate(id, body.Reinstate)
+	case *grouppb.Command_SuspectCommits:
+		t.applySuspectCommits(id, body.SuspectCommits.Users)
 	case *grouppb.Command_Refuse:
 		return t.applyRefuse(id, body.Refuse)
 	case *grouppb.Command_Seal:

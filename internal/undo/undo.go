@@ -67,7 +67,11 @@ func (c Client) UndoChanges(ctx context.Context, selected []*korvelv1.Membership
 func (c Client) UndoAllChanges(ctx context.Context) ([]*korvelv1.MembershipChange, error) {
 	changes, err := c.ListChanges(ctx)
 	if err == nil {
-		err = c.undoInBatches(ctx, SelectByState(changes, korvelv1.MembershipChange_UNDOABLE), true)
+		// A group may also need a repair for the commits of an added user who is already removed.
+		err = c.undoInBatches(ctx, slices.DeleteFunc(changes, func(change *korvelv1.MembershipChange) bool {
+			isEndedAddition := change.Kind == korvelv1.MembershipChange_ADDED && change.State == korvelv1.MembershipChange_SUPERSEDED
+			return change.State != korvelv1.MembershipChange_UNDOABLE && !isEndedAddition
+		}), true)
 	}
 	if err != nil {
 		return nil, err

@@ -1842,6 +1842,51 @@ func (x *Expel) GetFirstUndoneSequences() []uint64 {
 	return nil
 }
 
+// SuspectCommits treats the commits of former members like those of a revoked device.
+type SuspectCommits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Users         []string               `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectCommits) Reset() {
+	*x = SuspectCommits{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectCommits) ProtoMessage() {}
+
+func (x *SuspectCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectCommits.ProtoReflect.Descriptor instead.
+func (*SuspectCommits) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SuspectCommits) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
 // Reinstate lets removed users rejoin a group in which no member has a leaf. removals covers every leaf.
 type Reinstate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1854,7 +1899,7 @@ type Reinstate struct {
 
 func (x *Reinstate) Reset() {
 	*x = Reinstate{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1911,7 @@ func (x *Reinstate) String() string {
 func (*Reinstate) ProtoMessage() {}
 
 func (x *Reinstate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1924,7 @@ func (x *Reinstate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reinstate.ProtoReflect.Descriptor instead.
 func (*Reinstate) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reinstate) GetEpoch() uint64 {
@@ -1915,7 +1960,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1972,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +1985,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -1975,7 +2020,7 @@ type StoreAttestation struct {
 
 func (x *StoreAttestation) Reset() {
 	*x = StoreAttestation{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2032,7 @@ func (x *StoreAttestation) String() string {
 func (*StoreAttestation) ProtoMessage() {}
 
 func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2045,7 @@ func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAttestation.ProtoReflect.Descriptor instead.
 func (*StoreAttestation) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{21}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreAttestation) GetEpoch() uint64 {
@@ -2027,7 +2072,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2084,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2097,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{22}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -2075,7 +2120,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2132,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2145,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{23}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -2134,7 +2179,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2191,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2204,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{24}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -2180,7 +2225,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2237,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2250,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{25}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -2234,7 +2279,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2291,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2304,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Writer) GetUser() string {
@@ -2318,6 +2363,7 @@ type Command struct {
 	//	*Command_SealBudget
 	//	*Command_Expel
 	//	*Command_Reinstate
+	//	*Command_SuspectCommits
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2325,7 +2371,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2383,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2396,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -2564,6 +2610,15 @@ func (x *Command) GetReinstate() *Reinstate {
 	return nil
 }
 
+func (x *Command) GetSuspectCommits() *SuspectCommits {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SuspectCommits); ok {
+			return x.SuspectCommits
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -2642,6 +2697,10 @@ type Command_Reinstate struct {
 	Reinstate *Reinstate `protobuf:"bytes,42,opt,name=reinstate,proto3,oneof"`
 }
 
+type Command_SuspectCommits struct {
+	SuspectCommits *SuspectCommits `protobuf:"bytes,74,opt,name=suspect_commits,json=suspectCommits,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_RequestRemoval) isCommand_Body() {}
@@ -2678,6 +2737,8 @@ func (*Command_Expel) isCommand_Body() {}
 
 func (*Command_Reinstate) isCommand_Body() {}
 
+func (*Command_SuspectCommits) isCommand_Body() {}
+
 type Hint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -2691,7 +2752,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2764,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2777,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{28}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Hint) GetGroupId() []byte {
@@ -2751,7 +2812,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2824,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3039,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
 	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\x124\n" +
-	"\x16first_undone_sequences\x18\x04 \x03(\x04R\x14firstUndoneSequences\"j\n" +
+	"\x16first_undone_sequences\x18\x04 \x03(\x04R\x14firstUndoneSequences\"&\n" +
+	"\x0eSuspectCommits\x12\x14\n" +
+	"\x05users\x18\x01 \x03(\tR\x05users\"j\n" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
@@ -3005,8 +3068,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x126\n" +
-	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\xe0\n" +
-	"\n" +
+	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\xa9\v\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
 	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12,\n" +
@@ -3034,7 +3096,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\vseal_budget\x182 \x01(\v2\x18.korvel.group.SealBudgetH\x00R\n" +
 	"sealBudget\x12+\n" +
 	"\x05expel\x18) \x01(\v2\x13.korvel.group.ExpelH\x00R\x05expel\x127\n" +
-	"\treinstate\x18* \x01(\v2\x17.korvel.group.ReinstateH\x00R\treinstateB\x06\n" +
+	"\treinstate\x18* \x01(\v2\x17.korvel.group.ReinstateH\x00R\treinstate\x12G\n" +
+	"\x0fsuspect_commits\x18J \x01(\v2\x1c.korvel.group.SuspectCommitsH\x00R\x0esuspectCommitsB\x06\n" +
 	"\x04body\"O\n" +
 	"\x04Hint\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
@@ -3053,7 +3116,7 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                      // 0: korvel.group.Group
 	(*Rebuild)(nil),                    // 1: korvel.group.Rebuild
@@ -3074,76 +3137,78 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*CarriedEdit)(nil),                // 16: korvel.group.CarriedEdit
 	(*RequestRemoval)(nil),             // 17: korvel.group.RequestRemoval
 	(*Expel)(nil),                      // 18: korvel.group.Expel
-	(*Reinstate)(nil),                  // 19: korvel.group.Reinstate
-	(*DepositEscrow)(nil),              // 20: korvel.group.DepositEscrow
-	(*StoreAttestation)(nil),           // 21: korvel.group.StoreAttestation
-	(*Resolve)(nil),                    // 22: korvel.group.Resolve
-	(*Refuse)(nil),                     // 23: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),         // 24: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                     // 25: korvel.group.Expire
-	(*Writer)(nil),                     // 26: korvel.group.Writer
-	(*Command)(nil),                    // 27: korvel.group.Command
-	(*Hint)(nil),                       // 28: korvel.group.Hint
-	(*PendingDeposit_User)(nil),        // 29: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),           // 30: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),       // 31: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),                  // 32: korvel.v1.Record
-	(*servicepb.Actor)(nil),            // 33: korvel.service.Actor
-	(*servicepb.JoinAttempt)(nil),      // 34: korvel.service.JoinAttempt
-	(*servicepb.MembershipReport)(nil), // 35: korvel.service.MembershipReport
-	(*v1.CancelRejoinRequest)(nil),     // 36: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),      // 37: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),      // 38: korvel.service.SealRequest
+	(*SuspectCommits)(nil),             // 19: korvel.group.SuspectCommits
+	(*Reinstate)(nil),                  // 20: korvel.group.Reinstate
+	(*DepositEscrow)(nil),              // 21: korvel.group.DepositEscrow
+	(*StoreAttestation)(nil),           // 22: korvel.group.StoreAttestation
+	(*Resolve)(nil),                    // 23: korvel.group.Resolve
+	(*Refuse)(nil),                     // 24: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),         // 25: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                     // 26: korvel.group.Expire
+	(*Writer)(nil),                     // 27: korvel.group.Writer
+	(*Command)(nil),                    // 28: korvel.group.Command
+	(*Hint)(nil),                       // 29: korvel.group.Hint
+	(*PendingDeposit_User)(nil),        // 30: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),           // 31: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),       // 32: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),                  // 33: korvel.v1.Record
+	(*servicepb.Actor)(nil),            // 34: korvel.service.Actor
+	(*servicepb.JoinAttempt)(nil),      // 35: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 36: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 37: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 38: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 39: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	30, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	31, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	8,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
 	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
-	31, // 6: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	29, // 7: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	30, // 8: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	31, // 9: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	32, // 10: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	32, // 6: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	30, // 7: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	31, // 8: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	32, // 9: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	33, // 10: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	2,  // 11: korvel.group.Commit.next:type_name -> korvel.group.Epoch
 	14, // 12: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
 	9,  // 13: korvel.group.Commit.removals:type_name -> korvel.group.Removal
 	5,  // 14: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
 	16, // 15: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	33, // 16: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	34, // 16: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
 	9,  // 17: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
 	9,  // 18: korvel.group.Expel.removals:type_name -> korvel.group.Removal
 	9,  // 19: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
 	11, // 20: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	34, // 21: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	33, // 22: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	26, // 23: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	28, // 24: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	35, // 25: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	35, // 21: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	34, // 22: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	27, // 23: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	29, // 24: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	36, // 25: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
 	15, // 26: korvel.group.Command.commit:type_name -> korvel.group.Commit
 	17, // 27: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	36, // 28: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	22, // 29: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	23, // 30: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	24, // 31: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	25, // 32: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	37, // 33: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	38, // 34: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	20, // 35: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	37, // 28: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	23, // 29: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	24, // 30: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	25, // 31: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	26, // 32: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	38, // 33: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	39, // 34: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	21, // 35: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
 	12, // 36: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	21, // 37: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	22, // 37: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
 	5,  // 38: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
 	6,  // 39: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
 	7,  // 40: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
 	18, // 41: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	19, // 42: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	20, // 42: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	19, // 43: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -3151,7 +3216,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[28].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -3170,6 +3235,7 @@ func file_internal_group_grouppb_group_proto_init() {
 		(*Command_SealBudget)(nil),
 		(*Command_Expel)(nil),
 		(*Command_Reinstate)(nil),
+		(*Command_SuspectCommits)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3177,7 +3243,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,16 +72,22 @@ func TestUndoneUserReadsNothingAfterARestore(t *testing.T) {
 }
 
 func TestUndoRequiresTheRepairOfTheAddedUsersCommits(t *testing.T) {
-	runWithGroup(t, 2, func(f *fixture) {
-		owner, added, query := f.members[0], f.authority.NewMember("added"), f.startTheft()
-		f.addMembers(owner, added)
-		f.commitProposals(added)
-		f.requireUndo(query, 1, added.User)
-		f.commitServiceProposals(owner)
-		message := owner.BuildMessage("text")
-		message.CanRepair = true
-		f.requireError(owner, message, korvelv1.Error_REPAIR_REQUIRED)
-	})
+	for _, isRemovedFirst := range []bool{false, true} {
+		runWithGroup(t, 2, func(f *fixture) {
+			owner, added, query := f.members[0], f.authority.NewMember("added"), f.startTheft()
+			f.addMembers(owner, added)
+			f.commitProposals(added)
+			if isRemovedFirst {
+				f.commitProposals(owner, added.BuildRemove())
+			}
+			query.Undo = &korvelv1.UndoMembershipChangesRequest{All: true, GroupIds: [][]byte{f.id[:]}}
+			grouptest.Must(servicepb.UndoChanges.Call(f.Context(), f.cluster.Router(1), groupShard, query))
+			f.commitServiceProposals(owner)
+			message := owner.BuildMessage("text")
+			message.CanRepair = true
+			f.requireError(owner, message, korvelv1.Error_REPAIR_REQUIRED)
+		})
+	}
 }
 
 func TestLastMemberReadsTheEpochOfItsLeave(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func (c *call) buildActor() *servicepb.Actor {
@@ -41,6 +42,9 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	defer unlock()
 	c, response := &call{service: s, ctx: ctx, id: id}, &servicepb.UndoResult{}
 	response.RemovedUsers, err = c.undoAdditions(query)
+	if err == nil && query.Undo.All {
+		err = c.suspectFormerMembers(query)
+	}
 	if err == nil {
 		response.ReinstatedUsers, err = c.undoRemovals(query)
 	}
@@ -70,6 +74,18 @@ func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ er
 	command.FirstUndoneSequences = firstAdditions
 	body := &grouppb.Command_Expel{Expel: command}
 	return users, c.proposeUndo(&grouppb.Command{Body: body}, query, &servicepb.UndoReport{RemovedUsers: users})
+}
+
+func (c *call) suspectFormerMembers(query *servicepb.ChangeQuery) error {
+	var users []string
+	err := c.readSnapshot(func(view *group.View) error { users = view.ListSuspectFormerMembers(c.id, query); return nil })
+	for batch := range slices.Chunk(users, korvelv1.MaxGroupMembers) {
+		if err == nil {
+			body := &grouppb.Command_SuspectCommits{SuspectCommits: &grouppb.SuspectCommits{Users: batch}}
+			_, err = c.proposeWrite(&grouppb.Command{Body: body})
+		}
+	}
+	return err
 }
 
 func (c *call) undoRemovals(query *servicepb.ChangeQuery) (users []string, _ error) {
