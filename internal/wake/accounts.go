@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"sync"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -28,8 +29,8 @@ type accountService struct {
 	// revokedUsers has no interval. revocationSignal is signalled after each addition to it.
 	revokedUsers     *coalescer[string, reasonSet]
 	revocationSignal chan struct{}
-	// failedRevocations holds the users whose revocation wake the webhook has not accepted.
-	failedRevocations *coalescer[string, reasonSet]
+	// These hold the wakes that the webhook has not accepted.
+	failedReasons, failedRevocations *coalescer[string, reasonSet]
 }
 
 // WrapAccountFactory returns a factory whose services post wakes while they lead.
@@ -39,7 +40,7 @@ func (h *Hook) WrapAccountFactory(factory shard.ServiceFactory) shard.ServiceFac
 			Service: factory(replica, router), config: h.config, replica: replica,
 			reasons:      newCoalescer[string](h.config.Interval, mergeReasons),
 			revokedUsers: newCoalescer[string](0, mergeReasons), revocationSignal: make(chan struct{}, 1),
-			failedRevocations: newCoalescer[string](0, mergeReasons),
+			failedReasons: newCoalescer[string](0, mergeReasons), failedRevocations: newCoalescer[string](0, mergeReasons),
 		}
 	}
 }
@@ -95,27 +96,30 @@ func classifyChange(change *account.Change) (reasons reasonSet) {
 
 // RunLeader implements shard.Service.
 func (s *accountService) RunLeader(ctx context.Context) {
-	runConcurrently(ctx, s.Service.RunLeader, s.postRevocationWakes, s.retryRevocationWakes, s.postOrdinaryWakes)
+	runConcurrently(ctx, s.Service.RunLeader, s.postRevocationWakes, s.retryRevocationWakes, s.postOrdinaryWakes, s.retryOrdinaryWakes)
 }
 
 func (s *accountService) postOrdinaryWakes(ctx context.Context) {
-	hasFailed := map[string]bool{}
+	var posts sync.WaitGroup
+	defer posts.Wait()
 	for shard.SleepContext(ctx, flushInterval) {
-		due := s.reasons.takeDue()
-		var newUsers, retriedUsers []string
-		for user := range due {
-			if hasFailed[user] {
-				retriedUsers = append(retriedUsers, user)
-				delete(hasFailed, user)
-			} else {
-				newUsers = append(newUsers, user)
-			}
+		if due := s.reasons.takeDue(); len(due) > 0 {
+			posts.Go(func() { s.wakeUsers(ctx, due) }) // A slow reply must not delay later wakes.
 		}
-		post := func(users []string) error { return s.wakeSleepingDevices(ctx, users, due) }
-		for _, user := range slices.Concat(postBatches(newUsers, post), postBatches(retriedUsers, post)) {
-			s.reasons.restoreValue(user, due[user], retryDelay)
-			hasFailed[user] = true
-		}
+	}
+}
+
+func (s *accountService) retryOrdinaryWakes(ctx context.Context) {
+	for shard.SleepContext(ctx, retryDelay) {
+		s.wakeUsers(ctx, s.failedReasons.takeDue())
+	}
+}
+
+// wakeUsers posts the wakes in due, and leaves the failed ones to retryOrdinaryWakes.
+func (s *accountService) wakeUsers(ctx context.Context, due map[string]reasonSet) {
+	post := func(users []string) error { return s.wakeSleepingDevices(ctx, users, due) }
+	for _, user := range postBatches(slices.Collect(maps.Keys(due)), post) {
+		s.failedReasons.addValue(user, due[user])
 	}
 }
 

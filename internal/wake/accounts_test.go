@@ -35,14 +35,24 @@ func (uniformReader) Get([]byte) ([]byte, bool) {
 func startAccountLoops(t *testing.T, config Config) *accountService {
 	factory := NewHook(config).WrapAccountFactory(func(shard.Replica, shard.Router) shard.Service { return nil })
 	s := factory(uniformReplica{}, nil).(*accountService)
-	go runConcurrently(t.Context(), s.postRevocationWakes, s.retryRevocationWakes, s.postOrdinaryWakes)
+	go runConcurrently(t.Context(), s.postRevocationWakes, s.retryRevocationWakes, s.postOrdinaryWakes, s.retryOrdinaryWakes)
 	return s
 }
 
 func TestSlowRefusalDelaysNoOtherRevocationWake(t *testing.T) {
+	testSlowRefusal(t, (*accountService).observeRevocation, time.Millisecond)
+}
+
+func TestSlowRefusalDelaysNoOtherMessageWake(t *testing.T) {
+	testSlowRefusal(t, func(s *accountService, user string) { s.reasons.addValue(user, reasonMessage) }, 2*flushInterval)
+}
+
+func listNoDevices(context.Context, shard.ID, []string) map[string][][]byte { return nil }
+
+func testSlowRefusal(t *testing.T, addWake func(*accountService, string), maxDelay time.Duration) {
 	bubble.RunTest(t, func(t *testing.T) {
 		var acceptedCount atomic.Int32
-		s := startAccountLoops(t, Config{PostWakes: func(ctx context.Context, wakes []Wake) error {
+		s := startAccountLoops(t, Config{ListConnectedDevices: listNoDevices, PostWakes: func(ctx context.Context, wakes []Wake) error {
 			if slices.ContainsFunc(wakes, func(wake Wake) bool { return wake.User == "unregistered" }) {
 				shard.SleepContext(ctx, 4*time.Second)
 				return errors.New("status 400")
@@ -50,11 +60,11 @@ func TestSlowRefusalDelaysNoOtherRevocationWake(t *testing.T) {
 			acceptedCount.Add(1)
 			return nil
 		}})
-		s.observeRevocation("unregistered")
+		addWake(s, "unregistered")
 		for expected := int32(1); expected <= 20; expected++ {
 			time.Sleep(time.Second)
-			s.observeRevocation(fmt.Sprint("user", expected))
-			time.Sleep(time.Millisecond)
+			addWake(s, fmt.Sprint("user", expected))
+			time.Sleep(maxDelay)
 			if actual := acceptedCount.Load(); actual != expected {
 				t.Fatalf("the webhook accepted %d posts, expected %d", actual, expected)
 			}
@@ -102,12 +112,13 @@ func TestRefusedUserFailsAloneAndOutageIsBounded(t *testing.T) {
 	if !slices.Equal(failed, []string{"7"}) {
 		t.Errorf("%d users failed, expected only user 7", len(failed))
 	}
-	postCount := 0
+	const maxFailedPosts = 3 + 2*splitCount
+	var postCount atomic.Int32
 	failed = postBatches(users, func([]string) error {
-		postCount++
+		postCount.Add(1)
 		return errors.New("status 503")
 	})
-	if len(failed) != len(users) || postCount > maxFailedPosts {
-		t.Errorf("%d of %d users failed in %d posts, expected all in at most %d", len(failed), len(users), postCount, maxFailedPosts)
+	if len(failed) != len(users) || postCount.Load() > maxFailedPosts {
+		t.Errorf("%d of %d users failed in %d posts, expected all in at most %d", len(failed), len(users), postCount.Load(), maxFailedPosts)
 	}
 }

@@ -3,32 +3,33 @@ package wake
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 )
 
-// maxFailedPosts bounds the posts of one postBatches while the webhook is down. Isolating one refused user
-// in a full batch takes 10.
-const maxFailedPosts = 24
+// splitCount is the number of parts of a failed batch. Two splits reduce maxBatchSize to one user.
+const splitCount = 23
 
-// postBatches calls post for batches of users, and returns the users whose wakes were not accepted. It halves a
-// failed batch, so that a user whom the webhook always refuses blocks no other. It reorders users.
+// postBatches calls post concurrently for batches of users, and returns the users whose wakes were not accepted.
+// It splits a failed batch, so that a user whom the webhook refuses blocks no other. It splits only a random one
+// of each size, which bounds the posts while the webhook is down. It reorders users.
 func postBatches(users []string, post func(users []string) error) (failed []string) {
 	rand.Shuffle(len(users), func(i, j int) { users[i], users[j] = users[j], users[i] })
-	failureCount := 0
-	var postBatch func(batch []string)
-	postBatch = func(batch []string) {
-		if failureCount < maxFailedPosts && post(batch) == nil {
-			return
+	for size := maxBatchSize; len(users) > 0; size = (len(users) + splitCount - 1) / splitCount {
+		batches := slices.Collect(slices.Chunk(users, size))
+		results := make([]error, len(batches))
+		var posts sync.WaitGroup
+		for index, batch := range batches {
+			posts.Go(func() { results[index] = post(batch) })
 		}
-		failureCount++
-		if len(batch) == 1 || failureCount >= maxFailedPosts {
-			failed = append(failed, batch...)
-			return
+		posts.Wait()
+		users = nil
+		for index, batch := range batches {
+			if results[index] != nil && len(batch) > 1 && users == nil {
+				users = batch
+			} else if results[index] != nil {
+				failed = append(failed, batch...)
+			}
 		}
-		postBatch(batch[:len(batch)/2])
-		postBatch(batch[len(batch)/2:])
-	}
-	for batch := range slices.Chunk(users, maxBatchSize) {
-		postBatch(batch)
 	}
 	return failed
 }

@@ -11,10 +11,11 @@ type coalescer[K comparable, V any] struct {
 	interval    time.Duration
 	mergeValues func(V, V) V
 
-	mutex    sync.Mutex
-	incoming map[K]V
+	mutex     sync.Mutex
+	incoming  map[K]V
+	endedKeys []K
 
-	// These belong to the one goroutine that calls takeDue, endInterval and restoreValue.
+	// These belong to the one goroutine that calls takeDue.
 	pending      map[K]V
 	releaseTimes map[K]time.Time
 }
@@ -39,19 +40,20 @@ func (c *coalescer[K, V]) addValue(key K, value V) {
 }
 
 // endInterval lets the next value of key be released at once.
-func (c *coalescer[K, V]) endInterval(key K) { delete(c.releaseTimes, key) }
-
-// restoreValue undoes the release of key, which is due again after delay.
-func (c *coalescer[K, V]) restoreValue(key K, value V, delay time.Duration) {
-	c.releaseTimes[key] = time.Now().Add(delay - c.interval)
-	c.mergeInto(c.pending, key, value)
+func (c *coalescer[K, V]) endInterval(key K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.endedKeys = append(c.endedKeys, key)
 }
 
 func (c *coalescer[K, V]) takeDue() map[K]V {
 	c.mutex.Lock()
-	incoming := c.incoming
-	c.incoming = map[K]V{}
+	incoming, endedKeys := c.incoming, c.endedKeys
+	c.incoming, c.endedKeys = map[K]V{}, nil
 	c.mutex.Unlock()
+	for _, key := range endedKeys {
+		delete(c.releaseTimes, key)
+	}
 	for key, value := range incoming {
 		c.mergeInto(c.pending, key, value)
 	}

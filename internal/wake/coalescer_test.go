@@ -19,7 +19,8 @@ func TestCoalescerReleasesOncePerInterval(t *testing.T) {
 		}
 		c.addValue("kofi", reasonMessage)
 		checkDue(map[string]reasonSet{"kofi": reasonMessage})
-		c.restoreValue("kofi", reasonMessage, 0)
+		c.endInterval("kofi")
+		c.addValue("kofi", reasonMessage)
 		c.addValue("kofi", reasonSibling)
 		checkDue(map[string]reasonSet{"kofi": reasonMessage | reasonSibling})
 
