@@ -26,7 +26,7 @@ var (
 	skipPattern     = flag.String("skip", "^$", "omit the tests whose name matches this regular expression")
 	processCount    = flag.Int("parallel", max(1, runtime.NumCPU()/2), "number of tests that run at once")
 	testTimeout     = flag.Duration("timeout", 25*time.Minute, "timeout of one test")
-	outputDirectory = flag.String("output", "", "existing `directory` that receives each test's output")
+	outputDirectory = flag.String("output", "", "`directory` that receives each test's output")
 )
 
 func main() {

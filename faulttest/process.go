@@ -72,5 +72,8 @@ func saveOutput(name, output string) error {
 	if *outputDirectory == "" {
 		return nil
 	}
+	if err := os.MkdirAll(*outputDirectory, 0o755); err != nil {
+		return err
+	}
 	return os.WriteFile(filepath.Join(*outputDirectory, strings.ReplaceAll(name, "/", ".")+".log"), []byte(output), 0o644)
 }
