@@ -44,7 +44,11 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	previousCount := c.credential.RevocationCount
 	if pending := c.pending[formatPendingKey(record.Body)]; pending != nil {
+		isResync := c.stored.InnerIsLost
 		err := c.adoptTransition(pending, record)
+		if isResync { // An earlier process may have sent it.
+			c.restartEpochsDeadline()
+		}
 		if c.credential.RevocationCount > previousCount {
 			c.event.OwnCount = c.credential.RevocationCount
 		}

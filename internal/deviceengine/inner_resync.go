@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/mls"
@@ -117,6 +118,20 @@ func (a *account) syncEpochs(ctx context.Context) error {
 		}
 	}
 	return a.waitForEpochs(ctx)
+}
+
+// restartEpochsDeadline gives siblings time again if none has answered the latest inner resync. The caller holds the mutex.
+func (a *account) restartEpochsDeadline() {
+	if a.stored.LostPrivateKey == nil {
+		return
+	}
+	keys, _ := a.inner.Devices() // The inner tree is wholly in memory.
+	for _, key := range keys {
+		isRevoked := slices.ContainsFunc(a.stored.RevokedKeys, func(revoked []byte) bool { return bytes.Equal(revoked, key) })
+		if !isRevoked && !key.Equal(a.device.getPublicKey()) {
+			a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
+		}
+	}
 }
 
 // waitForEpochs waits for a sibling's transfer, if one is expected.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine/storepb"
@@ -104,7 +105,7 @@ func (g *group) importSecrets(ctx context.Context, transferred *virtualclient.Tr
 }
 
 // verifyTransferredCursor refuses a position that would hide the user's leaf or later records from the device (P3, P7).
-// groupContext is nil for a state without secrets.
+// It limits the other fields of cursor to the log. groupContext is nil for a state without secrets.
 func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext) error {
 	request := &korvelv1.FetchRequest{AfterSequence: cursor.Sequence, MaxBytes: 1, OnlyIfComplete: true}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
@@ -128,5 +129,11 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 		return fmt.Errorf("%w: the state at sequence %d (removed: %t) contradicts the log, whose head is %d",
 			errUnusableJoin, cursor.Sequence, cursor.IsRemoved, fetched.GetHeadSequence())
 	}
+	// A repair of a future epoch would never end, and a future removal would count as lost after any restore.
+	cursor.UnrepairedEpoch = min(cursor.UnrepairedEpoch, fetched.GetEpoch())
+	cursor.UnconfirmedEpoch = min(cursor.UnconfirmedEpoch, fetched.GetEpoch())
+	maps.DeleteFunc(cursor.SeenRemovals, func(_ string, sequence uint64) bool {
+		return sequence > max(cursor.Sequence, fetched.GetHeadSequence())
+	})
 	return nil
 }

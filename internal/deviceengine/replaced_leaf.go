@@ -53,6 +53,9 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) {
 		case stored.LostPrivateKey == nil:
 			key := a.inner.ExportLeafKey()
 			stored.LostPrivateKey, stored.LostPublicKey = key.Private, key.Public
+		default:
+			key := a.inner.ExportLeafKey()
+			stored.LaterLostPrivateKey, stored.LaterLostPublicKey = key.Private, key.Public
 		}
 		return nil
 	})
@@ -78,7 +81,21 @@ func (a *account) adoptLinkData(encoded []byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
-	a.stored.ReplacedLeaves = sent.ReplacedLeaves[:min(len(sent.ReplacedLeaves), maxReplacedLeaves)]
+	a.mergeReplacedLeaves(sent.ReplacedLeaves)
+}
+
+// mergeReplacedLeaves adopts what a sibling has sealed for the inner commits that this device has missed.
+func (a *account) mergeReplacedLeaves(sent []*storepb.ReplacedLeaf) {
+	for _, replaced := range sent[:min(len(sent), maxReplacedLeaves)] {
+		others := slices.DeleteFunc(a.stored.ReplacedLeaves, func(known *storepb.ReplacedLeaf) bool {
+			isSameLeaf := bytes.Equal(known.EncryptionKey, replaced.EncryptionKey)
+			if isSameLeaf && len(known.SealedEpochs) > len(replaced.SealedEpochs) {
+				replaced = known
+			}
+			return isSameLeaf
+		})
+		a.stored.ReplacedLeaves = appendBounded(others, replaced, maxReplacedLeaves)
+	}
 }
 
 // buildEpochTransfer returns what a sibling needs after a resync or link, apart from the groups.
@@ -91,12 +108,20 @@ func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 
 func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 	keyring, sent := a.device.keyring, &storepb.EpochTransfer{}
-	lost := mls.KeyPair{Private: a.stored.LostPrivateKey, Public: a.stored.LostPublicKey}
 	if sent.UnmarshalVT(transfer.ApplicationData) != nil {
 		sent.Reset()
 	}
 	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
-	if lost.Private != nil {
+	if a.stored.LostPrivateKey != nil && len(transfer.ApplicationData) <= maxLinkDataBytes {
+		a.mergeReplacedLeaves(sent.ReplacedLeaves)
+	}
+	for _, lost := range []mls.KeyPair{
+		{Private: a.stored.LostPrivateKey, Public: a.stored.LostPublicKey},
+		{Private: a.stored.LaterLostPrivateKey, Public: a.stored.LaterLostPublicKey},
+	} {
+		if lost.Private == nil {
+			continue
+		}
 		for _, replaced := range sent.ReplacedLeaves[:min(len(sent.ReplacedLeaves), maxReplacedLeaves)] {
 			for _, sealed := range replaced.SealedEpochs {
 				if transfer.AddSealedEpoch(lost, sealed, a.inner.Group().Epoch()) != nil {
@@ -114,6 +139,7 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 
 func (a *account) deleteLostKey() {
 	a.stored.LostPrivateKey, a.stored.LostPublicKey, a.stored.SkippedUploads = nil, nil, nil
+	a.stored.LaterLostPrivateKey, a.stored.LaterLostPublicKey = nil, nil
 }
 
 // deferUpload keeps an unusable KeyPackage upload while its derivation epoch may still arrive.

@@ -2,6 +2,7 @@ package deviceengine_test
 
 import (
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine"
@@ -128,16 +129,87 @@ func TestUpgradedStoreObtainsTheEscrowKey(t *testing.T) {
 	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
 	h.requireSuccess(laptop.DropEarlierEpochs())
 	phone := h.linkWithoutEscrowKey(laptop)
-	h.requireNoError(phone.Close())
-	stored := h.readStoredAccount(phone.Config.Store)
-	expectedSeeds := string(stored.RetiredSigningSeeds)
-	stored.FormatVersion, stored.RetiredSigningSeeds = 2, nil
-	encoded, err := stored.MarshalVT()
-	h.requireNoError(err)
-	h.requireNoError(phone.Config.Store.Write([]store.Change{{Key: "account", Value: encoded}}))
+	expectedSeeds := h.deleteRetiredSigningSeeds(phone, 2)
 
 	phone = h.reopenDevice(phone, phone.Config.Store)
 	h.waitUntil("the store has the escrow key", func() bool {
-		return expectedSeeds != "" && string(h.readStoredAccount(phone.Config.Store).RetiredSigningSeeds) == expectedSeeds
+		return string(h.readStoredAccount(phone.Config.Store).RetiredSigningSeeds) == expectedSeeds
 	})
+}
+
+// requireMessageAfterRestore makes an inner commit that the backup of d cannot follow, and restores that backup.
+func (h *harness) requireMessageAfterRestore(d, member, sibling *fixture.Device, group deviceengine.GroupID) *fixture.Device {
+	h.Helper()
+	backup := h.createStoreBackup(d)
+	h.requireNoError(d.StartDerivationEpoch(h.ctx))
+	h.requireSuccess(d.UpdateLeaf(h.ctx, group))
+	h.requireDelivery(group, member, sibling)
+	d = h.reopenDevice(d, backup)
+	h.readMessages(d, group)
+	return d
+}
+
+func TestSecondRestoreAfterAnUnansweredResync(t *testing.T) {
+	h := newHarness(t)
+	phone, member := h.enrolUser(), h.enrolUser()
+	backup := h.createStoreBackup(phone)
+	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+	phone = h.reopenDevice(phone, backup)
+	group := h.createGroup(phone, member)
+	h.requireMessageAfterRestore(phone, member, h.linkDevice(phone), group)
+}
+
+func TestRestoredSiblingServesAnotherRestoredStore(t *testing.T) {
+	h := newHarness(t)
+	phone, member := h.enrolUser(), h.enrolUser()
+	group, tablet := h.createGroup(phone, member), h.linkDevice(phone)
+	phoneBackup, tabletBackup := h.createStoreBackup(phone), h.createStoreBackup(tablet)
+	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+	h.requireNoError(tablet.StartDerivationEpoch(h.ctx))
+	h.requireSuccess(tablet.UpdateLeaf(h.ctx, group))
+	h.requireDelivery(group, member, phone, tablet)
+	h.readMessages(h.reopenDevice(phone, phoneBackup), group)
+	h.readMessages(h.reopenDevice(tablet, tabletBackup), group)
+}
+
+func TestRestartContinuesTheWaitForATransfer(t *testing.T) {
+	h := newHarness(t)
+	phone := h.enrolUser()
+	h.requireNoError(h.linkDevice(phone).Close())
+	backup := h.createStoreBackup(phone)
+	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+	phone = h.reopenDevice(phone, backup)
+	h.requireSuccess(phone.CreateGroup(h.ctx)) // This waits for the inner resync.
+	start := time.Now()
+	h.linkDevice(h.reopenDevice(phone, phone.Config.Store))
+	if duration := time.Since(start); duration < 5*time.Second {
+		t.Errorf("the restarted device waited %v for its sibling, expected 5 s", duration)
+	}
+}
+
+func TestLinkedDeviceObtainsTheEscrowKeyThatItsApproverLacks(t *testing.T) {
+	h := newHarness(t)
+	laptop := h.enrolUser()
+	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
+	h.requireSuccess(laptop.DropEarlierEpochs())
+	phone := h.linkWithoutEscrowKey(laptop)
+	expectedSeeds := h.deleteRetiredSigningSeeds(phone, 3)
+	tablet := h.linkDevice(h.reopenDevice(phone, phone.Config.Store))
+	h.waitUntil("the store has the escrow key", func() bool {
+		return string(h.readStoredAccount(tablet.Config.Store).RetiredSigningSeeds) == expectedSeeds
+	})
+}
+
+// deleteRetiredSigningSeeds closes d, and leaves its store without them and with formatVersion.
+func (h *harness) deleteRetiredSigningSeeds(d *fixture.Device, formatVersion uint32) (seeds string) {
+	h.requireNoError(d.Close())
+	stored := h.readStoredAccount(d.Config.Store)
+	if seeds = string(stored.RetiredSigningSeeds); seeds == "" {
+		h.Fatal("the store has no retired signing seed")
+	}
+	stored.FormatVersion, stored.RetiredSigningSeeds = formatVersion, nil
+	encoded, err := stored.MarshalVT()
+	h.requireNoError(err)
+	h.requireNoError(d.Config.Store.Write([]store.Change{{Key: "account", Value: encoded}}))
+	return seeds
 }

@@ -81,3 +81,23 @@ func TestTransferredEpochNeedsValidCredential(t *testing.T) {
 		t.Error("the device has adopted a derivation epoch with a forged credential")
 	}
 }
+
+func TestSendCommitsAfterAnUnreadableMessageOfItsUser(t *testing.T) {
+	h := newHarness(t)
+	phone, colleague := h.enrolUser(), h.enrolUser()
+	laptop := h.linkDevice(phone)
+	group := h.createGroup(phone, colleague)
+	h.requireNoError(laptop.SyncGroup(h.ctx, group))
+	c := h.stealDevice(laptop, group)
+	_, encrypted, err := c.Keyring.Encrypt(c.Groups[group].Group, make([]byte, 100), nil)
+	h.requireNoError(err)
+	request := &korvelv1.SendRequest{Message: encrypted.Message.Marshal(), AfterSequence: c.Groups[group].Sequence}
+	request.Message[len(request.Message)-1] ^= 1
+	h.requireSuccess(c.session.Call(h.ctx, &korvelv1.Request{GroupId: group[:], Body: &korvelv1.Request_Send{Send: request}}))
+	h.receiveEvent(phone, deviceengine.EventGap)
+
+	position, err := phone.Send(h.ctx, group, []byte("text"))
+	if epoch := c.Groups[group].Group.Epoch(); err != nil || position.Epoch <= epoch {
+		t.Errorf("Send returned %+v, %v, expected an epoch after %d", position, err, epoch)
+	}
+}

@@ -71,11 +71,14 @@ func TestRevocationAfterLinkByStolenApprover(t *testing.T) {
 			}
 			return c.approveNewDevice(fork, c.Keyring.BeginTransfer())
 		},
-		"removal after the head": approveWithCursor(&storepb.TransferredGroup{Sequence: 1 << 30, IsRemoved: true}, false),
-		"removal at the head":    approveWithCursor(&storepb.TransferredGroup{Sequence: headSequence, IsRemoved: true}, false),
-		"cursor after the head":  approveWithCursor(&storepb.TransferredGroup{Sequence: 1 << 30}, true),
-		"old epoch at the head":  approveWithCursor(&storepb.TransferredGroup{Sequence: headSequence}, true),
-		"malformed past epochs":  approveWithCursor(&storepb.TransferredGroup{Sequence: 2, PastEpochs: []byte("text")}, true),
+		"removal after the head":    approveWithCursor(&storepb.TransferredGroup{Sequence: 1 << 30, IsRemoved: true}, false),
+		"removal at the head":       approveWithCursor(&storepb.TransferredGroup{Sequence: headSequence, IsRemoved: true}, false),
+		"cursor after the head":     approveWithCursor(&storepb.TransferredGroup{Sequence: 1 << 30}, true),
+		"old epoch at the head":     approveWithCursor(&storepb.TransferredGroup{Sequence: headSequence}, true),
+		"distant unrepaired epoch":  approveWithCursor(&storepb.TransferredGroup{Sequence: 2, UnrepairedEpoch: 1 << 62}, true),
+		"distant unconfirmed epoch": approveWithCursor(&storepb.TransferredGroup{Sequence: 2, UnconfirmedEpoch: 1 << 62}, true),
+		"invented removal":          approveWithCursor(&storepb.TransferredGroup{Sequence: 2, SeenRemovals: map[string]uint64{"ama": 1 << 30}}, true),
+		"malformed past epochs":     approveWithCursor(&storepb.TransferredGroup{Sequence: 2, PastEpochs: []byte("text")}, true),
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
@@ -92,6 +95,9 @@ func TestRevocationAfterLinkByStolenApprover(t *testing.T) {
 			colleague.Connect()
 			h.requireDelivery(group, colleague, phone)
 			h.requireDelivery(group, phone, colleague)
+			if count, _ := h.measureStore(phone.Config.Store, "removal/"); count != 0 {
+				t.Errorf("the store has %d removals to repeat after a restore, expected none", count)
+			}
 		})
 	}
 }

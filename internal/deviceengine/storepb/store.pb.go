@@ -60,6 +60,9 @@ type Account struct {
 	// The own inner leaf's key pair before a resync, until a sibling has sent the missed epochs.
 	LostPrivateKey []byte `protobuf:"bytes,71,opt,name=lost_private_key,json=lostPrivateKey,proto3" json:"lost_private_key,omitempty"`
 	LostPublicKey  []byte `protobuf:"bytes,73,opt,name=lost_public_key,json=lostPublicKey,proto3" json:"lost_public_key,omitempty"`
+	// The same for the latest further resync before that transfer.
+	LaterLostPrivateKey []byte `protobuf:"bytes,80,opt,name=later_lost_private_key,json=laterLostPrivateKey,proto3" json:"later_lost_private_key,omitempty"`
+	LaterLostPublicKey  []byte `protobuf:"bytes,81,opt,name=later_lost_public_key,json=laterLostPublicKey,proto3" json:"later_lost_public_key,omitempty"`
 	// The latest KeyPackage uploads of those epochs.
 	SkippedUploads [][]byte `protobuf:"bytes,72,rep,name=skipped_uploads,json=skippedUploads,proto3" json:"skipped_uploads,omitempty"`
 	// The Ed25519 seeds of the escrow keys of deleted derivation epochs, oldest first.
@@ -265,6 +268,20 @@ func (x *Account) GetLostPrivateKey() []byte {
 func (x *Account) GetLostPublicKey() []byte {
 	if x != nil {
 		return x.LostPublicKey
+	}
+	return nil
+}
+
+func (x *Account) GetLaterLostPrivateKey() []byte {
+	if x != nil {
+		return x.LaterLostPrivateKey
+	}
+	return nil
+}
+
+func (x *Account) GetLaterLostPublicKey() []byte {
+	if x != nil {
+		return x.LaterLostPublicKey
 	}
 	return nil
 }
@@ -1215,8 +1232,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xe4\n" +
-	"\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xcc\v\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1247,7 +1263,9 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x12J\n" +
 	"\x0freplaced_leaves\x18F \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x12(\n" +
 	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
-	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x12'\n" +
+	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x123\n" +
+	"\x16later_lost_private_key\x18P \x01(\fR\x13laterLostPrivateKey\x121\n" +
+	"\x15later_lost_public_key\x18Q \x01(\fR\x12laterLostPublicKey\x12'\n" +
 	"\x0fskipped_uploads\x18H \x03(\fR\x0eskippedUploads\x122\n" +
 	"\x15retired_signing_seeds\x18J \x01(\fR\x13retiredSigningSeeds\x125\n" +
 	"\x17expected_inner_group_id\x18K \x01(\fR\x14expectedInnerGroupId\x12-\n" +

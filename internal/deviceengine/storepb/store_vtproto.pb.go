@@ -110,6 +110,16 @@ func (m *Account) CloneVT() *Account {
 		copy(tmpBytes, rhs)
 		r.LostPublicKey = tmpBytes
 	}
+	if rhs := m.LaterLostPrivateKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LaterLostPrivateKey = tmpBytes
+	}
+	if rhs := m.LaterLostPublicKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LaterLostPublicKey = tmpBytes
+	}
 	if rhs := m.SkippedUploads; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -544,6 +554,24 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LaterLostPublicKey) > 0 {
+		i -= len(m.LaterLostPublicKey)
+		copy(dAtA[i:], m.LaterLostPublicKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaterLostPublicKey)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+	}
+	if len(m.LaterLostPrivateKey) > 0 {
+		i -= len(m.LaterLostPrivateKey)
+		copy(dAtA[i:], m.LaterLostPrivateKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaterLostPrivateKey)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.IsEnrolmentIncomplete {
 		i--
@@ -1730,6 +1758,14 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.IsEnrolmentIncomplete {
 		n += 3
+	}
+	l = len(m.LaterLostPrivateKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LaterLostPublicKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3033,6 +3069,74 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEnrolmentIncomplete = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterLostPrivateKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaterLostPrivateKey = append(m.LaterLostPrivateKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.LaterLostPrivateKey == nil {
+				m.LaterLostPrivateKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterLostPublicKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaterLostPublicKey = append(m.LaterLostPublicKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.LaterLostPublicKey == nil {
+				m.LaterLostPublicKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

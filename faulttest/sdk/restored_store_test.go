@@ -1,0 +1,142 @@
+//go:build faulttest
+
+package sdk
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/faulttest/internal/harness"
+)
+
+// C14: a store that was once restored without a sibling keeps that leaf's key, so a later restore cannot open the
+// sealed epochs. The control omits the first restore.
+func TestFaultSecondRestoreLosesMessages(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t)
+		ama, phone := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "phone")
+		first := phone.linkDevice("first")
+		backup := phone.backUpStore()
+		if phone.revokeDevice(first); hasTrigger {
+			phone.restoreStore(backup)
+			phone.openDevice()
+			phone.syncDevice()
+		}
+		tablet, laptop, group := phone.linkDevice("tablet"), phone.linkDevice("laptop"), phone.createGroup("ama")
+		backup = phone.backUpStore()
+		phone.revokeDevice(laptop)
+		ama.sendMessage(group, "before the restore")
+		tablet.syncDevice()
+		phone.restoreStore(backup)
+		phone.openDevice()
+		phone.syncDevice()
+		ama.sendMessage(group, "after the restore")
+		phone.expectMessages(group, "before the restore", "after the restore")
+	})
+}
+
+// linkByCommand runs "korvel device link" of c.binary, and passes its code to approveCode.
+func (c *cluster) linkByCommand(user, name string, approveCode func(string)) {
+	command := exec.Command(c.binary, c.buildDeviceArguments(user+"-"+name, "link", user, name, "--json")...)
+	command.Stderr = os.Stderr
+	output, _ := command.StdoutPipe()
+	harness.RequireSuccess(c.t, "start link", command.Start())
+	var printed struct{ Code string }
+	harness.RequireSuccess(c.t, "read the link code", json.NewDecoder(output).Decode(&printed))
+	approveCode(printed.Code)
+	_, _ = io.Copy(io.Discard, output)
+	harness.RequireSuccess(c.t, "korvel device link", command.Wait())
+}
+
+// C2, S5: a device of 0.2.0 approves the link of a current one. In the control a current sibling approves.
+func TestFaultLinkApprovedBySecondRelease(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t)
+		approver := *c
+		approver.binary = os.Getenv("KORVEL_SECOND_RELEASE_BINARY")
+		ama, laptop := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "laptop")
+		group := laptop.createGroup("ama")
+		laptop.revokeDevice(laptop.linkDevice("first"))
+		time.Sleep(time.Second)
+		laptop.syncDevice()
+		approver.linkByCommand("kofi", "phone", func(code string) { laptop.requireCall(request{Operation: "approve", Text: code}) })
+		tablet := c.createDevice("kofi", "tablet")
+		tablet.startProcess()
+		if code := tablet.requireCall(request{Operation: "begin_link"}).Text; hasTrigger {
+			approver.requireDeviceCommand("kofi-phone", "approve", code)
+		} else {
+			laptop.requireCall(request{Operation: "approve", Text: code})
+		}
+		tablet.requireCall(request{Operation: "wait_link"})
+		tablet.syncDevice()
+		tablet.stopProcess()
+		tablet.openDevice()
+		tablet.syncDevice()
+		time.Sleep(2 * time.Second)
+		tablet.stopProcess()
+		laptop.stopProcess()
+		_, _ = c.runCommand("admin", "--profile", c.buildPath("profile.json"), "revoke", "kofi", "laptop", "--timeout", "5s")
+		ama.requireCall(request{Operation: "send", Group: group, Text: "during the eviction", Timeout: 70 * time.Second})
+		time.Sleep(2 * time.Second)
+		tablet.openDevice()
+		tablet.syncDevice()
+		tablet.expectMessages(group, "during the eviction")
+	})
+}
+
+// C14: a restored store does not adopt the sealed epochs of its siblings' leaves from the transfer, so it cannot serve
+// a sibling that is restored later. The control does not restore the phone.
+func TestFaultRestoredSiblingLacksSealedEpochs(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t)
+		ama, phone := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "phone")
+		tablet, first, second, group := phone.linkDevice("tablet"), phone.linkDevice("first"), phone.linkDevice("second"), phone.createGroup("ama")
+		phoneBackup := phone.backUpStore()
+		phone.revokeDevice(first)
+		tablet.syncDevice()
+		tabletBackup := tablet.backUpStore()
+		tablet.revokeDevice(second)
+		ama.sendMessage(group, "before the restore")
+		if phone.syncDevice(); hasTrigger {
+			phone.restoreStore(phoneBackup)
+			phone.openDevice()
+			phone.syncDevice()
+			phone.expectMessages(group, "before the restore")
+		}
+		tablet.restoreStore(tabletBackup)
+		tablet.openDevice()
+		tablet.syncDevice()
+		ama.sendMessage(group, "after the restore")
+		tablet.expectMessages(group, "before the restore", "after the restore")
+	})
+}
+
+// C14: the restored device is killed while it waits for its sibling's transfer, and is started again at once. The
+// sibling is online, with a round trip of 0.4 s. The control omits the kill.
+func TestFaultRestartWhileWaitingForEpochs(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t)
+		ama, phone := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "phone")
+		tablet, laptop, group := phone.linkDevice("tablet"), phone.linkDevice("laptop"), phone.createGroup("ama")
+		backup := phone.backUpStore()
+		phone.revokeDevice(laptop)
+		ama.sendMessage(group, "before the restore")
+		tablet.stopProcess()
+		tablet.ReadDelay = 400 * time.Millisecond
+		tablet.openDevice()
+		tablet.syncDevice()
+		phone.restoreStore(backup)
+		if phone.openDevice(); hasTrigger {
+			time.Sleep(200 * time.Millisecond)
+			phone.killProcess()
+			phone.openDevice()
+		}
+		phone.syncDevice()
+		ama.sendMessage(group, "after the restore")
+		phone.expectMessages(group, "before the restore", "after the restore")
+	})
+}
