@@ -72,6 +72,9 @@ func (k *checker) checkWrites() {
 					}
 					continue
 				}
+				if sequence == 0 && k.followsFinalRead(a) {
+					continue
+				}
 				k.expect("P1 an acknowledged write is in the final log", sequence != 0, "%s", a)
 				if len(copies) > 1 {
 					k.expect("D2 a retry returns the original sequence", sequence == a.getSequence(), "%s, logged at %d", a, sequence)
@@ -210,6 +213,19 @@ func (k *checker) checkAcknowledgements(c *client) {
 			k.events[c][entry.Group] = append(k.events[c][entry.Group], entry)
 		}
 	}
+}
+
+// followsFinalRead reports a background write that began after every read of its group's final log had ended.
+func (k *checker) followsFinalRead(write *attempt) (follows bool) {
+	for _, a := range k.attempts {
+		if a.getGroup() == write.getGroup() && a.request.GetFetch().GetMaxBytes() == finalFetchBytes {
+			if a.end >= write.start {
+				return false
+			}
+			follows = true
+		}
+	}
+	return follows
 }
 
 // isUndone reports whether an undo has ended the membership that user had at entry, which hides all of it.
