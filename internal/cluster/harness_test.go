@@ -126,6 +126,7 @@ func (c *testCluster) buildConfig(id shard.NodeID) Config {
 
 func (c *testCluster) startNode(id shard.NodeID) *Node {
 	m, config := c.machines[id], c.buildConfig(id)
+	config.AdvertiseAddress = c.getProxy(gatewayID, id).Address // A machine keeps its address across restarts.
 	m.replicas = &sync.Map{}
 	config.Services = newLedgerServices(m.replicas)
 	var err error

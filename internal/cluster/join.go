@@ -124,19 +124,27 @@ func (n *Node) getTopologyPath() string {
 // topologyFile is a node's copy of the topology.
 type topologyFile struct {
 	Topology
-	// JoinVersion is the version at which the data directory joined the cluster, or 0 for that of a founder.
-	// It is therefore higher on a replacement machine than on the machine that it replaces.
-	JoinVersion uint64 `json:"join_version,omitempty"`
+	directoryGeneration
+	// Address is the advertised address of the machine that wrote the file.
+	Address string `json:"address,omitempty"`
 }
 
-// setJoinVersion must precede the first adoptTopology.
-func (n *Node) setJoinVersion(version uint64) {
-	n.joinVersion = version
-	n.transport.SetGeneration(version + 1)
+// directoryGeneration is higher on a replacement machine than on the machine that it replaces.
+type directoryGeneration struct {
+	// JoinVersion is the topology version at which the data directory joined the cluster, or 0 for that of a founder.
+	JoinVersion uint64 `json:"join_version,omitempty"`
+	// MoveCount counts its changes of address, which tell apart the copies of one directory.
+	MoveCount uint32 `json:"move_count,omitempty"`
+}
+
+// setGeneration must precede the first adoptTopology.
+func (n *Node) setGeneration(generation directoryGeneration) {
+	n.generation = generation
+	n.transport.SetGeneration((generation.JoinVersion+1)<<32 | uint64(generation.MoveCount))
 }
 
 func (n *Node) storeTopology(topology *Topology) error {
-	return durable.WriteJSON(n.config.DataFS, n.getTopologyPath(), topologyFile{*topology, n.joinVersion})
+	return durable.WriteJSON(n.config.DataFS, n.getTopologyPath(), topologyFile{*topology, n.generation, n.config.AdvertiseAddress})
 }
 
 func (n *Node) loadTopology() error {
@@ -144,7 +152,10 @@ func (n *Node) loadTopology() error {
 	if found, err := n.host.ReadMetadata(topologyFileName, &stored); !found {
 		return cmp.Or(err, n.config.recordCluster(&Topology{}))
 	}
-	n.setJoinVersion(stored.JoinVersion)
+	if cmp.Or(stored.Address, stored.Nodes[n.config.NodeID].Address) != n.config.AdvertiseAddress {
+		stored.MoveCount++
+	}
+	n.setGeneration(stored.directoryGeneration)
 	return n.adoptTopology(&stored.Topology)
 }
 
@@ -220,9 +231,9 @@ func (n *Node) joinCluster() error {
 		}
 		initialVoters = topology.listInitialVoters(n.initialReplicaID)
 		if initialVoters != nil || n.listInterruptedVoters(topology) != nil {
-			n.setJoinVersion(0)
+			n.setGeneration(directoryGeneration{})
 		} else if n.host != nil {
-			n.setJoinVersion(topology.Version)
+			n.setGeneration(directoryGeneration{JoinVersion: topology.Version})
 		}
 		if err := n.adoptTopology(topology); err != nil {
 			return err

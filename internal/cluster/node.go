@@ -53,8 +53,7 @@ type Node struct {
 	// is never stored beforehand, so no restored disk can claim it again (I8).
 	initialReplicaID rafthost.ReplicaID
 
-	// joinVersion is topologyFile.JoinVersion.
-	joinVersion uint64
+	generation directoryGeneration
 
 	topologyMutex sync.Mutex               // serializes updates
 	topology      atomic.Pointer[Topology] // nil until the node has joined
