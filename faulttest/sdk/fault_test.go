@@ -426,11 +426,16 @@ func TestFaultLinkFromRestoredStoreOmitsEpochs(t *testing.T) {
 }
 
 // C14: the sealed epochs last for seven inner commits, not the documented eight. The control makes seven.
-func TestFaultRestoredStoreAfterEightInnerCommits(t *testing.T) {
+func TestFaultRestoredStoreAfterEightInnerCommits(t *testing.T) { checkRestoreAfterInnerCommits(t, 8) }
+
+// B9, P7: siblings delete the sealed epochs at the ninth inner commit. The control makes eight.
+func TestFaultRestoredStoreAfterNineInnerCommits(t *testing.T) { checkRestoreAfterInnerCommits(t, 9) }
+
+func checkRestoreAfterInnerCommits(t *testing.T, triggerCommitCount int) {
 	runWithControl(t, func(t *testing.T, hasTrigger bool) {
-		c, commitCount := startCluster(t), 7
+		c, commitCount := startCluster(t), triggerCommitCount-1
 		if hasTrigger {
-			commitCount = 8
+			commitCount = triggerCommitCount
 		}
 		ama, phone := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "phone")
 		tablet, group, laptops := phone.linkDevice("tablet"), phone.createGroup("ama"), make([]*deviceProcess, commitCount)
