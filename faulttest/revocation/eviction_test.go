@@ -114,6 +114,7 @@ func TestFaultEvictionOvertakesSeal(t *testing.T) {
 			position := ama.sendMessage(group, "after the eviction")
 			status, err := c.getRevocation(laptop)
 			t.Logf("the message has %+v, and ama the events %s; the status is {%v}, %v", position, ama.describeEvents(group), status, err)
+			harness.RequireSuccess(t, "wait for the acknowledgement", c.waitForStatus(laptop, callTimeout, (*korvelv1.RevocationStatus).GetAcknowledged))
 			harness.RequireSuccess(t, "wait for done", c.waitUntilDone(laptop, callTimeout))
 			for len(deposits) > 0 {
 				deposit := <-deposits
