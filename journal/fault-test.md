@@ -214,3 +214,24 @@ with an identical ciphertext. Its seed derives from the same secret as the path.
 a thief's Welcome can omit the path secret, and a commit without a path then exempted its victim from the repair. 4d5d9fe fixes that.
 
 Not covered here: recovery approvals, receipts, ledger damage and the bindings, which have [tests of their own](checker-coverage.md#can-the-tests-of-the-fixes-fail); and every figure for speed.
+
+## 0.3.0 against 0.2.0 on one machine
+The counts of 836 and 10,323 came from different hosts than 0.2.0's 47, so they did not show a regression. We therefore ran both alternately on one otherwise idle machine
+(32 cores, AMD EPYC), with the load of `audit.toml`, six nodes in three zones and the faults that both simulators have. **This is not the fault test**: it has no
+power loss, slow disk, one-way cut or gateway-only node, and `segment_age` is the default.
+
+| Fault | Start second (duration) |
+|---|---|
+| `pause` of one node | 10 (5), 136 (6) |
+| `kill` of one node; of a zone | 20 (5), 29 (5), 108 (7); 43 (5) |
+| `old_disk`; `empty_disk` | 56 (2); 119 (3) |
+| `limit_bandwidth` of all nodes, factor 1.5 | 62 (42) |
+| `partition` of a zone | 72 (20), 128 (6) |
+
+| Commit | Violations | Failed calls | Messages in gaps: `malformed_commit`; `hijacked_leaf` | CPU seconds of a whole run |
+|---|---|---|---|---|
+| 5203d39 | 0, 0, 0 | 44, 36, 20 | 232, 235, 210; 171, 155, 118 | 5,691 to 5,897 |
+| a6424ee | 0, 0, 0 | 25, 9, 11 | 11, 2, 1; 255, 133, 165 | 6,491 to 6,846 |
+
+The total did not regress, but 12, 21 and 8 of 0.2.0's failures are reconnects under its old rule. Sends in hot groups did: 24, 9 and 11 timed out, against 0, 2 and 0.
+We infer that they now wait for the repairs that prevent the lost messages. The load generator was saturated in all runs.
