@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/durable"
 )
 
@@ -21,11 +24,35 @@ type successor struct {
 }
 
 func (s successor) buildError() error {
-	return fmt.Errorf("%w: the cluster at %s was restored at %s; start this node with an empty data directory to join it",
-		ErrSuperseded, s.Address, s.RestoreTime.Format(time.RFC3339))
+	return fmt.Errorf("%w: the cluster at %s was restored at %s; start this node with an empty data directory to join it, "+
+		"or if that was a trial, stop it and delete only %s",
+		ErrSuperseded, s.Address, s.RestoreTime.Format(time.RFC3339), successorFileName)
 }
 
+// handleSuccessor is called during a dial, so it must not wait for other nodes.
 func (n *Node) handleSuccessor(address string, restoreUnixMs int64) {
+	if n.topology.Load() != nil && n.isListedAddress(n.topology.Load(), address) && !n.isCheckingSuccessor.Swap(true) {
+		n.goroutines.Go(func() {
+			defer n.isCheckingSuccessor.Store(false)
+			n.stopUnlessMoved(address, restoreUnixMs)
+		})
+	}
+}
+
+// isListedAddress is false for an address that only the configuration still has. That machine may run a trial restore.
+func (n *Node) isListedAddress(topology *Topology, address string) bool {
+	return slices.ContainsFunc(topology.listNodeIDs(), func(id shard.NodeID) bool {
+		return address == cmp.Or(n.config.AddressOverrides[id], topology.Nodes[id].Address)
+	})
+}
+
+// stopUnlessMoved first asks the node's own cluster for a newer topology.
+func (n *Node) stopUnlessMoved(address string, restoreUnixMs int64) {
+	current := n.topology.Load()
+	newer, _ := n.discoverNodes(n.ctx, current.listNodeIDs(), current.Version)
+	if n.ctx.Err() != nil || !n.isListedAddress(cmp.Or(newer, current), address) {
+		return
+	}
 	found := successor{address, time.UnixMilli(restoreUnixMs).UTC()}
 	n.topologyMutex.Lock()
 	defer n.topologyMutex.Unlock()

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -22,7 +23,7 @@ func TestNodeThatMissedARestoreStops(t *testing.T) {
 		waitUntil(t, "the failure of node 4", func() (bool, any) { return len(late.Failed()) > 0, nil })
 		c.killNode(4)
 		config := c.buildConfig(4)
-		config.ListenAddress = "127.0.0.1:0"
+		config.ListenAddress, config.Services = "127.0.0.1:0", newLedgerServices(&sync.Map{})
 		var startErr error
 		c.machines[4].node, startErr = Start(config)
 		for _, err := range []error{<-late.Failed(), startErr} {
@@ -34,4 +35,13 @@ func TestNodeThatMissedARestoreStops(t *testing.T) {
 		requireNoError(t, c.startNode(4).WaitReady(t.Context()))
 		c.waitUntilHealthy()
 	}
+}
+
+func TestRestoredClusterAtAFormerAddressStopsNoNode(t *testing.T) {
+	t.Parallel()
+	node := startTestCluster(t, 1).machines[1].node
+	if node.stopUnlessMoved("retired.example:7001", 1); len(node.Failed()) > 0 {
+		t.Fatal(<-node.Failed())
+	}
+	requireNoError(t, node.checkSuccessor())
 }

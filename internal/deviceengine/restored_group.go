@@ -76,7 +76,11 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 		return
 	}
 	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
-	dueTime := t.computeDueTime(backoff.DrawJitter(restoredCommitWindow))
+	window := restoredCommitWindow
+	if restore.HasRemovedLeaves { // The task of scheduleRebuild is not stored.
+		window = t.scaleByMembers(proposalDelayPerMember)
+	}
+	dueTime := t.computeDueTime(backoff.DrawJitter(window))
 	t.RepairTime = min(cmp.Or(t.RepairTime, dueTime), dueTime)
 	t.group.handleEvent(groupstate.RestoreSurvived{})
 }
@@ -144,7 +148,9 @@ func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
 // replace the leaf (I3), so that the rebuild would evict the user.
 // A removal does not wait, because the rebuild would give the user a Welcome.
 func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error {
-	if !g.getView().NeedsRebuildCheck() || len(plan.remove) > 0 {
+	view := g.getView()
+	mayFollowRestart := plan.isMaintenance && isLaterIncarnation(view.Sequence, 0) // Only RepairTime is stored.
+	if !view.NeedsRebuildCheck() && !mayFollowRestart || len(plan.remove) > 0 {
 		return nil
 	} else if _, err := g.ensureRebuilt(ctx); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -10,8 +11,10 @@ import (
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/ledger"
+	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/shard"
 )
 
 // newHistoryScenario has a stolen laptop and no connected device, so no receipt reveals a lost history.
@@ -166,4 +169,28 @@ func TestCopyOfAnotherHistoryIsNeverCurrent(t *testing.T) {
 	if err := s.updateCopy(copied); err == nil || !strings.Contains(err.Error(), "another history") {
 		t.Fatalf("CopyLedgers returned %v, expected an error that names another history", err)
 	}
+}
+
+// Only the other shards' ledgers show that the account shards have served in a later incarnation.
+func TestLedgersFromBeforeAnEarlierRestoreDoNotCount(t *testing.T) {
+	s := newHistoryScenario(t)
+	rollBack := s.createBackup()
+	rollBack(moveLedger("-ledger", "-primary"))
+	s.resumeShards(restore.Options{Sources: s.openMovedLedgers("-primary")})
+	s.revokeAsAdministrator(s.laptop)
+	rollBack(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"))
+	var sources []ledger.Source
+	for _, source := range s.openMovedLedgers("-standby") {
+		sources = append(sources, sourceWithoutAccounts{source})
+	}
+	s.requireUnverifiedLedger(restore.Options{Sources: sources})
+}
+
+type sourceWithoutAccounts struct{ ledger.Source }
+
+func (s sourceWithoutAccounts) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
+	if shard.ID(request.ShardId).Kind() == shard.KindAccount {
+		return &ledgerpb.ReadResponse{Head: &ledgerpb.Head{}}, nil
+	}
+	return s.Source.ReadLedger(ctx, request)
 }

@@ -61,6 +61,26 @@ func TestUserWhoseRemovalARestoreRepeatedCanBeAddedAgain(t *testing.T) {
 	}
 }
 
+func TestRebuildForARemovedLeafSurvivesARestart(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkPhoneWithoutUploads()
+	group, rollBack := s.groups[0], s.createBackup()
+	phone.Disconnect()
+	s.laptop.Connect()
+	s.requireSuccess(s.laptop.RemoveMembers(s.ctx, group, s.colleague.User()))
+	s.laptop.Disconnect()
+	rollBack()
+	s.resumeShards(restore.Options{})
+	phone.Connect()
+	s.waitForKind(phone, group, deviceengine.EventRestored)
+	s.requireNoError(phone.Close())
+	phone = s.reopenClosed(phone)
+	s.waitUntil("the removed user has no leaf", func() bool {
+		members, _ := phone.ListMembers(group)
+		return len(members) == 1
+	})
+}
+
 func TestWatchRevocationReturnsAfterASecondRestore(t *testing.T) {
 	s := newRestoreScenario(t)
 	phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")

@@ -177,13 +177,14 @@ func (g *guard) ExplainFence() string {
 	return g.refusal
 }
 
-// ExplainWait makes the cluster's status report a shard that can acknowledge no revocation or removal.
+// ExplainWait makes the cluster's status report each failed copy. Without a majority, the shard can neither
+// acknowledge a revocation nor replace a voter.
 func (g *guard) ExplainWait() string {
 	if g.awaitsCopies.Load() {
 		return "waiting for a majority of the ledger directories"
 	} else if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
 		if nodes := current.listFailedVoters(); len(nodes) > 0 {
-			return fmt.Sprintf("the ledger directories of nodes %v cannot be written, so revocations and removals wait", nodes)
+			return fmt.Sprintf("the ledger directories of nodes %v cannot be written; revocations need a majority", nodes)
 		}
 	}
 	return ""

@@ -284,11 +284,10 @@ func TestShardReportsAMajorityOfFailedCopies(t *testing.T) {
 	second := f.startNode(2)
 	requireNoError(t, f.submitEntry(t.Context(), "a"))
 	g := f.replica.Load().guard
-	if reason := g.ExplainWait(); reason != "" {
-		t.Fatalf("with two of three copies, the reason is %q", reason)
-	}
+	f.waitUntil("the shard names the node", func() bool { return strings.Contains(g.ExplainWait(), "nodes [3]") })
 	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) { request.Reply(nil, errStoreClosed) })
 	f.waitUntil("the shard names the nodes", func() bool { return strings.Contains(g.ExplainWait(), "nodes [2 3]") })
 	second.Serve(f.cluster.Router(2))
+	f.startNode(3)
 	f.waitUntil("the shard is healthy", func() bool { return g.ExplainWait() == "" })
 }

@@ -53,7 +53,7 @@ func compareHeads(a, b *ledgerpb.Head) int {
 func buildHead(state *ledgerpb.State) *ledgerpb.Head {
 	return &ledgerpb.Head{
 		Position: state.Position, LastIndex: state.LastIndex, OriginUnixMs: state.OriginUnixMs,
-		HistoryHash: state.HistoryHash, CoveredPositions: state.CoveredPositions,
+		HistoryHash: state.HistoryHash, CoveredPositions: state.CoveredPositions, CommonIncarnation: state.CommonIncarnation,
 	}
 }
 

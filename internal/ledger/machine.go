@@ -185,6 +185,9 @@ func applyAdvance(store shard.Store, advance *ledgerpb.Advance) {
 		return
 	}
 	recordResume(state, advance)
+	if advance.IncludesAllShards {
+		state.CommonIncarnation = advance.Incarnation
+	}
 	state.CoveredPositions = mergeCoveredPositions(state.CoveredPositions, advance.CoveredPositions)
 	// The shard may now be on nodes that have no copy.
 	state.Position, state.IsReplicated = start, false

@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // ControlFunc calls Control for one shard. As a Source, it reads the entries in that shard's state.
@@ -99,9 +100,18 @@ func (p *ReplayPlan) HasMissingEntries() bool {
 	return p.State.HasLostEntries
 }
 
+// GetCommonIncarnation returns the latest incarnation that, according to the copies, all shards have entered.
+func (p *ReplayPlan) GetCommonIncarnation() (incarnation uint64) {
+	for _, head := range p.related.VisitHeads {
+		incarnation = max(incarnation, head.CommonIncarnation)
+	}
+	return incarnation
+}
+
 // CheckCompleteness returns nil if the copies have every entry that the shard's history or a branch of it has
 // acknowledged. That needs a majority from each incarnation that no later one has taken over.
-func (p *ReplayPlan) CheckCompleteness() error {
+// commonIncarnation is the highest of all shards' plans.
+func (p *ReplayPlan) CheckCompleteness(commonIncarnation uint64) error {
 	newest := p.related.GetNewestHead()
 	if newest == nil {
 		return errors.New("no copy was found")
@@ -118,6 +128,10 @@ func (p *ReplayPlan) CheckCompleteness() error {
 	// Without IsReplicated, the shard has not served in its incarnation.
 	if p.State.IsReplicated && !isTakenOver(p.State.Position) {
 		positions = append(positions, p.State.Position)
+	}
+	// A restore may have moved the shard, and writes nothing to the copies on its earlier nodes.
+	if start := korvelv1.ComputeIncarnationStart(commonIncarnation); max(newest.Position, p.State.Position) < start {
+		positions = append(positions, start)
 	}
 	for _, position := range positions {
 		if err := p.related.checkMajority(position); err != nil {

@@ -146,7 +146,7 @@ func (r *replicator) hasRecordedVoters(voters []shard.Member) bool {
 		r.hasMajority(func(head *ledgerpb.Head) bool { return listsVoters(head, voters) })
 }
 
-// listFailedVoters returns the nodes whose copies cannot be written, if the others are no majority.
+// listFailedVoters returns the nodes whose copies cannot be written.
 func (r *replicator) listFailedVoters() (nodes []shard.NodeID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -154,9 +154,6 @@ func (r *replicator) listFailedVoters() (nodes []shard.NodeID) {
 		if r.senders[voter].hasFailed.Load() {
 			nodes = append(nodes, voter.NodeID)
 		}
-	}
-	if 2*len(nodes) < len(r.members.Voters) {
-		return nil
 	}
 	return nodes
 }

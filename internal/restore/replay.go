@@ -14,7 +14,7 @@ import (
 // can be repeated with one.
 func (r *resumption) replayLedgers(ctx context.Context) error {
 	ids := r.listRolledBack(shard.KindAccount, shard.KindGroup)
-	for _, step := range []func(context.Context, shard.ID) error{r.planReplay, r.replayLedger, r.advanceShard} {
+	for _, step := range []func(context.Context, shard.ID) error{r.planReplay, r.checkPlan, r.replayLedger, r.advanceShard} {
 		if err := visitShards(ids, func(id shard.ID) error { return step(ctx, id) }); err != nil {
 			return err
 		}
@@ -33,7 +33,14 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 	for _, source := range plan.UnrelatedSources {
 		r.printProgress("%s: %s has the ledger of another history, which is ignored", id, source)
 	}
-	doubt := r.findDoubt(plan)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rolledBack[id].plan, r.commonIncarnation = plan, max(r.commonIncarnation, plan.GetCommonIncarnation())
+	return nil
+}
+
+func (r *resumption) checkPlan(_ context.Context, id shard.ID) error {
+	doubt := r.findDoubt(r.rolledBack[id].plan)
 	switch {
 	case doubt == nil:
 	case r.Policy != RevokeAllDevices:
@@ -43,7 +50,7 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 	default:
 		r.printProgress("%s: recent removals of members may be lost, because %s", id, doubt)
 	}
-	*r.rolledBack[id] = rolledBackShard{plan: plan, hasLostLedger: doubt != nil}
+	r.rolledBack[id].hasLostLedger = doubt != nil
 	return nil
 }
 
@@ -62,7 +69,7 @@ func (r *resumption) findDoubt(plan *ledger.ReplayPlan) error {
 	case plan.State.Position == 0: // The entries may not start where such data ends.
 		return errors.New("the restored data is from before the shard had a ledger")
 	}
-	return plan.CheckCompleteness()
+	return plan.CheckCompleteness(r.commonIncarnation)
 }
 
 func (r *resumption) replayLedger(ctx context.Context, id shard.ID) error {
@@ -78,6 +85,7 @@ func (r *resumption) advanceShard(ctx context.Context, id shard.ID) error {
 	target := r.rolledBack[id]
 	advance := target.plan.BuildAdvance(!target.hasLostLedger && r.Policy != TrustNewestCopy)
 	advance.Incarnation, advance.FollowsLoss = r.incarnation, target.hasLostLedger
+	advance.IncludesAllShards = len(r.rolledBack) == r.layout.AccountShardCount+r.layout.GroupShardCount
 	_, err := r.controlLedger(ctx, id, &ledgerpb.Command{Body: &ledgerpb.Command_Advance{Advance: advance}})
 	return err
 }

@@ -71,6 +71,8 @@ type resumption struct {
 	rolledBack map[shard.ID]*rolledBackShard
 	// hasLostHistory means that a receipt has shown the ledgers of the nodes to be rolled back too.
 	hasLostHistory bool
+	// commonIncarnation is the highest result of ledger.ReplayPlan.GetCommonIncarnation.
+	commonIncarnation uint64
 }
 
 type rolledBackShard struct {

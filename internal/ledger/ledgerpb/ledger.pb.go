@@ -128,8 +128,10 @@ type State struct {
 	CoveredPositions []uint64 `protobuf:"varint,20,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
 	// The highest of all ticks.
 	ReplicatedPosition uint64 `protobuf:"varint,21,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The latest incarnation that a resume has started for all shards.
+	CommonIncarnation uint64 `protobuf:"varint,22,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -239,6 +241,13 @@ func (x *State) GetReplicatedPosition() uint64 {
 	return 0
 }
 
+func (x *State) GetCommonIncarnation() uint64 {
+	if x != nil {
+		return x.CommonIncarnation
+	}
+	return 0
+}
+
 // VerifiedResume says that no receipt has a position between ledger_position and the start of incarnation.
 type VerifiedResume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -323,6 +332,8 @@ type Head struct {
 	VoterReplicaIds []uint64 `protobuf:"varint,11,rep,packed,name=voter_replica_ids,json=voterReplicaIds,proto3" json:"voter_replica_ids,omitempty"`
 	// Orders the lists of voters within an incarnation.
 	MembershipVersion uint64 `protobuf:"varint,12,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	// That of the State at position.
+	CommonIncarnation uint64 `protobuf:"varint,13,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -437,6 +448,13 @@ func (x *Head) GetVoterReplicaIds() []uint64 {
 func (x *Head) GetMembershipVersion() uint64 {
 	if x != nil {
 		return x.MembershipVersion
+	}
+	return 0
+}
+
+func (x *Head) GetCommonIncarnation() uint64 {
+	if x != nil {
+		return x.CommonIncarnation
 	}
 	return 0
 }
@@ -1053,9 +1071,11 @@ type Advance struct {
 	// Added to State.covered_positions.
 	CoveredPositions []uint64 `protobuf:"varint,4,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
 	// The data may have used positions that another branch has used too, so its hashes contradict no receipt.
-	HasBranched   bool `protobuf:"varint,5,opt,name=has_branched,json=hasBranched,proto3" json:"has_branched,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasBranched bool `protobuf:"varint,5,opt,name=has_branched,json=hasBranched,proto3" json:"has_branched,omitempty"`
+	// The resume advances every shard.
+	IncludesAllShards bool `protobuf:"varint,6,opt,name=includes_all_shards,json=includesAllShards,proto3" json:"includes_all_shards,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Advance) Reset() {
@@ -1119,6 +1139,13 @@ func (x *Advance) GetCoveredPositions() []uint64 {
 func (x *Advance) GetHasBranched() bool {
 	if x != nil {
 		return x.HasBranched
+	}
+	return false
+}
+
+func (x *Advance) GetIncludesAllShards() bool {
+	if x != nil {
+		return x.IncludesAllShards
 	}
 	return false
 }
@@ -1242,7 +1269,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
-	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xc6\x03\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xf5\x03\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -1256,11 +1283,12 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rlost_position\x18\b \x01(\x04R\flostPosition\x12H\n" +
 	"\x10verified_resumes\x18\t \x03(\v2\x1d.korvel.ledger.VerifiedResumeR\x0fverifiedResumes\x12+\n" +
 	"\x11covered_positions\x18\x14 \x03(\x04R\x10coveredPositions\x12/\n" +
-	"\x13replicated_position\x18\x15 \x01(\x04R\x12replicatedPosition\"\x80\x01\n" +
+	"\x13replicated_position\x18\x15 \x01(\x04R\x12replicatedPosition\x12-\n" +
+	"\x12common_incarnation\x18\x16 \x01(\x04R\x11commonIncarnation\"\x80\x01\n" +
 	"\x0eVerifiedResume\x12#\n" +
 	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
 	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb9\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xe8\x03\n" +
 	"\x04Head\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
@@ -1277,7 +1305,8 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"replica_id\x18\n" +
 	" \x01(\x04R\treplicaId\x12*\n" +
 	"\x11voter_replica_ids\x18\v \x03(\x04R\x0fvoterReplicaIds\x12-\n" +
-	"\x12membership_version\x18\f \x01(\x04R\x11membershipVersion\"\xac\x02\n" +
+	"\x12membership_version\x18\f \x01(\x04R\x11membershipVersion\x12-\n" +
+	"\x12common_incarnation\x18\r \x01(\x04R\x11commonIncarnation\"\xac\x02\n" +
 	"\rAppendRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -1323,13 +1352,14 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\x12!\n" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
-	"afterIndex\"\xcb\x01\n" +
+	"afterIndex\"\xfb\x01\n" +
 	"\aAdvance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12+\n" +
 	"\x11verified_position\x18\x03 \x01(\x04R\x10verifiedPosition\x12+\n" +
 	"\x11covered_positions\x18\x04 \x03(\x04R\x10coveredPositions\x12!\n" +
-	"\fhas_branched\x18\x05 \x01(\bR\vhasBranched\"\x90\x01\n" +
+	"\fhas_branched\x18\x05 \x01(\bR\vhasBranched\x12.\n" +
+	"\x13includes_all_shards\x18\x06 \x01(\bR\x11includesAllShards\"\x90\x01\n" +
 	"\x06Status\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.korvel.ledger.StateR\x05state\x12%\n" +
 	"\x0erollback_cause\x18\x02 \x01(\tR\rrollbackCause\x123\n" +

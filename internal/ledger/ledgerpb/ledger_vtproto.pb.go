@@ -60,6 +60,7 @@ func (m *State) CloneVT() *State {
 	r.HistoryHash = m.HistoryHash
 	r.LostPosition = m.LostPosition
 	r.ReplicatedPosition = m.ReplicatedPosition
+	r.CommonIncarnation = m.CommonIncarnation
 	if rhs := m.VerifiedResumes; rhs != nil {
 		tmpContainer := make([]*VerifiedResume, len(rhs))
 		for k, v := range rhs {
@@ -116,6 +117,7 @@ func (m *Head) CloneVT() *Head {
 	r.LastDigest = m.LastDigest
 	r.ReplicaId = m.ReplicaId
 	r.MembershipVersion = m.MembershipVersion
+	r.CommonIncarnation = m.CommonIncarnation
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -389,6 +391,7 @@ func (m *Advance) CloneVT() *Advance {
 	r.FollowsLoss = m.FollowsLoss
 	r.VerifiedPosition = m.VerifiedPosition
 	r.HasBranched = m.HasBranched
+	r.IncludesAllShards = m.IncludesAllShards
 	if rhs := m.CoveredPositions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -545,6 +548,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommonIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommonIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ReplicatedPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedPosition))
@@ -718,6 +728,11 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommonIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommonIncarnation))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.MembershipVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipVersion))
@@ -1429,6 +1444,16 @@ func (m *Advance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesAllShards {
+		i--
+		if m.IncludesAllShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasBranched {
 		i--
 		if m.HasBranched {
@@ -1671,6 +1696,9 @@ func (m *State) SizeVT() (n int) {
 	if m.ReplicatedPosition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicatedPosition))
 	}
+	if m.CommonIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommonIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1747,6 +1775,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.MembershipVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipVersion))
+	}
+	if m.CommonIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommonIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2024,6 +2055,9 @@ func (m *Advance) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.HasBranched {
+		n += 2
+	}
+	if m.IncludesAllShards {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2535,6 +2569,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicatedPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonIncarnation", wireType)
+			}
+			m.CommonIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommonIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3075,6 +3128,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MembershipVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonIncarnation", wireType)
+			}
+			m.CommonIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommonIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4490,6 +4562,26 @@ func (m *Advance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasBranched = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesAllShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesAllShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
