@@ -7,7 +7,8 @@
 **Cause.** The Admin service checked only the token.
 
 **Fix.** Each call looks the subject up in all account shards. Requiring all to answer would let one unavailable shard block every revocation, so only the approval
-of a recovery does. Other calls skip a shard that has not answered within 1 s.
+of a recovery does. Other calls wait 1 s for a shard, or 200 ms if it has just failed. Skipping it for 5 s instead served the administrator after
+the shard had returned, as another tester showed.
 
 **Cost.** One read for each account shard in each call. While the administrator's own shard is unavailable, calls other than approvals are still served.
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,15 +17,6 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
 )
-
-func (c *cluster) replaceConfigText(id int, pattern, replacement string) {
-	c.t.Helper()
-	text, expression := harness.ReadFile(c.t, c.getConfigPath(id)), regexp.MustCompile(pattern)
-	if !expression.Match(text) {
-		c.t.Fatalf("pattern %q does not match:\n%s", pattern, text)
-	}
-	harness.WriteFile(c.t, c.getConfigPath(id), expression.ReplaceAll(text, []byte(replacement)))
-}
 
 func (c *cluster) computePeerAddress(id int) string {
 	port, _ := strconv.Atoi(strings.Split(c.addresses[id-1], ":")[1])

@@ -53,6 +53,8 @@ type Node struct {
 	// is never stored beforehand, so no restored disk can claim it again (I8).
 	initialReplicaID rafthost.ReplicaID
 
+	isCheckingSuccessor atomic.Bool
+
 	generation directoryGeneration
 
 	topologyMutex sync.Mutex               // serializes updates

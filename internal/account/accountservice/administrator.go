@@ -16,8 +16,9 @@ import (
 
 const (
 	deactivationLookupTimeout = time.Second
-	// unavailableShardDelay is how long a DeactivationChecker skips a shard that has not answered.
-	unavailableShardDelay = 5 * time.Second
+	// failedShardLookupTimeout replaces it for unavailableShardDelay after a shard has not answered.
+	failedShardLookupTimeout = 200 * time.Millisecond
+	unavailableShardDelay    = 5 * time.Second
 )
 
 // DeactivationChecker finds out whether an administrator's own account is deactivated.
@@ -38,26 +39,13 @@ func (c *DeactivationChecker) CheckIdentity(
 		request.Name = identity.User
 	}
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
-	if !needsAllShards { // A caller who cancels must not make a shard count as unavailable.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), deactivationLookupTimeout)
-		defer cancel()
-	}
 	var lookups sync.WaitGroup
 	var isFound, hasFailed atomic.Bool
 	for _, id := range c.Router.Layout().ListShards(shard.KindAccount) {
-		failureTime, hasFailedBefore := c.failureTimes.Load(id)
-		if !needsAllShards && hasFailedBefore && time.Since(failureTime.(time.Time)) < unavailableShardDelay {
-			hasFailed.Store(true)
-			continue
-		}
 		lookups.Go(func() {
-			response, err := lookUp.Call(ctx, c.Router, id, request)
+			response, err := c.lookUpInShard(ctx, id, request, needsAllShards)
 			if err != nil {
 				hasFailed.Store(true)
-			}
-			if err != nil && !needsAllShards {
-				c.failureTimes.Store(id, time.Now())
 			}
 			if slices.ContainsFunc(response.GetEntries(), func(entry *servicepb.DirectoryEntry) bool {
 				return entry.IsDeactivated && account.IsOwner(entry, signIn, false)
@@ -68,4 +56,24 @@ func (c *DeactivationChecker) CheckIdentity(
 	}
 	lookups.Wait()
 	return isFound.Load(), !hasFailed.Load()
+}
+
+func (c *DeactivationChecker) lookUpInShard(
+	ctx context.Context, id shard.ID, request *servicepb.LookupRequest, isRequired bool,
+) (*servicepb.LookupResponse, error) {
+	if isRequired {
+		return lookUp.Call(ctx, c.Router, id, request)
+	}
+	timeout := deactivationLookupTimeout
+	if failureTime, found := c.failureTimes.Load(id); found && time.Since(failureTime.(time.Time)) < unavailableShardDelay {
+		timeout = failedShardLookupTimeout
+	}
+	// A caller who cancels must not make a shard count as unavailable.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	response, err := lookUp.Call(ctx, c.Router, id, request)
+	if err != nil && timeout == deactivationLookupTimeout {
+		c.failureTimes.Store(id, time.Now())
+	}
+	return response, err
 }
