@@ -10,6 +10,6 @@
 of a recovery does. Other calls wait 1 s for a shard, or 200 ms if it has just failed. Skipping it for 5 s instead served the administrator after
 the shard had returned, as another tester showed.
 
-**Cost.** One read for each account shard in each call. While the administrator's own shard is unavailable, calls other than approvals are still served.
+**Cost.** One read for each account shard in each call, and at least 200 ms while any is unavailable. While the administrator's own shard is unavailable, calls other than approvals are still served.
 
 **Test.** `TestDeactivatedAdministratorIsRefused` in `internal/e2e`.

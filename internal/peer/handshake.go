@@ -142,7 +142,8 @@ func (t *Transport) dialAddress(node, relay NodeID, purpose connectionPurpose, a
 	}
 	socket := newSecureSocket(raw, config, tls.Client)
 	remote, err := t.exchangeHello(socket, purpose)
-	if errors.Is(err, errSuccessorCluster) && t.config.HandleSuccessor != nil {
+	// A relay chooses an address of its own.
+	if errors.Is(err, errSuccessorCluster) && relay == 0 && t.config.HandleSuccessor != nil {
 		t.config.HandleSuccessor(address, remote.RestoreUnixMs)
 	} else if err == nil && remote.NodeID != node {
 		err = errors.Join(fmt.Errorf("address %s belongs to node %d", address, remote.NodeID), raw.Close())
