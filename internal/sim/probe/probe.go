@@ -43,6 +43,8 @@ type Result struct {
 	Seconds []*history.Second
 	// FailureCount counts the messages that were not both acknowledged and delivered in time.
 	FailureCount int64
+	// GapCount counts those of them that the receiver reported as a gap.
+	GapCount int64
 }
 
 // prober has one device for each user, each with its own connection and store. The stores are in memory,
@@ -56,6 +58,7 @@ type prober struct {
 	// gaps maps the logPosition of each acknowledged message in flight to a channel that a gap over it closes.
 	gaps         sync.Map
 	failureCount atomic.Int64
+	gapCount     atomic.Int64
 
 	mutex   sync.Mutex
 	seconds []*history.Second
@@ -163,7 +166,7 @@ func (p *prober) measureLatency(ctx context.Context, start time.Time) Result {
 		})
 	}
 	messages.Wait()
-	return Result{p.seconds, p.failureCount.Load()}
+	return Result{p.seconds, p.failureCount.Load(), p.gapCount.Load()}
 }
 
 func (p *prober) measureMessage(ctx context.Context, group int, scheduled time.Time) (acknowledgement, delivery time.Duration) {
@@ -173,6 +176,7 @@ func (p *prober) measureMessage(ctx context.Context, group int, scheduled time.T
 	p.deliveries.Store(scheduledTime, arrival)
 	position, err := p.devices[group%len(p.devices)].Send(ctx, p.groups[group], observe.BuildPlaintext(messageBytes, scheduledTime))
 	if err != nil {
+		slog.Error("sending a message of the probe failed", "error", err)
 		return messageTimeout, messageTimeout
 	}
 	acknowledgement = time.Since(scheduled)
@@ -181,6 +185,7 @@ func (p *prober) measureMessage(ctx context.Context, group int, scheduled time.T
 	defer p.gaps.Delete(key)
 	select {
 	case <-lost:
+		p.gapCount.Add(1)
 		return acknowledgement, messageTimeout
 	case arrivalTime := <-arrival:
 		return acknowledgement, arrivalTime.Sub(scheduled)

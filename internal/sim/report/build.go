@@ -75,6 +75,7 @@ func (r *Report) addTotals(summaries []*history.Summary) {
 	r.Traffic.SupersededCount = int(counters[CounterSuperseded])
 	r.Traffic.InterruptedCount = int(counters[CounterInterrupted])
 	r.Probe.FailureCount = int(counters[CounterProbeFailures])
+	r.Probe.GapCount = int(counters[CounterProbeGaps])
 	r.Server = Server{buildUsage(counters, ""), buildUsage(counters, DataNodePrefix), buildUsage(counters, GatewayPrefix)}
 	r.LoadGenerator = LoadGenerator{
 		WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription,

@@ -18,6 +18,7 @@ const (
 	CounterInterrupted    = "interrupted"
 	CounterSuperseded     = "superseded"
 	CounterProbeFailures  = "probe_failures"
+	CounterProbeGaps      = "probe_gaps"
 	CounterWorkerCores    = "worker_cores"
 	CounterServerNodes    = "server_nodes"
 	CounterServerCores    = "server_cores"
@@ -129,8 +130,10 @@ type Traffic struct {
 // Probe describes the messages of the latency probe, which runs in a process of its own.
 type Probe struct {
 	LatencySummary
-	FailureCount int         `json:"failed_messages"`
-	Timeline     []Latencies `json:"timeline"`
+	FailureCount int `json:"failed_messages"`
+	// GapCount is the part of FailureCount that was reported as a gap.
+	GapCount int         `json:"messages_in_gaps"`
+	Timeline []Latencies `json:"timeline"`
 }
 
 // Server describes the node processes.

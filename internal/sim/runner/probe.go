@@ -34,4 +34,5 @@ func (w *worker) runLatencyProbe(start time.Time) {
 	defer w.metrics.mutex.Unlock()
 	w.metrics.summary.ProbeSeconds = result.Seconds
 	w.metrics.summary.Counters[report.CounterProbeFailures] = float64(result.FailureCount)
+	w.metrics.summary.Counters[report.CounterProbeGaps] = float64(result.GapCount)
 }
