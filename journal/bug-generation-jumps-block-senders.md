@@ -9,9 +9,10 @@
 
 **Fix.** Each submitting user has a token bucket of skipped generations in each group. A message that exceeds it is a gap.
 Caching the derived chain would not help against jumps in other leaves' ratchets, or against valid messages that each jump further.
-A sibling that sees its user's bucket run low commits before it sends, which gives the user new tokens at every member.
+A sibling commits before it sends if its user has sent an undecryptable message, or a jump in a past epoch. That gives the user new tokens at every member.
+It first committed only when its own copy of the bucket ran low. Another model tester showed that a restart refills only that copy, so a colleague lost all 10 of the sibling's messages.
 
 **Cost.** A client other than the SDK loses messages if it skips over 32 generations for each message that it sends, beyond 32,768.
 The buckets are in memory, so a thief still gets two jumps in each group, and 2,048 generations for each commit.
 
-**Test.** `TestReceiverStopsFollowingTheGenerationJumpsOfOneUser` in `internal/deviceengine`.
+**Test.** `TestReceiverStopsFollowingTheGenerationJumpsOfOneUser` and `TestSiblingCommitsAfterOneUndecryptableJumpOfItsUser` in `internal/deviceengine`.

@@ -46,7 +46,12 @@ func TestNodeThatCannotWriteItsStateHandsOverAndIsUnhealthy(t *testing.T) {
 			c.waitUntilStatus("leaders on node 2", func(s Status) bool { return s.Healthy && s.Nodes[1].LeaderCount > 0 })
 			w := c.startWorkload()
 			isFaulty.Store(true)
+			// The rows of the workload are small, and would take minutes to fill the memtables of a slow machine.
+			value := append([]byte{ledgerValuePrefix}, make([]byte, 64<<10)...)
 			c.waitUntilStatus("the handover", func(s Status) bool {
+				if s.Healthy {
+					_, _ = c.gateway.Router().Call(t.Context(), accountShard, ledgerAppend, value) // It may meet the stall.
+				}
 				return s.Nodes[1].LeaderCount == 0 && hasWaitReason("node 2: the state cannot be written")(s)
 			})
 			w.waitForProgress()

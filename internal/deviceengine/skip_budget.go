@@ -2,6 +2,7 @@ package deviceengine
 
 import (
 	"maps"
+	"time"
 
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -16,6 +17,8 @@ const (
 	// minSkipTokensPerEpoch covers an SDK sender, which commits once it has skipped mls.MaxRetainedKeys generations.
 	// A refresh thus ends the effect of a thief on its siblings.
 	minSkipTokensPerEpoch = 2 * mls.MaxRetainedKeys
+	// skipCommitDelay is when an idle sibling commits after a message that may have emptied its user's buckets.
+	skipCommitDelay = 30 * time.Second
 )
 
 type skipBucket struct {
@@ -29,8 +32,8 @@ type skipBucket struct {
 // discarded transaction spends nothing.
 type skipBudgets map[string]skipBucket
 
-// spendTokens calls decrypt with the tokens of the user of record, and returns how many it left.
-func (b *skipBudgets) spendTokens(record *korvelv1.Record, decrypt func(tokenCount *uint32)) (remainingCount uint32) {
+// spendTokens calls decrypt with the tokens of the user of record, and returns how many it spent.
+func (b *skipBudgets) spendTokens(record *korvelv1.Record, decrypt func(tokenCount *uint32)) (spentCount uint32) {
 	previous, found := (*b)[record.User]
 	bucket := skipBucket{maxSkipTokens, max(previous.epoch, record.Epoch), max(previous.unixSeconds, record.UnixMs/1000)}
 	if found {
@@ -41,6 +44,7 @@ func (b *skipBudgets) spendTokens(record *korvelv1.Record, decrypt func(tokenCou
 	if bucket.epoch > previous.epoch {
 		bucket.tokenCount = max(bucket.tokenCount, minSkipTokensPerEpoch)
 	}
+	initialCount := bucket.tokenCount
 	decrypt(&bucket.tokenCount)
 	if isFull := bucket.tokenCount+skipTokensPerMessage >= maxSkipTokens; found || !isFull {
 		next := skipBudgets{}
@@ -50,5 +54,5 @@ func (b *skipBudgets) spendTokens(record *korvelv1.Record, decrypt func(tokenCou
 		}
 		*b = next
 	}
-	return bucket.tokenCount
+	return initialCount - bucket.tokenCount
 }

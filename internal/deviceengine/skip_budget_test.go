@@ -45,3 +45,25 @@ func TestReceiverStopsFollowingTheGenerationJumpsOfOneUser(t *testing.T) {
 		t.Errorf("the colleague followed the jumps of %q, expected only that of %q", rawSenders, other.User())
 	}
 }
+
+// A restart refills the sibling's bucket but not the colleague's, so the sibling cannot wait until its own is low.
+func TestSiblingCommitsAfterOneUndecryptableJumpOfItsUser(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	phone := h.linkDevice(laptop)
+	group := h.createGroup(phone, colleague)
+	before, err := phone.Send(h.ctx, group, nil)
+	h.requireNoError(err)
+	thief := h.copyDevice(laptop, group)
+	laptop.Disconnect()
+	thief.skipGenerations(mls.MaxRetainedKeys / 2)
+	message := thief.encryptMessages(1)[0]
+	message[len(message)-1]++
+	h.requireNoError(thief.submitMessage(message))
+	h.requireNoError(phone.SyncGroup(h.ctx, group))
+	after, err := phone.Send(h.ctx, group, nil)
+	h.requireNoError(err)
+	if after.Epoch == before.Epoch {
+		t.Errorf("the phone sent in epoch %d, expected a new epoch", after.Epoch)
+	}
+}
