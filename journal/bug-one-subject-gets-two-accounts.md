@@ -6,8 +6,10 @@
 
 **Cause.** Each name selects its own shard, and each shard looked for the subject before any had created the account.
 
-**Fix.** An enrolment first reserves the subject for its name, for 5 minutes, in the shard to which the subject hashes. A permanent reservation
-would block a user whose enrolment failed before a rename.
+**Fix.** An enrolment first reserves the subject for its name, for 15 s, in the shard to which the subject hashes. Other names retry meanwhile.
+The first version refused them for 5 minutes, and a tester showed that a user who was renamed after a failed enrolment then got a false error.
+
+**Limit.** An enrolment that stalls for longer than its reservation is not covered.
 
 **Cost.** One more Raft entry and one small row for each new account.
 

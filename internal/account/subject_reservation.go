@@ -9,7 +9,7 @@ import (
 )
 
 // subjectReservationLifetime outlasts an enrolment. After that, a lookup finds its account.
-const subjectReservationLifetime = 5 * time.Minute
+const subjectReservationLifetime = 15 * time.Second
 
 // reserveSubject orders the enrolments of one subject, whose names select different shards.
 func (t *transaction) reserveSubject(binding *servicepb.Binding) error {

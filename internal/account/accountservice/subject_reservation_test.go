@@ -1,0 +1,25 @@
+package accountservice
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestReservationOfAFailedEnrolmentOnlyDelaysAnotherName(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		call := deviceCall{service: &service{router: f.cluster.Router(2)}, ctx: f.Context()}
+		reserveName := func(name string) error {
+			return call.requestReservation(&servicepb.Binding{SubjectDigest: []byte("subject"), Name: name})
+		}
+		requireEqual(f, "the first error", reserveName("ama"), nil)
+		if err := reserveName("yaw"); !korvelv1.GetErrorCode(err).IsRetryable() || strings.Contains(err.Error(), "shard") {
+			f.Fatalf("the error is %v, expected a retryable one that blames no shard", err)
+		}
+		advanceClock(15 * time.Second)
+		requireEqual(f, "the last error", reserveName("yaw"), nil)
+	})
+}
