@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"korvel.example/korvel/internal/shard"
 )
@@ -16,6 +19,8 @@ const (
 	// maxFlushHeadroomBytes is the part of the reserve that no log entry may use.
 	// It is left for Pebble's flushes and compactions, and for votes.
 	maxFlushHeadroomBytes = 256 << 20
+	// entryCopyCount is how often an entry's data is stored: in the log and in the state.
+	entryCopyCount = 2
 	// reclaimTicks is the interval at which deleted rows are considered for compaction.
 	reclaimTicks = 100
 	// reclaimIdleFactor is the ratio of idle to busy time of those compactions, unless the disk is low.
@@ -35,6 +40,20 @@ type diskSpace struct {
 	isLow atomic.Bool
 	// isFull means that the reserve is used up too. The node accepts no log entries.
 	isFull atomic.Bool
+	// writableBytes is the free space above the threshold of isFull, less that of the entries accepted since the measurement.
+	writableBytes atomic.Int64
+}
+
+// admitEntries reports whether a follower has disk space for entries, and subtracts it from writableBytes.
+// A backlog could otherwise fill the disk within one diskCheckInterval.
+func (d *diskSpace) admitEntries(entries []*raftpb.Entry) bool {
+	if d.writableBytes.Load() < 0 {
+		return false
+	}
+	for _, entry := range entries {
+		d.writableBytes.Add(-entryCopyCount * int64(len(entry.Data)))
+	}
+	return true
 }
 
 func (h *Host) monitorDiskSpace() {
@@ -42,7 +61,12 @@ func (h *Host) monitorDiskSpace() {
 	for isActive := true; isActive; isActive = shard.SleepContext(h.ctx, diskCheckInterval) {
 		usage, err := h.config.DataFS.GetDiskUsage(h.config.DataDirectory)
 		isLow := err == nil && usage.AvailBytes < reserve
-		isFull := err == nil && usage.AvailBytes < min(reserve/2, maxFlushHeadroomBytes)
+		writableBytes := int64(math.MaxInt64)
+		if err == nil {
+			writableBytes = int64(min(usage.AvailBytes, math.MaxInt64)) - int64(min(reserve/2, maxFlushHeadroomBytes))
+		}
+		h.disk.writableBytes.Store(writableBytes)
+		isFull := writableBytes < 0
 		wasLow, wasFull := h.disk.isLow.Swap(isLow), h.disk.isFull.Swap(isFull)
 		if isLow != wasLow || isFull != wasFull {
 			h.config.Logger.Warn("free disk space crossed the minimum", "disk_full", isLow, "reserve_exhausted", isFull,

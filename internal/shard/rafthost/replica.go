@@ -235,7 +235,7 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgApp:
 		r.recordLeaderContact()
-		isAccepted = len(message.Entries) == 0 || r.canStoreEntries()
+		isAccepted = len(message.Entries) == 0 || r.canStoreEntries(message.Entries)
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		r.receiveVoteRequest(message)
 	case raftpb.MsgTimeoutNow:
@@ -258,9 +258,9 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	}
 }
 
-func (r *replica) canStoreEntries() bool {
+func (r *replica) canStoreEntries(entries []*raftpb.Entry) bool {
 	isApplierBehind := r.log.cachedBytes > maxUnappliedBytes && r.commitIndex > r.applied.Index
-	return !isApplierBehind && r.host.loop.nextWrite.batch.Len() < maxUnsyncedBytes && !r.host.disk.isFull.Load()
+	return !isApplierBehind && r.host.loop.nextWrite.batch.Len() < maxUnsyncedBytes && r.host.disk.admitEntries(entries)
 }
 
 func (r *replica) processReady() {
