@@ -34,6 +34,7 @@ func TestFaultFullNodeNeverExpiresSegments(t *testing.T) {
 				sender.sendMessages(group, "message", 1, 150_000)
 				time.Sleep(130 * time.Millisecond)
 			}
+			sender.closeDevice() // Its first self-update, 60 to 135 s after createGroup, would add an unexpired record.
 			describeDisks := func() string {
 				return fmt.Sprintf("nodes 1 to 3 have %d, %d and %d segments; node 3 has %d KiB free",
 					len(c.listSegments(1)), len(c.listSegments(2)), len(c.listSegments(3)), c.getFreeBytes(3)>>10)
