@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +14,28 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 )
+
+// restoreSegmentFiles copies savedDirectory into segmentDirectory. A node that stops between writing a segment and
+// listing it writes that segment again, so a file can be in both. Its contents must then be equal.
+func (s *scenario) restoreSegmentFiles(segmentDirectory, savedDirectory string) {
+	names, err := fs.Glob(os.DirFS(savedDirectory), "*/*")
+	s.requireNoError(err)
+	for _, name := range names {
+		rewritten, err := os.ReadFile(filepath.Join(segmentDirectory, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		s.requireNoError(err)
+		saved, err := os.ReadFile(filepath.Join(savedDirectory, name))
+		s.requireNoError(err)
+		if !bytes.Equal(rewritten, saved) {
+			s.t.Fatalf("segment %s was written again with other contents", name)
+		}
+		s.t.Logf("segment %s was written again", name)
+		s.requireNoError(os.Remove(filepath.Join(savedDirectory, name)))
+	}
+	s.requireNoError(os.CopyFS(segmentDirectory, os.DirFS(savedDirectory)))
+}
 
 // No node has the segments with the phone's Welcome or backlog, and no colleague is online to commit its Replacement.
 func TestRevocationFinishesWhileSegmentsAreLost(t *testing.T) {
@@ -50,7 +75,7 @@ func TestRevocationFinishesWhileSegmentsAreLost(t *testing.T) {
 			}
 
 			s.requireNoError(member.Stop())
-			s.requireNoError(os.CopyFS(segmentDirectory, os.DirFS(savedDirectory)))
+			s.restoreSegmentFiles(segmentDirectory, savedDirectory)
 			s.requireNoError(member.Restart())
 			for receivedCount := 0; receivedCount < len(s.groups); {
 				event, err := phone.Receive(s.ctx)
