@@ -7,6 +7,9 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
@@ -69,4 +72,40 @@ func TestFaultSkipBudgetHidesSiblingMessages(t *testing.T) {
 			t.Errorf("bob read %d of the phone's %d acknowledged messages:\n%s", count, messageCount, output)
 		}
 	})
+}
+
+// TestHeldListLimitsAdmitLargeGroup checks B11: one call adds, replaces or removes 4,999 users.
+func TestHeldListLimitsAdmitLargeGroup(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	host, reader := c.enrolUser("host"), c.enrolUser("reader")
+	var users []string
+	var enrolments errgroup.Group
+	enrolments.SetLimit(48)
+	for index := range 4998 {
+		user := fmt.Sprint("u", index)
+		users = append(users, user)
+		enrolments.Go(func() error {
+			a := c.installApplication(user, "phone")
+			defer a.config.Client.Close()
+			a.config.KeyPackageCount = 2
+			enrolled, err := device.Enrol(a.createContext(), a.config)
+			if err != nil {
+				return err
+			}
+			return enrolled.Close()
+		})
+	}
+	harness.RequireSuccess(t, "enrol", enrolments.Wait())
+	t.Log("enrolled")
+	ctx, group := harness.CreateContext(t, 2*time.Minute), host.createGroup()
+	_, err := host.AddMembers(ctx, group, append(users, "reader")...)
+	harness.RequireSuccess(t, "add", err)
+	harness.RequireSuccess(t, "send", reader.sendMessage(ctx, group, 10))
+	harness.RequireSuccess(t, "revoke", reader.revokeDevice(ctx, reader.linkDevice("laptop").ID()))
+	harness.RequireSuccess(t, "resync", reader.ResyncGroup(ctx, group))
+	_, err = host.ReplaceMembers(ctx, group, users...)
+	harness.RequireSuccess(t, "replace", err)
+	_, err = reader.RemoveMembers(ctx, group, users...)
+	harness.RequireSuccess(t, "remove", err)
+	harness.RequireSuccess(t, "send", host.sendMessage(ctx, group, 10))
 }

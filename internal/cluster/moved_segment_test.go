@@ -56,7 +56,10 @@ func TestFormerMemberKeepsAndServesSegmentsThatReplicasLack(t *testing.T) {
 		// On a busy machine, the many remote pages of one call can outlast the router's timeout.
 		waitUntil(t, "a read from the former member", func() (bool, any) {
 			reply, err := c.gateway.Router().Call(t.Context(), accountShard, ledgerReadSegment, []byte{number})
-			return bytes.Equal(reply, buildSegmentValue(uint64(number))), err
+			if err == nil && !bytes.Equal(reply, buildSegmentValue(uint64(number))) {
+				t.Fatalf("segment %d has a wrong value of %d bytes", number, len(reply))
+			}
+			return err == nil, err
 		})
 	}
 

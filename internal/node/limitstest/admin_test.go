@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -37,7 +38,8 @@ func TestAdminRequests(t *testing.T) {
 		}
 	}
 	l.runConcurrently(500, func(int) error {
-		return getError(korvelgrpc.NewAdminClient(l.dialGRPC()).FindUsers(ctx, &korvelv1.FindUsersRequest{}))
+		// Above its rate of handshakes the node refuses a connection, and a client must dial again.
+		return getError(korvelgrpc.NewAdminClient(l.dialGRPC()).FindUsers(ctx, &korvelv1.FindUsersRequest{}, grpc.WaitForReady(true)))
 	})
 }
 
