@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -25,6 +26,13 @@ func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
 
 // sendOwedEpochs sends the derivation epochs to a sibling, or a copy of this device, that resynced.
 func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
+	// The first transfer answers for all siblings, so one that has the escrow key must be able to precede this device.
+	if readLocked(a, func() bool { return a.stored.OwesEpochs && a.lacksEscrowKey() }) {
+		err = backoff.Sleep(ctx, missedEpochsTimeout/2)
+		if err != nil {
+			return err
+		}
+	}
 	request := &korvelv1.InnerMessageRequest{}
 	a.mutex.Lock()
 	if a.stored.OwesEpochs && a.hasCurrentCredential() {

@@ -194,7 +194,9 @@ func TestLinkedDeviceObtainsTheEscrowKeyThatItsApproverLacks(t *testing.T) {
 	h.requireSuccess(laptop.DropEarlierEpochs())
 	phone := h.linkWithoutEscrowKey(laptop)
 	expectedSeeds := h.deleteRetiredSigningSeeds(phone, 3)
+	laptop.Disconnect() // The approver sees the resync before the key's holder does.
 	tablet := h.linkDevice(h.reopenDevice(phone, phone.Config.Store))
+	time.AfterFunc(200*time.Millisecond, laptop.Connect)
 	h.waitUntil("the store has the escrow key", func() bool {
 		return string(h.readStoredAccount(tablet.Config.Store).RetiredSigningSeeds) == expectedSeeds
 	})

@@ -125,8 +125,8 @@ func (p *ReplayPlan) CheckCompleteness(commonIncarnation uint64) error {
 			positions = append(positions, extension.head.Position)
 		}
 	}
-	// Without IsReplicated, the shard has not served in its incarnation. A backup's last tick may never have reached a copy.
-	if p.State.IsReplicated && !isTakenOver(computeCopiedPosition(p.State)) {
+	// Without IsReplicated, the shard has not served in its incarnation.
+	if p.State.IsReplicated && !isTakenOver(p.State.Position) {
 		positions = append(positions, p.State.Position)
 	}
 	// A restore may have moved the shard, and writes nothing to the copies on its earlier nodes.
@@ -142,14 +142,6 @@ func (p *ReplayPlan) CheckCompleteness(commonIncarnation uint64) error {
 		return errors.New("the nodes' copies are older than the restored data")
 	}
 	return nil
-}
-
-// computeCopiedPosition returns state.Position without the last ticks, which are not known to be replicated.
-func computeCopiedPosition(state *ledgerpb.State) uint64 {
-	if state.ReplicatedPosition == 0 || !isSameIncarnation(state.ReplicatedPosition, state.Position) {
-		return state.Position
-	}
-	return max(state.ReplicatedPosition, state.LastIndex)
 }
 
 // hasCurrentNode reports whether a node's copy has all that the shard's data knows to be replicated.
