@@ -53,6 +53,8 @@ type sender struct {
 	// head is the node's latest reply, and durable there. It is nil unless the copy is a prefix of the shard's ledger.
 	// Writes hold the replicator's mutex.
 	head *ledgerpb.Head
+	// confirmedHead is the latest Head that the node has answered. It requires the replicator's mutex.
+	confirmedHead *ledgerpb.Head
 	// hasFailed describes the latest call to the node.
 	hasFailed atomic.Bool
 	// needsProbe makes the next request an empty one, which only obtains the head.
@@ -179,8 +181,19 @@ func (r *replicator) recordProgress(change func()) {
 	r.progressed = make(chan struct{})
 }
 
-// renewReceipt follows a node's confirmation of sent. The caller holds the mutex.
-func (r *replicator) renewReceipt(sent *ledgerpb.Head) {
+// renewReceipt follows a node's confirmation of sent. That may complete the majority of another node's lower position.
+// The caller holds the mutex.
+func (s *sender) renewReceipt(sent *ledgerpb.Head) {
+	if sent != nil {
+		s.confirmedHead = sent
+	}
+	for _, other := range s.senders {
+		s.issueReceipt(other.confirmedHead)
+	}
+}
+
+// issueReceipt raises the receipt to sent, if that is on a majority. The caller holds the mutex.
+func (r *replicator) issueReceipt(sent *ledgerpb.Head) {
 	if sent.GetOriginUnixMs() == 0 || sent.Position <= r.receipt.Load().GetPosition() || !r.isOnMajority(sent.Position) {
 		return
 	}

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"testing"
+
+	"korvel.example/korvel/internal/ledger/ledgerpb"
+	"korvel.example/korvel/internal/shard"
+)
+
+type identifiedReplica struct{ listingReplica }
+
+func (identifiedReplica) ShardID() shard.ID { return shard.NewID(shard.KindAccount, 0) }
+
+func TestReceiptCoversAMajorityOfDifferentPositions(t *testing.T) {
+	r := newReplicator(t.Context(), &guard{replica: identifiedReplica{}, Guards: NewGuards(nil)})
+	for id := range shard.NodeID(3) {
+		voter := shard.Member{NodeID: id + 1}
+		r.members.Voters, r.senders[voter] = append(r.members.Voters, voter), &sender{replicator: r}
+	}
+	for index, position := range []uint64{3, 4} {
+		s := r.senders[r.members.Voters[index]]
+		s.head = &ledgerpb.Head{OriginUnixMs: 1, Position: position}
+		s.renewReceipt(s.head)
+	}
+	if actual := r.receipt.Load().GetPosition(); actual != 3 {
+		t.Errorf("the receipt has position %d, expected 3", actual)
+	}
+}
