@@ -16,9 +16,15 @@ func lockInode(path string) (release func() error, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: inodeLockOffset, Len: 1})
+	setLock := func(lockType int16) error {
+		return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: inodeLockOffset, Len: 1})
+	}
+	err = setLock(unix.F_WRLCK) // Where these locks are not supported, that of the path remains.
 	if errors.Is(err, unix.EAGAIN) {
 		return nil, errors.Join(ErrInUse, file.Close())
 	}
-	return file.Close, nil // Where these locks are not supported, that of the path remains.
+	return func() error {
+		_ = setLock(unix.F_UNLCK) // Closing alone would leave the lock to a child process that has yet to call exec.
+		return file.Close()
+	}, nil
 }
