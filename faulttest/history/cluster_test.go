@@ -75,9 +75,10 @@ func allocatePorts(count int) int {
 	for {
 		first, isFree := firstPort+(int(portCursor.Add(int32(count)))-count)%(portCount-portsPerNode), true
 		for port := first; isFree && port < first+count; port++ {
-			listener, err := net.Listen("tcp", formatAddress(port))
-			if isFree = err == nil; isFree {
-				listener.Close()
+			// A concurrent fork would keep a probing listener bound until its exec.
+			connection, err := net.Dial("tcp", formatAddress(port))
+			if isFree = err != nil; !isFree {
+				connection.Close()
 			}
 		}
 		if isFree {

@@ -137,9 +137,10 @@ func findFreeAddress() string {
 	for {
 		first, isFree := base+int(portBlockCount.Add(1))*portsPerNode%portCount, true
 		for port := first; isFree && port < first+portsPerNode; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-			if isFree = err == nil; isFree {
-				listener.Close()
+			// A concurrent fork would keep a probing listener bound until its exec.
+			connection, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", port))
+			if isFree = err != nil; !isFree {
+				connection.Close()
 			}
 		}
 		if isFree {

@@ -28,9 +28,10 @@ func FindFreePorts() int {
 	for {
 		first, isFree := firstPort+int(portBlockCount.Add(1))*portsPerNode%portCount, true
 		for port := first; isFree && port < first+portsPerNode; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-			if isFree = err == nil; isFree {
-				listener.Close()
+			// A concurrent fork would keep a probing listener bound until its exec.
+			connection, err := net.Dial("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+			if isFree = err != nil; !isFree {
+				connection.Close()
 			}
 		}
 		if isFree {
