@@ -7,9 +7,9 @@
 **Cause.** A recovery without an account was treated as an enrolment.
 
 **Fix.** The leader refuses it with `NOT_FOUND`, before it reassigns the name or tells the device another user ID. The SDK returns `ErrNotEnrolled`.
-A first version also refused users whose enrolment a restore had lost, whom the operator tells to recover. In a restored cluster a recovery therefore
-still creates an account whose name no other has.
+A first version made an exception in restored clusters, for users whose enrolment was lost. Another model tester showed that it brought the bug back
+in any cluster that was ever restored. Now only an account that a group has reported can be recovered. Other such users have nothing to keep, and enrol.
 
 **Cost.** An application that called `Recover` for a first device must call `Enrol`.
 
-**Test.** `TestRecoverCreatesNoAccount`.
+**Test.** `TestRecoverCreatesNoAccount` and `TestFaultRecoverRevokesNothingInRestoredCluster`.

@@ -8,7 +8,7 @@ import (
 	"korvel.example/korvel/device"
 )
 
-// After binding_version is raised, an account binds to the first token with its name (S11).
+// After binding_version is raised, a token with the account's name must not be enough to recover it (S11).
 func TestFaultNewHolderOfANameRecoversAnUnboundAccount(t *testing.T) {
 	runWithControl(t, func(t *testing.T, isVersionRaised bool) {
 		c := startCluster(t, "")

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
@@ -54,12 +53,16 @@ func TestRefuseRecoveryByNewHolderOfAddress(t *testing.T) {
 	harness.RequireSuccess(t, "enrol", leaver.startDevice(device.Enrol))
 	group := host.createGroup("tavi@corp.example")
 	newcomer := c.installForPerson("person-2", "tavi@corp.example", "laptop")
-	if newcomer.startDevice(device.Recover) != nil {
-		return
+	if err := newcomer.startDevice(device.Recover); !errors.Is(err, device.ErrNotEnrolled) {
+		t.Fatalf("Recover returned %v, expected ErrNotEnrolled", err)
 	}
-	_ = newcomer.Sync(newcomer.createContext())
-	host.sendMessages(group, "salaries")
-	if time.Sleep(2 * time.Second); len(newcomer.listMessages(group)) > 0 {
+	harness.RequireSuccess(t, "enrol the new holder", newcomer.startDevice(device.Enrol))
+	leaver.expectMessages(group, host.sendMessages(group, "salaries")...)
+	harness.RequireSuccess(t, "sync", newcomer.Sync(newcomer.createContext()))
+	if err := newcomer.SyncGroup(newcomer.createContext(), group); !errors.Is(err, device.ErrNotMember) {
+		t.Errorf("SyncGroup returned %v, expected ErrNotMember", err)
+	}
+	if len(newcomer.listMessages(group)) > 0 {
 		t.Errorf("another subject reads the former holder's group: %s", newcomer.describeEvents(group))
 	}
 }

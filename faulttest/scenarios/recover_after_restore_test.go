@@ -10,7 +10,7 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// C3: in a cluster that was ever restored, Recover with a sign-in that owns no account succeeds and revokes nothing.
+// C3: in a cluster that was ever restored, Recover with a sign-in that owns no account must not report success.
 // The control omits the restore.
 func TestFaultRecoverRevokesNothingInRestoredCluster(t *testing.T) {
 	for name, hasTrigger := range map[string]bool{"trigger": true, "control": false} {

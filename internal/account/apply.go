@@ -62,6 +62,8 @@ type transaction struct {
 	isReplay bool
 	// auditEntries are those that the command has appended.
 	auditEntries []*korvelv1.AuditEntry
+	// unboundSignIn is the command's sign-in if it matches the account only by name, which may have a new holder.
+	unboundSignIn *servicepb.VerifiedSignIn
 	// formatVersion and linksPerDay are the command's.
 	formatVersion uint32
 	linksPerDay   uint64
@@ -94,7 +96,8 @@ func (t *transaction) applyCommand(command *accountpb.Command) {
 	if t.result.Err != nil {
 		return
 	}
-	if command.SignIn != nil {
+	// Of the commands with a sign-in, only a link request needs neither an active device nor an approval.
+	if command.SignIn != nil && (t.unboundSignIn == nil || command.GetRequestLink() == nil) {
 		t.editAccount(t.caller.User).recordSignIn(command.SignIn)
 	}
 	t.recordInLedger(command)

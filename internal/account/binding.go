@@ -50,7 +50,7 @@ func HoldsName(entry *servicepb.DirectoryEntry, name string) bool {
 	return !entry.IsNameReassigned && username.AreEqual(entry.Binding.Name, name)
 }
 
-// IsOwner reports whether signIn gives access to the account of entry, which may be nil. A provider may
+// IsOwner reports whether signIn selects the account of entry, which may be nil. A provider may
 // give two spellings of a name to two users, so binding by another spelling also needs an active device.
 func IsOwner(entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn, hasActiveDevice bool) bool {
 	if entry == nil {
@@ -105,6 +105,9 @@ func (t *transaction) checkSignIn(command *accountpb.Command) error {
 	entry := GetDirectoryEntry(t.store, t.caller.User)
 	if entry != nil && !IsOwner(entry, command.SignIn, command.GetRevoke() != nil) {
 		return NewOtherUserError(command.SignIn, t.caller.User)
+	}
+	if entry != nil && command.SignIn.NeedsApprovalToBind && !isBoundTo(entry, command.SignIn) {
+		t.unboundSignIn = command.SignIn
 	}
 	return nil
 }

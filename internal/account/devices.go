@@ -193,7 +193,7 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	e.setRow(tableDevice, key, &accountpb.DeviceRow{Device: &korvelv1.Device{
 		Key: key, Name: command.DeviceName, State: korvelv1.Device_LINKING, CreatedUnixMs: e.unixMs, KeyPackage: command.KeyPackage,
 		HandlesDeposits: e.caller.HandlesDeposits,
-	}, AcceptsEscrowKey: command.AcceptsEscrowKey})
+	}, AcceptsEscrowKey: command.AcceptsEscrowKey, PendingSignIn: e.unboundSignIn})
 	e.LinkingKeys, e.isModified = append(e.LinkingKeys, key), true
 	e.scheduleExpiry(e.unixMs+linkRequestLifetime.Milliseconds(), &accountpb.Expiry{LinkingKey: key})
 	e.appendAuditEntry(korvelv1.AuditEntry_LINK_REQUESTED, key)

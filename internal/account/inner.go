@@ -29,6 +29,9 @@ func (e *editor) commitInner(transition *accountpb.InnerTransition) error {
 		link := transition.Link.CloneVT()
 		link.Record = record
 		e.activateDevice(row.Device)
+		if signIn := row.PendingSignIn; signIn != nil && awaitsBinding(buildDirectoryEntry(e.user, e.Account), signIn) {
+			e.recordSignIn(signIn)
+		}
 		if row.AcceptsEscrowKey {
 			e.recordEscrowKey(transition.AddedKey, transition.EscrowKey, nil)
 		}

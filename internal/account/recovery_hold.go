@@ -30,6 +30,7 @@ func AdmitRecoveryApproval(request *korvelv1.ApproveRecoveryRequest) (*accountpb
 	}
 	return &accountpb.ApproveRecovery{
 		SignInRevocationCount: request.SignIn.GetRevocationCount(), KeyFingerprint: request.KeyFingerprint,
+		AcceptsUnknownOrganization: true,
 	}, nil
 }
 
@@ -88,6 +89,8 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 		err = cmp.Or[error](err, newDeactivatedError(e.user))
 	} else if e.caller.Administrator == "" {
 		err = cmp.Or(err, e.checkSignInCount(command.SignInRevocationCount))
+	} else if command.AcceptsUnknownOrganization && e.CredentialEpoch == 0 {
+		err = checkAccountExists(e.Account, e.user)
 	}
 	if err != nil {
 		return err
@@ -143,6 +146,10 @@ func (e *editor) authorizeEnrolment(signInCount uint64) error {
 		return nil
 	case len(approvals) > 0:
 		return e.checkLinkQuota(len(e.ActiveKeys))
+	case e.unboundSignIn != nil && !e.isReplay:
+		return korvelv1.Errorf(korvelv1.Error_APPROVAL_REQUIRED,
+			"the account %q is not bound to this sign-in, so a recovery needs the approval of an active device or the help desk",
+			e.user)
 	case e.isRecoveryHeld() && !e.isReplay: // The ledger has only accepted recoveries, and not the retention clock.
 		return korvelv1.Errorf(korvelv1.Error_APPROVAL_REQUIRED,
 			"a device of user %q was reported as lost, so until %s a recovery needs the approval of an active device or the help desk",

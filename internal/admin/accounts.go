@@ -94,13 +94,15 @@ func (s *Server) ApproveRecovery(
 	if _, err := s.admitCall(ctx, request); err != nil {
 		return nil, err
 	}
-	summary, err := s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})
-	if err != nil {
-		return nil, err
+	summary, readErr := s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})
+	if status.Code(readErr) == codes.NotFound { // The account decides: a restore may have lost its organization.
+		summary = &korvelv1.AccountSummary{User: request.User}
+	} else if readErr != nil {
+		return nil, readErr
 	}
 	fingerprint, err := korvelv1.ParseRecoveryCode(summary.User, request.RecoveryCode)
 	if err != nil {
-		return nil, convertServiceError(err)
+		return nil, cmp.Or(readErr, convertServiceError(err))
 	}
 	body := &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{KeyFingerprint: fingerprint}}
 	_, err = s.callAccount(preferUserIDs(ctx), summary.User, &korvelv1.Request{Body: body})

@@ -188,19 +188,23 @@ func (a *archive) requireDone(status *korvelv1.RevocationStatus, refreshedCount 
 	}
 }
 
-// fetchRevocation reads a status as an administrator, so that no device of the user is online.
-func (a *archive) fetchRevocation(storeName string) *korvelv1.RevocationStatus {
-	token, err := a.cluster.SignIn(signin.DevelopmentAdministrator)(a.ctx, "unused")
+// dialAdmin returns a context that carries token, and a client of the help desk API.
+func (a *archive) dialAdmin(token string, err error) (context.Context, korvelgrpc.AdminClient) {
 	a.requireNoError(err)
 	security := grpc.WithTransportCredentials(credentials.NewTLS(a.cluster.ClientTLSConfig()))
 	channel, err := grpc.NewClient(a.cluster.ClientAddresses()[0], security)
 	a.requireNoError(err)
-	defer channel.Close()
+	a.t.Cleanup(func() { a.requireNoError(channel.Close()) })
+	return metadata.AppendToOutgoingContext(a.ctx, "authorization", "Bearer "+token), korvelgrpc.NewAdminClient(channel)
+}
+
+// fetchRevocation reads a status as an administrator, so that no device of the user is online.
+func (a *archive) fetchRevocation(storeName string) *korvelv1.RevocationStatus {
+	ctx, helpDesk := a.dialAdmin(a.cluster.SignIn(signin.DevelopmentAdministrator)(a.ctx, "unused"))
 	user, _, _ := strings.Cut(storeName, "-")
 	key := a.getDeviceID(storeName)
-	ctx := metadata.AppendToOutgoingContext(a.ctx, "authorization", "Bearer "+token)
 	request := &korvelv1.GetDeviceRevocationRequest{User: user, DeviceKey: key[:]}
-	status, err := korvelgrpc.NewAdminClient(channel).GetRevocation(ctx, request)
+	status, err := helpDesk.GetRevocation(ctx, request)
 	a.requireNoError(err)
 	return status
 }

@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
@@ -21,6 +22,8 @@ func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
 	config.SignIn.IssuerURL, config.SignIn.UserClaim = issuer.URL(), "preferred_username"
 	a.requireNoError(errors.Join(config.Save(member.ConfigPath), member.Stop(), member.Restart(), member.WaitReady(a.ctx)))
 
+	adminContext, helpDesk := a.dialAdmin(
+		issuer.IssueTokenWithClaims(signin.DevelopmentAdministrator, "unused", map[string]any{"preferred_username": "help"}))
 	var owner *device.Device
 	for _, step := range []struct {
 		storeName, subject, expectedID string
@@ -35,7 +38,14 @@ func TestVersion1AccountBindsAtItsNextSignIn(t *testing.T) {
 		config.SignIn = func(_ context.Context, nonce string) (string, error) {
 			return issuer.IssueTokenWithClaims(step.subject, nonce, map[string]any{"preferred_username": config.User})
 		}
-		config.ShowRecoveryCode = func(code string) { a.requireNoError(owner.ApproveRecovery(a.ctx, code)) }
+		config.ShowRecoveryCode = func(code string) {
+			if owner != nil {
+				a.requireNoError(owner.ApproveRecovery(a.ctx, code))
+				return
+			}
+			_, err := helpDesk.ApproveRecovery(adminContext, &korvelv1.ApproveAccountRecoveryRequest{User: "yaw", RecoveryCode: code})
+			a.requireNoError(err)
+		}
 		recovered, err := device.Recover(a.ctx, config)
 		owner = recovered
 		if !errors.Is(err, step.expectedError) {

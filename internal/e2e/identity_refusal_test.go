@@ -36,5 +36,5 @@ func TestAccountBindsAgainAfterItsNameHasReturned(t *testing.T) {
 	s.startAs(deviceengine.Enrol, acme, "contractor", name, name+"#2")
 	s.startAs(phone.LinkSibling, acme, "owner", name, name)
 	s.reconfigureNodes(func(config *node.Config) { config.AdditionalSignIn[0].BindingVersion = 2 })
-	s.startAs(deviceengine.Recover, acme, "owner at the new provider", name, name)
+	s.startAs(s.recoverWithHelpDesk(acme), acme, "owner at the new provider", name, name)
 }

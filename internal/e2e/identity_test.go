@@ -212,7 +212,7 @@ func TestBindingVersionMovesAccountsToAnotherProvider(t *testing.T) {
 	})
 	// An equal subject at another issuer is another person.
 	s.startAs(enrolAfterRefusedRecovery, next, "1", "yaw@acme.example", "yaw@acme.example")
-	s.startAs(deviceengine.Recover, next, "2", name, name)
+	s.startAs(s.recoverWithHelpDesk(next), next, "2", name, name)
 	s.startAs(enrolAfterRefusedRecovery, next, "3", name, name+"#2")
 }
 

@@ -41,7 +41,7 @@ func TestRestoreWithoutLedgersServesNoDeviceUntilRecovery(t *testing.T) {
 		}
 		phone = s.startDevice(deviceengine.Recover, s.user, "new phone", nil)
 		s.colleague = s.startDevice(deviceengine.Recover, s.colleague.User(), "new colleague", nil)
-		s.startDevice(deviceengine.Recover, newcomer.User(), "new newcomer", nil)
+		s.startDevice(enrolAfterRefusedRecovery, newcomer.User(), "new newcomer", nil)
 		s.verifyRevocation(phone)
 		s.verifyConvergence(s.groups[0], phone, s.colleague)
 	})

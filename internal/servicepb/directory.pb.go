@@ -107,8 +107,10 @@ type VerifiedSignIn struct {
 	IsNamePermanent bool `protobuf:"varint,4,opt,name=is_name_permanent,json=isNamePermanent,proto3" json:"is_name_permanent,omitempty"`
 	// With a subject_claim other than sub: the subject digest that sub gives.
 	StandardSubjectDigest []byte `protobuf:"bytes,5,opt,name=standard_subject_digest,json=standardSubjectDigest,proto3" json:"standard_subject_digest,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The name alone binds no account: an active device or the help desk must approve. Earlier releases did not set it.
+	NeedsApprovalToBind bool `protobuf:"varint,6,opt,name=needs_approval_to_bind,json=needsApprovalToBind,proto3" json:"needs_approval_to_bind,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VerifiedSignIn) Reset() {
@@ -174,6 +176,13 @@ func (x *VerifiedSignIn) GetStandardSubjectDigest() []byte {
 		return x.StandardSubjectDigest
 	}
 	return nil
+}
+
+func (x *VerifiedSignIn) GetNeedsApprovalToBind() bool {
+	if x != nil {
+		return x.NeedsApprovalToBind
+	}
+	return false
 }
 
 // LookupRequest asks one account shard either for user, or for the accounts with a spelling of name or
@@ -527,13 +536,14 @@ const file_internal_servicepb_directory_proto_rawDesc = "" +
 	"\x0esubject_digest\x18\x01 \x01(\fR\rsubjectDigest\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
-	"\fscope_digest\x18\x04 \x01(\fR\vscopeDigest\"\x80\x02\n" +
+	"\fscope_digest\x18\x04 \x01(\fR\vscopeDigest\"\xb5\x02\n" +
 	"\x0eVerifiedSignIn\x121\n" +
 	"\abinding\x18\x01 \x01(\v2\x17.korvel.service.BindingR\abinding\x12\"\n" +
 	"\forganization\x18\x02 \x01(\tR\forganization\x123\n" +
 	"\x16is_from_first_provider\x18\x03 \x01(\bR\x13isFromFirstProvider\x12*\n" +
 	"\x11is_name_permanent\x18\x04 \x01(\bR\x0fisNamePermanent\x126\n" +
-	"\x17standard_subject_digest\x18\x05 \x01(\fR\x15standardSubjectDigest\"`\n" +
+	"\x17standard_subject_digest\x18\x05 \x01(\fR\x15standardSubjectDigest\x123\n" +
+	"\x16needs_approval_to_bind\x18\x06 \x01(\bR\x13needsApprovalToBind\"`\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +

@@ -57,6 +57,7 @@ func (m *VerifiedSignIn) CloneVT() *VerifiedSignIn {
 	r.Organization = m.Organization
 	r.IsFromFirstProvider = m.IsFromFirstProvider
 	r.IsNamePermanent = m.IsNamePermanent
+	r.NeedsApprovalToBind = m.NeedsApprovalToBind
 	if rhs := m.StandardSubjectDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -304,6 +305,16 @@ func (m *VerifiedSignIn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsApprovalToBind {
+		i--
+		if m.NeedsApprovalToBind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.StandardSubjectDigest) > 0 {
 		i -= len(m.StandardSubjectDigest)
@@ -749,6 +760,9 @@ func (m *VerifiedSignIn) SizeVT() (n int) {
 	l = len(m.StandardSubjectDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsApprovalToBind {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1229,6 +1243,26 @@ func (m *VerifiedSignIn) UnmarshalVT(dAtA []byte) error {
 				m.StandardSubjectDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsApprovalToBind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsApprovalToBind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -687,8 +687,10 @@ type DeviceRow struct {
 	EscrowKey []byte `protobuf:"bytes,3,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	// While the device is linking: as in RequestLinkRequest.
 	AcceptsEscrowKey bool `protobuf:"varint,4,opt,name=accepts_escrow_key,json=acceptsEscrowKey,proto3" json:"accepts_escrow_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// While the device is linking to an unbound account: the sign-in to which a sibling's approval binds the account.
+	PendingSignIn *servicepb.VerifiedSignIn `protobuf:"bytes,5,opt,name=pending_sign_in,json=pendingSignIn,proto3" json:"pending_sign_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeviceRow) Reset() {
@@ -747,6 +749,13 @@ func (x *DeviceRow) GetAcceptsEscrowKey() bool {
 		return x.AcceptsEscrowKey
 	}
 	return false
+}
+
+func (x *DeviceRow) GetPendingSignIn() *servicepb.VerifiedSignIn {
+	if x != nil {
+		return x.PendingSignIn
+	}
+	return nil
 }
 
 type InnerGroup struct {
@@ -2161,8 +2170,10 @@ type ApproveRecovery struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
 	KeyFingerprint        []byte                 `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Any help desk may approve if a restore has lost the account's creation, and with it the organization.
+	AcceptsUnknownOrganization bool `protobuf:"varint,3,opt,name=accepts_unknown_organization,json=acceptsUnknownOrganization,proto3" json:"accepts_unknown_organization,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ApproveRecovery) Reset() {
@@ -2207,6 +2218,13 @@ func (x *ApproveRecovery) GetKeyFingerprint() []byte {
 		return x.KeyFingerprint
 	}
 	return nil
+}
+
+func (x *ApproveRecovery) GetAcceptsUnknownOrganization() bool {
+	if x != nil {
+		return x.AcceptsUnknownOrganization
+	}
+	return false
 }
 
 type Deactivate struct {
@@ -3128,13 +3146,14 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"groupCount\"G\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xc3\x01\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\x8b\x02\n" +
 	"\tDeviceRow\x12)\n" +
 	"\x06device\x18\x01 \x01(\v2\x11.korvel.v1.DeviceR\x06device\x12>\n" +
 	"\ffinal_status\x18\x02 \x01(\v2\x1b.korvel.v1.RevocationStatusR\vfinalStatus\x12\x1d\n" +
 	"\n" +
 	"escrow_key\x18\x03 \x01(\fR\tescrowKey\x12,\n" +
-	"\x12accepts_escrow_key\x18\x04 \x01(\bR\x10acceptsEscrowKey\"s\n" +
+	"\x12accepts_escrow_key\x18\x04 \x01(\bR\x10acceptsEscrowKey\x12F\n" +
+	"\x0fpending_sign_in\x18\x05 \x01(\v2\x1e.korvel.service.VerifiedSignInR\rpendingSignIn\"s\n" +
 	"\n" +
 	"InnerGroup\x12!\n" +
 	"\fpublic_state\x18\x01 \x01(\fR\vpublicState\x12#\n" +
@@ -3261,10 +3280,11 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12B\n" +
-	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"s\n" +
+	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\xb5\x01\n" +
 	"\x0fApproveRecovery\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
-	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\"\f\n" +
+	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12@\n" +
+	"\x1caccepts_unknown_organization\x18\x03 \x01(\bR\x1aacceptsUnknownOrganization\"\f\n" +
 	"\n" +
 	"Deactivate\"\xae\x02\n" +
 	"\x06Upload\x12\x16\n" +
@@ -3372,12 +3392,12 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*servicepb.Binding)(nil),            // 34: korvel.service.Binding
 	(*v1.RevocationStatus)(nil),          // 35: korvel.v1.RevocationStatus
 	(*v1.Device)(nil),                    // 36: korvel.v1.Device
-	(*v1.Membership)(nil),                // 37: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 38: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 39: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 40: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 41: korvel.service.Quota
-	(*servicepb.VerifiedSignIn)(nil),     // 42: korvel.service.VerifiedSignIn
+	(*servicepb.VerifiedSignIn)(nil),     // 37: korvel.service.VerifiedSignIn
+	(*v1.Membership)(nil),                // 38: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 39: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 40: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 41: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 42: korvel.service.Quota
 	(*v1.InnerMessageRequest)(nil),       // 43: korvel.v1.InnerMessageRequest
 	(*v1.ReserveGenerationsRequest)(nil), // 44: korvel.v1.ReserveGenerationsRequest
 	(*v1.ClaimKeyPackageRequest)(nil),    // 45: korvel.v1.ClaimKeyPackageRequest
@@ -3401,56 +3421,57 @@ var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	32, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
 	36, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
 	35, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	37, // 9: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	38, // 10: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	39, // 11: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
-	8,  // 12: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	40, // 13: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	41, // 14: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	42, // 15: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
-	15, // 16: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
-	16, // 17: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	14, // 18: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	43, // 19: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	17, // 20: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	19, // 21: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	44, // 22: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	20, // 23: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	45, // 24: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	46, // 25: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	47, // 26: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	21, // 27: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	24, // 28: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	28, // 29: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	23, // 30: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	48, // 31: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	30, // 32: korvel.account.Command.replay:type_name -> korvel.account.Replay
-	3,  // 33: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	49, // 34: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	50, // 35: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	29, // 36: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
-	25, // 37: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
-	26, // 38: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
-	18, // 39: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
-	51, // 40: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
-	34, // 41: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
-	6,  // 42: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	52, // 43: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	14, // 44: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	14, // 45: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	33, // 46: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	53, // 47: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	22, // 48: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	27, // 49: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	13, // 50: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 51: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	54, // 52: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	11, // 53: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	37, // 9: korvel.account.DeviceRow.pending_sign_in:type_name -> korvel.service.VerifiedSignIn
+	38, // 10: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	39, // 11: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	40, // 12: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	8,  // 13: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
+	41, // 14: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	42, // 15: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	37, // 16: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	15, // 17: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
+	16, // 18: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
+	14, // 19: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
+	43, // 20: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	17, // 21: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
+	19, // 22: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	44, // 23: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	20, // 24: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	45, // 25: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	46, // 26: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	47, // 27: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	21, // 28: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	24, // 29: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	28, // 30: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	23, // 31: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	48, // 32: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	30, // 33: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	3,  // 34: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	49, // 35: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	50, // 36: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	29, // 37: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	25, // 38: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
+	26, // 39: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
+	18, // 40: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
+	51, // 41: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
+	34, // 42: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
+	6,  // 43: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	52, // 44: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	14, // 45: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	14, // 46: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	33, // 47: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	53, // 48: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	22, // 49: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	27, // 50: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	13, // 51: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 52: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	54, // 53: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	11, // 54: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }

@@ -285,6 +285,15 @@ func (m *DeviceRow) CloneVT() *DeviceRow {
 		copy(tmpBytes, rhs)
 		r.EscrowKey = tmpBytes
 	}
+	if rhs := m.PendingSignIn; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *servicepb.VerifiedSignIn
+		}); ok {
+			r.PendingSignIn = vtpb.CloneVT()
+		} else {
+			r.PendingSignIn = proto.Clone(rhs).(*servicepb.VerifiedSignIn)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1022,6 +1031,7 @@ func (m *ApproveRecovery) CloneVT() *ApproveRecovery {
 	}
 	r := new(ApproveRecovery)
 	r.SignInRevocationCount = m.SignInRevocationCount
+	r.AcceptsUnknownOrganization = m.AcceptsUnknownOrganization
 	if rhs := m.KeyFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2035,6 +2045,28 @@ func (m *DeviceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PendingSignIn != nil {
+		if vtmsg, ok := interface{}(m.PendingSignIn).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.PendingSignIn)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.AcceptsEscrowKey {
 		i--
@@ -3742,6 +3774,16 @@ func (m *ApproveRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsUnknownOrganization {
+		i--
+		if m.AcceptsUnknownOrganization {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.KeyFingerprint) > 0 {
 		i -= len(m.KeyFingerprint)
 		copy(dAtA[i:], m.KeyFingerprint)
@@ -4827,6 +4869,16 @@ func (m *DeviceRow) SizeVT() (n int) {
 	if m.AcceptsEscrowKey {
 		n += 2
 	}
+	if m.PendingSignIn != nil {
+		if size, ok := interface{}(m.PendingSignIn).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.PendingSignIn)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5626,6 +5678,9 @@ func (m *ApproveRecovery) SizeVT() (n int) {
 	l = len(m.KeyFingerprint)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsUnknownOrganization {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7733,6 +7788,50 @@ func (m *DeviceRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsEscrowKey = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingSignIn", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingSignIn == nil {
+				m.PendingSignIn = &servicepb.VerifiedSignIn{}
+			}
+			if unmarshal, ok := interface{}(m.PendingSignIn).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PendingSignIn); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11489,6 +11588,26 @@ func (m *ApproveRecovery) UnmarshalVT(dAtA []byte) error {
 				m.KeyFingerprint = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsUnknownOrganization", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsUnknownOrganization = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

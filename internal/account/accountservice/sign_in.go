@@ -66,18 +66,19 @@ func buildVerifiedSignIn(identity *signin.Identity) *servicepb.VerifiedSignIn {
 		binding.SubjectDigest = account.ComputeSubjectDigest(scope, identity.ClaimedSubject)
 		binding.ScopeDigest = account.ComputeSubjectDigest(scope, "")
 	}
+	// Only at the original provider does a permanent name identify the owner of an unbound account.
+	verified.NeedsApprovalToBind = !verified.IsNamePermanent || identity.BindingVersion > 1
 	return verified
 }
 
 // checkRecoverable refuses a recovery that would revoke nothing and create the account user. It passes an account
-// whose creation a restore may have lost: one that a group has reported, or whose name no other account has.
+// whose creation a restore has lost and that a group has reported, which has no index row.
 func (c deviceCall) checkRecoverable(entries []*servicepb.DirectoryEntry, user, name string) error {
 	if slices.ContainsFunc(entries, func(entry *servicepb.DirectoryEntry) bool { return entry.User == user }) {
 		return nil
 	}
 	mayBeLost, err := readLinearizably(c.ctx, c.service, func(reader shard.Reader) (bool, error) {
-		return user == c.caller.User && account.GetAccount(reader, user) != nil ||
-			len(entries) == 0 && account.GetShardState(reader).Incarnation > 0, nil
+		return user == c.caller.User && account.GetAccount(reader, user) != nil, nil
 	})
 	if mayBeLost || err != nil {
 		return err
