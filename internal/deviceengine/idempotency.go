@@ -128,8 +128,10 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
 			return Position{}, fmt.Errorf("%w: decoding the request in key %q: %w", ErrStorage, m.idempotency.storeKey, err)
 		}
 		position, err := m.group.submitMessage(ctx, request, stored.Epoch)
-		if !isOutdatedMessage(err) {
-			return position, err
+		if err == nil {
+			return position, nil
+		} else if !isOutdatedMessage(err) {
+			return Position{}, markOutcomeUnknown(err)
 		}
 	}
 	return m.sendUntilAccepted(ctx)
