@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -99,10 +98,7 @@ func judgeReport(r *report.Report) (err error) {
 	if len(r.Errors) > 0 {
 		err = errors.Join(err, fmt.Errorf("%d steps of the workload failed, the first: %s", len(r.Errors), r.Errors[0]))
 	}
-	probeFailureCount := r.Probe.FailureCount
-	if slices.ContainsFunc(r.Faults, func(fault report.Fault) bool { return fault.Kind == workload.FaultRestore }) {
-		probeFailureCount -= r.Probe.GapCount // A restore loses what was sent after the backup.
-	}
+	probeFailureCount := r.Probe.FailureCount - r.Probe.RolledBackCount
 	if r.Traffic.FailedRequestCount > 0 || probeFailureCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d calls and %d messages of the probe failed: %v",
 			r.Traffic.FailedRequestCount, probeFailureCount, r.Traffic.Failures))

@@ -94,10 +94,10 @@ func newRun(common *history.History) *run {
 			r.hostileCommits[digest] = hostileCommit{cause: GapMalformedCommit, user: revocation.User}
 		}
 		for _, digest := range revocation.HijackingCommits {
-			r.hostileCommits[digest] = hostileCommit{cause: GapHijackedLeaf, user: revocation.User}
+			r.hostileCommits[digest] = hostileCommit{cause: GapHijackedLeaf, user: revocation.User, revocation: revocation}
 		}
 		for _, digest := range revocation.SelectiveCommits {
-			r.hostileCommits[digest] = hostileCommit{GapBeforeSeal, revocation.User, revocation.PreviousCount}
+			r.hostileCommits[digest] = hostileCommit{cause: GapBeforeSeal, user: revocation.User, previousCount: revocation.PreviousCount}
 		}
 	}
 	return r

@@ -28,6 +28,8 @@ type hostileCommit struct {
 	user  uint32
 	// previousCount is that of the revocation. It is set with GapBeforeSeal.
 	previousCount uint64
+	// revocation is that of the stolen device. It is set with GapHijackedLeaf.
+	revocation *history.Revocation
 }
 
 // accessChange determines which messages after sequence a user can read. It is a join or an eviction unless
@@ -92,6 +94,19 @@ func (c *checker) precedesSeal(g *group, user uint32, sequence uint64) bool {
 	})
 }
 
+// mayPrecedeHijackerSeal reports whether a device that hijacked the leaf of user before sequence may still have been
+// unsealed in g when that record was appended.
+func (c *checker) mayPrecedeHijackerSeal(g *group, user uint32, sequence uint64) bool {
+	return slices.ContainsFunc(g.commitSequences, func(commitSequence uint64) bool {
+		hostile := c.hostileCommits[g.getRecord(commitSequence).Digest]
+		if hostile.cause != GapHijackedLeaf || hostile.user != user || commitSequence > sequence {
+			return false
+		}
+		sealTime := (&revocationChecker{Revocation: hostile.revocation}).findSealTime(g)
+		return sealTime == 0 || c.getEarliestAppend(g, sequence, c.devices[hostile.revocation.StolenDevice].GetWorker()) <= sealTime
+	})
+}
+
 // hasNewLeaf reports whether a commit in [first, last] adds user or was sent by one of its devices.
 func (c *checker) hasNewLeaf(g *group, user uint32, first, last uint64) bool {
 	isOwnCommit := func(a *history.Attempt) bool {
@@ -105,9 +120,10 @@ func (c *checker) hasNewLeaf(g *group, user uint32, first, last uint64) bool {
 	return slices.ContainsFunc(g.leavesByUser[user], func(leaf *history.LeafChange) bool { return first <= leaf.Sequence && leaf.Sequence <= last })
 }
 
+// isFromStolenDevice excludes the messages that the SDK sent on such a device.
 func (c *checker) isFromStolenDevice(g *group, sequence uint64) bool {
 	attempts := g.attemptsByDigest[g.getRecord(sequence).GetDigest()]
-	return slices.ContainsFunc(attempts, func(attempt *history.Attempt) bool { return c.stolenDevices[attempt.Device] })
+	return slices.ContainsFunc(attempts, func(attempt *history.Attempt) bool { return c.stolenDevices[attempt.Device] && !attempt.CanRepair })
 }
 
 // checkGaps checks that no gap of stream covers a message that the device could read (P7). The causes
@@ -125,6 +141,9 @@ func (c *checker) checkGaps(stream *history.Stream) {
 			cause := findGapCause(changes, sequence, g.getRecord(sequence).Epoch)
 			if cause == GapMalformedCommit && !c.isFromStolenDevice(g, sequence) {
 				cause = GapUnexplained // The SDK sends only after a repair.
+			}
+			if cause == GapHijackedLeaf && !c.mayPrecedeHijackerSeal(g, user, sequence) {
+				cause = GapUnexplained
 			}
 			if cause == GapUnexplained && c.precedesSeal(g, user, sequence) {
 				cause = GapBeforeSeal

@@ -128,3 +128,23 @@ func TestSelectiveCommitExcusesOneUser(t *testing.T) {
 		}
 	}
 }
+
+func TestHijackedLeafExcusesNoMessageAfterTheSeal(t *testing.T) {
+	const sealTime, message = 20, 4
+	for sendTime, expected := range map[int64]GapCause{sealTime - 1: GapHijackedLeaf, sealTime + 1: GapUnexplained} {
+		h := buildGapHistory("join hijack message")
+		h.Revocations[0].Sealed = sealTime
+		h.Attempts = []*history.Attempt{{Operation: history.Attempt_SEND, Start: sendTime, Sequence: message, Digest: message}}
+		if counts := checkHistory(t, h).GapCounts; counts[expected] != 1 {
+			t.Errorf("a message at time %d gives gaps %v, expected one of cause %s", sendTime, counts, expected)
+		}
+	}
+}
+
+func TestMalformedCommitExcusesNoMessageOfTheSDKOnAStolenDevice(t *testing.T) {
+	h := buildGapHistory("join malformed stolen_message")
+	h.Attempts[0].CanRepair = true
+	if counts := checkHistory(t, h).GapCounts; counts[GapUnexplained] != 1 {
+		t.Errorf("gaps = %v, expected one unexplained", counts)
+	}
+}

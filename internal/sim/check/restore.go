@@ -16,9 +16,12 @@ func (r *run) listRestores() []*history.Fault {
 }
 
 // mayBeLost reports whether a restore may have lost what was written between start and end.
-func (r *run) mayBeLost(start, end int64) bool {
-	return slices.ContainsFunc(r.restores, func(fault *history.Fault) bool {
-		return fault.BackupTime <= end && start <= fault.Interval.GetStart()
+func (r *run) mayBeLost(start, end int64) bool { return MayBeRolledBack(r.restores, start, end) }
+
+// MayBeRolledBack reports whether [start, end] overlaps the time between the backup and the start of a restore in faults.
+func MayBeRolledBack(faults []*history.Fault, start, end int64) bool {
+	return slices.ContainsFunc(faults, func(fault *history.Fault) bool {
+		return fault.Kind == workload.FaultRestore && fault.BackupTime <= end && start <= fault.Interval.GetStart()
 	})
 }
 

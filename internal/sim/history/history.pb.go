@@ -545,7 +545,9 @@ type Attempt struct {
 	User            uint32 `protobuf:"varint,11,opt,name=user,proto3" json:"user,omitempty"`
 	RevocationCount uint64 `protobuf:"varint,12,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// OTHER: the request type.
-	Name          string `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,13,opt,name=name,proto3" json:"name,omitempty"`
+	// SEND: the request has can_repair, as each one of the SDK does.
+	CanRepair     bool `protobuf:"varint,14,opt,name=can_repair,json=canRepair,proto3" json:"can_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +671,13 @@ func (x *Attempt) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Attempt) GetCanRepair() bool {
+	if x != nil {
+		return x.CanRepair
+	}
+	return false
 }
 
 // Observation is a distinct view that an application had of one log position.
@@ -2078,7 +2087,9 @@ type Summary struct {
 	// The messages of the latency probe, if this worker ran it.
 	ProbeSeconds []*Second `protobuf:"bytes,13,rep,name=probe_seconds,json=probeSeconds,proto3" json:"probe_seconds,omitempty"`
 	// Transmissions in the measured phase, by request type and result.
-	Requests      map[string]uint64 `protobuf:"bytes,14,rep,name=requests,proto3" json:"requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Requests map[string]uint64 `protobuf:"bytes,14,rep,name=requests,proto3" json:"requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From the start until the acknowledgement of each message of the probe that its receiver reported as a gap.
+	ProbeGaps     []*Interval `protobuf:"bytes,15,rep,name=probe_gaps,json=probeGaps,proto3" json:"probe_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2211,6 +2222,13 @@ func (x *Summary) GetRequests() map[string]uint64 {
 	return nil
 }
 
+func (x *Summary) GetProbeGaps() []*Interval {
+	if x != nil {
+		return x.ProbeGaps
+	}
+	return nil
+}
+
 type Placement_Replicas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
@@ -2303,7 +2321,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x06worker\x18\x03 \x01(\rR\x06worker\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x12\x16\n" +
 	"\x06killed\x18\x05 \x01(\bR\x06killed\x12!\n" +
-	"\fstate_digest\x18\x06 \x01(\x06R\vstateDigest\"\xe1\x03\n" +
+	"\fstate_digest\x18\x06 \x01(\x06R\vstateDigest\"\x80\x04\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12;\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1d.korvel.sim.Attempt.OperationR\toperation\x12\x14\n" +
@@ -2318,7 +2336,9 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	" \x01(\x06R\x10generationDigest\x12\x12\n" +
 	"\x04user\x18\v \x01(\rR\x04user\x12)\n" +
 	"\x10revocation_count\x18\f \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04name\x18\r \x01(\tR\x04name\"D\n" +
+	"\x04name\x18\r \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"can_repair\x18\x0e \x01(\bR\tcanRepair\"D\n" +
 	"\tOperation\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\b\n" +
 	"\x04SEND\x10\x01\x12\n" +
@@ -2462,7 +2482,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x15.korvel.sim.HistogramR\x10acknowledgements\x125\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\v2\x15.korvel.sim.HistogramR\n" +
-	"deliveries\"\xaa\x06\n" +
+	"deliveries\"\xdf\x06\n" +
 	"\aSummary\x12\x1a\n" +
 	"\bworkload\x18\x01 \x01(\tR\bworkload\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x03R\x04seed\x12\x16\n" +
@@ -2478,7 +2498,9 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x14machine_cpu_fraction\x18\v \x01(\x01R\x12machineCpuFraction\x12\x16\n" +
 	"\x06errors\x18\f \x03(\tR\x06errors\x127\n" +
 	"\rprobe_seconds\x18\r \x03(\v2\x12.korvel.sim.SecondR\fprobeSeconds\x12=\n" +
-	"\brequests\x18\x0e \x03(\v2!.korvel.sim.Summary.RequestsEntryR\brequests\x1a;\n" +
+	"\brequests\x18\x0e \x03(\v2!.korvel.sim.Summary.RequestsEntryR\brequests\x123\n" +
+	"\n" +
+	"probe_gaps\x18\x0f \x03(\v2\x14.korvel.sim.IntervalR\tprobeGaps\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a;\n" +
@@ -2584,12 +2606,13 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	22, // 39: korvel.sim.Summary.schedule_lag:type_name -> korvel.sim.Histogram
 	23, // 40: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
 	33, // 41: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
-	26, // 42: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	5,  // 42: korvel.sim.Summary.probe_gaps:type_name -> korvel.sim.Interval
+	26, // 43: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }

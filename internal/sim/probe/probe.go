@@ -43,8 +43,8 @@ type Result struct {
 	Seconds []*history.Second
 	// FailureCount counts the messages that were not both acknowledged and delivered in time.
 	FailureCount int64
-	// GapCount counts those of them that the receiver reported as a gap.
-	GapCount int64
+	// GapSends has the interval of the Send of each of them that the receiver reported as a gap.
+	GapSends []*history.Interval
 }
 
 // prober has one device for each user, each with its own connection and store. The stores are in memory,
@@ -58,10 +58,10 @@ type prober struct {
 	// gaps maps the logPosition of each acknowledged message in flight to a channel that a gap over it closes.
 	gaps         sync.Map
 	failureCount atomic.Int64
-	gapCount     atomic.Int64
 
-	mutex   sync.Mutex
-	seconds []*history.Second
+	mutex    sync.Mutex
+	seconds  []*history.Second
+	gapSends []*history.Interval
 }
 
 type logPosition struct {
@@ -166,7 +166,7 @@ func (p *prober) measureLatency(ctx context.Context, start time.Time) Result {
 		})
 	}
 	messages.Wait()
-	return Result{p.seconds, p.failureCount.Load(), p.gapCount.Load()}
+	return Result{p.seconds, p.failureCount.Load(), p.gapSends}
 }
 
 func (p *prober) measureMessage(ctx context.Context, group int, scheduled time.Time) (acknowledgement, delivery time.Duration) {
@@ -185,7 +185,9 @@ func (p *prober) measureMessage(ctx context.Context, group int, scheduled time.T
 	defer p.gaps.Delete(key)
 	select {
 	case <-lost:
-		p.gapCount.Add(1)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.gapSends = append(p.gapSends, &history.Interval{Start: scheduledTime, End: scheduledTime + acknowledgement.Microseconds()})
 		return acknowledgement, messageTimeout
 	case arrivalTime := <-arrival:
 		return acknowledgement, arrivalTime.Sub(scheduled)

@@ -44,7 +44,19 @@ func Build(h *history.History, result *check.Result) *Report {
 		})
 	}
 	r.addLatencies(h.Summaries)
+	r.Probe.RolledBackCount = countRolledBackProbes(h)
 	return r
+}
+
+func countRolledBackProbes(h *history.History) (count int) {
+	for _, summary := range h.Summaries {
+		for _, send := range summary.ProbeGaps {
+			if check.MayBeRolledBack(h.Faults, send.Start, send.End) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (r *Report) addTotals(summaries []*history.Summary) {

@@ -132,8 +132,10 @@ type Probe struct {
 	LatencySummary
 	FailureCount int `json:"failed_messages"`
 	// GapCount is the part of FailureCount that was reported as a gap.
-	GapCount int         `json:"messages_in_gaps"`
-	Timeline []Latencies `json:"timeline"`
+	GapCount int `json:"messages_in_gaps"`
+	// RolledBackCount is the part of GapCount that was sent between a backup and its restore.
+	RolledBackCount int         `json:"rolled_back_messages"`
+	Timeline        []Latencies `json:"timeline"`
 }
 
 // Server describes the node processes.

@@ -34,5 +34,6 @@ func (w *worker) runLatencyProbe(start time.Time) {
 	defer w.metrics.mutex.Unlock()
 	w.metrics.summary.ProbeSeconds = result.Seconds
 	w.metrics.summary.Counters[report.CounterProbeFailures] = float64(result.FailureCount)
-	w.metrics.summary.Counters[report.CounterProbeGaps] = float64(result.GapCount)
+	w.metrics.summary.Counters[report.CounterProbeGaps] = float64(len(result.GapSends))
+	w.metrics.summary.ProbeGaps = result.GapSends
 }
