@@ -21,6 +21,11 @@ const (
 	changeIndexKeyspace keyspace = 0x1c
 
 	deviceDigestBytes = 16
+
+	// tracedLedgerRulesVersion is the first rules version that writes preceding_changes and undone_ranges to the ledger.
+	tracedLedgerRulesVersion = 4
+	// maxPrecedingUsers covers an addition and a leave of each member. More need a removal in between.
+	maxPrecedingUsers = 2 * korvelv1.MaxGroupMembers
 )
 
 func buildChangeIndexPrefix(user string, deviceKey []byte) []byte {
@@ -63,7 +68,7 @@ func (t *transaction) logChange(group *groupState, entry *servicepb.ChangeLogEnt
 	if userCount == 0 {
 		return
 	}
-	if len(entry.AddedUsers) > 0 && t.rulesVersion > 0 {
+	if len(entry.AddedUsers) > 0 && t.rulesVersion > 0 && !entry.IsLost {
 		entry.Sequence = group.head
 	}
 	group.LastChangeNumber++
@@ -114,10 +119,60 @@ func hasMembership(member *grouppb.Member) bool {
 }
 
 // logRemoval logs a device's request to leave, or to remove an evicted user.
-func (t *transaction) logRemoval(group *groupState, user string) {
-	if t.actor != nil {
-		t.logChange(group, &servicepb.ChangeLogEntry{Actor: t.actor, RemovedUsers: []string{user}})
+func (t *transaction) logRemoval(group *groupState, user string, awaitsCommit bool) {
+	if t.actor == nil {
+		return
 	}
+	entry := &servicepb.ChangeLogEntry{Actor: t.actor, RemovedUsers: []string{user}}
+	if awaitsCommit && t.rulesVersion >= tracedLedgerRulesVersion {
+		entry.Sequence = group.head
+	}
+	t.logChange(group, entry)
+}
+
+// takePrecedingChanges returns the additions and leaves that the ledger lacks for the group of reports[0]. A trace
+// needs them to attribute a removal to a device.
+func (t *transaction) takePrecedingChanges(reports []*servicepb.MembershipReport) (entries []*servicepb.ChangeLogEntry) {
+	if len(reports) == 0 {
+		return nil
+	}
+	group := t.loadGroup(ID(reports[0].Membership.GroupId))
+	userCount := 0
+	for number := group.LastChangeNumber; number > group.LedgerChangeNumber && userCount < maxPrecedingUsers; number-- {
+		entry := getRow[servicepb.ChangeLogEntry](&t.View, changeLogTable.buildNumberKey(group.id, number))
+		if entry == nil { // It has expired.
+			break
+		}
+		if len(entry.AddedUsers) > 0 {
+			entry.RemovedUsers = nil // getLoggedRemovals covers them.
+		}
+		userCount += max(1, len(entry.AddedUsers))
+		if entry.Sequence != 0 && entry.Actor != nil && !entry.IsLost {
+			entries = append(entries, entry)
+		}
+	}
+	group.LedgerChangeNumber = group.LastChangeNumber
+	t.saveGroup(group)
+	slices.Reverse(entries)
+	return entries
+}
+
+// logLostChanges restores those of the entries of takePrecedingChanges that a rollback has lost.
+func (t *transaction) logLostChanges(entries []*servicepb.ChangeLogEntry, reports []*servicepb.MembershipReport) {
+	if len(entries) == 0 {
+		return
+	}
+	group := t.loadGroup(ID(reports[0].Membership.GroupId))
+	if group == nil {
+		return
+	}
+	for _, entry := range entries {
+		if entry.Sequence > group.head {
+			entry.IsLost = true
+			t.logChange(group, entry)
+		}
+	}
+	t.saveGroup(group)
 }
 
 // getLoggedRemovals returns the part of the command's entries that a restore repeats.

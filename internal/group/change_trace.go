@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -65,7 +66,8 @@ func (v *View) findFirstChange(query *servicepb.ChangeQuery, firstGroupID []byte
 // ListUsersToExpel returns the users whom query.Undo removes from the group.
 func (v *View) ListUsersToExpel(id ID, query *servicepb.ChangeQuery) (users []string) {
 	for _, change := range v.listUndoableChanges(id, query) {
-		if change.Kind == korvelv1.MembershipChange_ADDED && isSelected(change, query.Undo) {
+		isAddition := change.Kind == korvelv1.MembershipChange_ADDED
+		if isAddition && isSelected(change, query.Undo) && hasMembership(v.GetMember(id, change.User)) {
 			users = append(users, change.User)
 		}
 	}
@@ -76,9 +78,10 @@ func (v *View) ListUsersToExpel(id ID, query *servicepb.ChangeQuery) (users []st
 // remains: a user who has left must not get back among those whom they once added.
 func (v *View) ListUsersToReinstate(id ID, query *servicepb.ChangeQuery) (users []string) {
 	for _, change := range v.listUndoableChanges(id, query) {
-		if change.Kind == korvelv1.MembershipChange_ADDED {
+		isAddition := change.Kind == korvelv1.MembershipChange_ADDED
+		if isAddition && hasMembership(v.GetMember(id, change.User)) {
 			return nil
-		} else if isSelected(change, query.Undo) {
+		} else if !isAddition && isSelected(change, query.Undo) {
 			users = append(users, change.User)
 		}
 	}
@@ -86,14 +89,22 @@ func (v *View) ListUsersToReinstate(id ID, query *servicepb.ChangeQuery) (users 
 	return slices.Compact(users)
 }
 
-// ListSuspectFormerMembers returns the added users who are already removed, and whose commits no repair has covered.
+// ListSuspectFormerMembers returns the added users who are already removed and whom query.Undo selects, if they can
+// still read that membership or no repair has covered their commits.
 func (v *View) ListSuspectFormerMembers(id ID, query *servicepb.ChangeQuery) (users []string) {
 	row, found := v.findFirstChange(query, id[:])
 	if !found || row.id != id {
 		return nil
 	}
-	for user := range v.replayChanges(query, row).addedUsers {
-		if member := v.GetMember(id, user); !hasMembership(member) && len(member.GetDeviceCommits()) > 0 {
+	trace := v.replayChanges(query, row)
+	for user := range trace.addedUsers {
+		member := v.GetMember(id, user)
+		if member.GetState() != korvelv1.Membership_REMOVED ||
+			!isSelected(trace.changes[changeKey{user, korvelv1.MembershipChange_ADDED}], query.Undo) {
+			continue
+		}
+		span := trace.findAddedSpan(user, member)
+		if len(member.DeviceCommits) > 0 || span != nil && !span.IsUndone {
 			users = append(users, user)
 		}
 	}
@@ -121,13 +132,17 @@ func (v *View) traceChanges(query *servicepb.ChangeQuery, first changeIndexRow) 
 	return slices.SortedFunc(maps.Values(trace.changes), servicepb.CompareChanges)
 }
 
-// ListFirstAdditions returns Expel.first_undone_sequences for the result of [View.ListUsersToExpel].
+// ListFirstAdditions returns Expel.first_undone_sequences for the result of [View.ListUsersToExpel] or
+// [View.ListSuspectFormerMembers]. It returns nil if the undo needs an administrator.
 func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []string) (sequences []uint64) {
 	if len(users) == 0 {
 		return nil
 	}
 	first, _ := v.findFirstChange(query, id[:])
 	trace := v.replayChanges(query, first)
+	if trace.isExcluded(v) {
+		return nil
+	}
 	for _, user := range users {
 		sequences = append(sequences, trace.firstAdditions[user])
 	}
@@ -158,7 +173,11 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 		if isTraced && !t.addedUsers[user] {
 			t.firstAdditions[user] = entry.Sequence
 		}
-		t.applyAddition(actor, user, isTraced)
+		if entry.IsLost && (!isTraced || user == t.query.User) { // It reverses no removal.
+			delete(t.addedUsers, user)
+		} else {
+			t.applyAddition(actor, user, isTraced)
+		}
 	}
 }
 
@@ -230,9 +249,21 @@ func (t *changeTrace) setChange(actor *servicepb.Actor, key changeKey, state kor
 	t.changes[key] = change
 }
 
+// findAddedSpan returns the latest span of member, an added user's row or nil, unless a restore has lost the addition.
+func (t *changeTrace) findAddedSpan(user string, member *grouppb.Member) *grouppb.Span {
+	if spans := member.GetSpans(); len(spans) > 0 && spans[len(spans)-1].FirstSequence >= t.firstAdditions[user] {
+		return spans[len(spans)-1]
+	}
+	return nil
+}
+
+func (t *changeTrace) isExcluded(v *View) bool {
+	return t.changesAtExclusion != nil && !hasMembership(v.GetMember(t.id, t.query.User))
+}
+
 // compareWithMembers corrects the states by what the log omits, such as a deactivation or a cancelled leave.
 func (t *changeTrace) compareWithMembers(v *View) {
-	isExcluded := t.changesAtExclusion != nil && !hasMembership(v.GetMember(t.id, t.query.User))
+	isExcluded := t.isExcluded(v)
 	if isExcluded {
 		t.changes = t.changesAtExclusion
 	}
@@ -240,7 +271,11 @@ func (t *changeTrace) compareWithMembers(v *View) {
 	for _, change := range t.changes {
 		isUndoable := change.State == korvelv1.MembershipChange_UNDOABLE
 		needsAdd := change.State == korvelv1.MembershipChange_NEEDS_ADD
-		switch isMember := hasMembership(v.GetMember(t.id, change.User)); {
+		member := v.GetMember(t.id, change.User)
+		switch isMember, span := hasMembership(member), t.findAddedSpan(change.User, member); {
+		case isUndoable && !isMember && span.GetIsUndone():
+			change.State = korvelv1.MembershipChange_UNDONE
+		case isUndoable && span != nil && t.hasTheftTime(): // A former member can still download the messages of span.
 		case isUndoable && !isMember, needsAdd && isMember:
 			change.State = korvelv1.MembershipChange_SUPERSEDED
 		case needsAdd && isEmptied && t.hasTheftTime():

@@ -51,10 +51,16 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 	return nil
 }
 
-func (t *transaction) applySuspectCommits(id ID, users []string) {
-	if group := t.loadGroup(id); group != nil {
-		t.markSuspectCommits(group, users)
-		t.saveGroup(group)
+func (t *transaction) applySuspectCommits(id ID, command *grouppb.SuspectCommits) {
+	group := t.loadGroup(id)
+	if group == nil {
+		return
+	}
+	t.markSuspectCommits(group, command.Users)
+	t.saveGroup(group)
+	t.markUndoneSpans(id, &servicepb.ChangeLogEntry{RemovedUsers: command.Users, FirstUndoneSequences: command.FirstUndoneSequences})
+	if len(t.undoneRanges) > 0 {
+		t.appendToLedger(nil)
 	}
 }
 
@@ -78,14 +84,28 @@ func (t *transaction) markUndoneSpans(id ID, entry *servicepb.ChangeLogEntry) {
 		if member.GetState() != korvelv1.Membership_REMOVED { // A restore has not repeated this removal.
 			continue
 		}
-		firstSequence = cmp.Or(firstSequence, member.Spans[len(member.Spans)-1].FirstSequence)
-		for _, span := range member.Spans {
-			if span.FirstSequence >= firstSequence {
-				span.IsUndone, span.FirstUndoneSequence = true, cmp.Or(span.FirstUndoneSequence, firstSequence)
-			}
+		lastSequence := member.Spans[len(member.Spans)-1].FirstSequence
+		undone := &servicepb.UndoneRange{
+			GroupId: id[:], User: user, FirstSequence: cmp.Or(firstSequence, lastSequence), LastSequence: lastSequence,
 		}
-		t.saveRow(memberTable.buildNameKey(id, user), member)
+		t.markUndoneRange(undone)
+		t.undoneRanges = append(t.undoneRanges, undone)
 	}
+}
+
+// markUndoneRange skips the memberships that a restore has lost.
+func (t *transaction) markUndoneRange(undone *servicepb.UndoneRange) {
+	id := ID(undone.GroupId)
+	member := t.GetMember(id, undone.User)
+	if member == nil {
+		return
+	}
+	for _, span := range member.Spans {
+		if span.LastSequence != 0 && undone.FirstSequence <= span.FirstSequence && span.FirstSequence <= undone.LastSequence {
+			span.IsUndone, span.FirstUndoneSequence = true, cmp.Or(span.FirstUndoneSequence, undone.FirstSequence)
+		}
+	}
+	t.saveRow(memberTable.buildNameKey(id, undone.User), member)
 }
 
 // expelIfAllDeactivated ends the remaining memberships if no member is left who could commit their removals.

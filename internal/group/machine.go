@@ -78,7 +78,7 @@ type Effects struct {
 }
 
 // currentRulesVersion is the Command.rules_version that a leader proposes.
-const currentRulesVersion = 3
+const currentRulesVersion = 4
 
 // EncodeCommand sets the rules version of command and returns its log entry.
 func EncodeCommand(command *grouppb.Command) ([]byte, error) {
@@ -108,6 +108,8 @@ type transaction struct {
 	hasStartedEpoch bool
 	// repeatedRemovals are the users whose leaves the command removes after their memberships have ended.
 	repeatedRemovals []string
+	// undoneRanges are the memberships that the command has undone.
+	undoneRanges []*servicepb.UndoneRange
 	// undoReport is that of the command, until it is queued.
 	undoReport *servicepb.MembershipReport
 }
@@ -155,7 +157,7 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 	case *grouppb.Command_Reinstate:
 		return t.applyReinstate(id, body.Reinstate)
 	case *grouppb.Command_SuspectCommits:
-		t.applySuspectCommits(id, body.SuspectCommits.Users)
+		t.applySuspectCommits(id, body.SuspectCommits)
 	case *grouppb.Command_Refuse:
 		return t.applyRefuse(id, body.Refuse)
 	case *grouppb.Command_Seal:

@@ -84,7 +84,7 @@ func (t *transaction) applyRequestRemoval(id ID, command *grouppb.RequestRemoval
 		t.appendRemoveProposal(group, removal)
 	}
 	t.saveRemoval(group, removal)
-	t.logRemoval(group, removal.User)
+	t.logRemoval(group, removal.User, !command.IsImmediate)
 	if command.IsImmediate {
 		t.removeWithoutCommit(group, removal.User, member)
 	} else if removal.IsDeactivated {
@@ -130,7 +130,7 @@ func (t *transaction) applyCancelRejoin(id ID, user string) error {
 	case member.State == korvelv1.Membership_MEMBER:
 		return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "user %q has a leaf in epoch %d", user, group.Epoch)
 	case member.State == korvelv1.Membership_EVICTED:
-		t.logRemoval(group, user)
+		t.logRemoval(group, user, false)
 		t.removeWithoutCommit(group, user, member)
 		t.saveGroup(group)
 	}

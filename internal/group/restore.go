@@ -32,6 +32,9 @@ func (t *transaction) recordRemovals(reports []*servicepb.MembershipReport) {
 // appendToLedger takes removals or reinstatements, and their entries of the change log.
 func (t *transaction) appendToLedger(reports []*servicepb.MembershipReport, changes ...*servicepb.ChangeLogEntry) {
 	step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_APPLY_REMOVALS, Reports: reports, Changes: changes}
+	if t.rulesVersion >= tracedLedgerRulesVersion {
+		step.UndoneRanges, step.PrecedingChanges = t.undoneRanges, t.takePrecedingChanges(reports)
+	}
 	command, err := marshalCommand(&grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
 	t.recordError(err)
 	ledger.Append(t.store, command)
@@ -43,6 +46,7 @@ func (t *transaction) applyRestoreStep(step *servicepb.RestoreStep) {
 	t.result.Restore = result
 	switch step.Kind {
 	case servicepb.RestoreStep_APPLY_REMOVALS:
+		t.logLostChanges(step.PrecedingChanges, step.Reports)
 		applied := slices.DeleteFunc(step.Reports, func(report *servicepb.MembershipReport) bool {
 			if report.Membership.GetState() == korvelv1.Membership_EVICTED {
 				return !t.repeatReinstatement(report)
@@ -50,6 +54,9 @@ func (t *transaction) applyRestoreStep(step *servicepb.RestoreStep) {
 			return !t.repeatRemoval(report)
 		})
 		t.logRepeatedRemovals(step.Changes, applied)
+		for _, undone := range step.UndoneRanges {
+			t.markUndoneRange(undone)
+		}
 		if step.Incarnation != 0 { // An entry of the ledger has none.
 			t.recordRemovals(applied)
 		}

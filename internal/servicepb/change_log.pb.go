@@ -95,12 +95,14 @@ type ChangeLogEntry struct {
 	RemovedUsers []string `protobuf:"bytes,3,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
 	// The shard's clock, for retention.
 	Clock uint32 `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
-	// With added_users: the group's head. It is zero in an entry of release 0.2.0.
+	// With added_users, or for a leave that awaits a commit: the group's head. It is zero in an entry of release 0.2.0.
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// As in korvel.group.Expel, for removed_users.
 	FirstUndoneSequences []uint64 `protobuf:"varint,6,rep,packed,name=first_undone_sequences,json=firstUndoneSequences,proto3" json:"first_undone_sequences,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A restore has lost the command, and has recovered this entry from the ledger.
+	IsLost        bool `protobuf:"varint,7,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeLogEntry) Reset() {
@@ -175,6 +177,82 @@ func (x *ChangeLogEntry) GetFirstUndoneSequences() []uint64 {
 	return nil
 }
 
+func (x *ChangeLogEntry) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+// UndoneRange selects the ended memberships of user that start at first_sequence to last_sequence.
+type UndoneRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	LastSequence  uint64                 `protobuf:"varint,4,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoneRange) Reset() {
+	*x = UndoneRange{}
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoneRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoneRange) ProtoMessage() {}
+
+func (x *UndoneRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoneRange.ProtoReflect.Descriptor instead.
+func (*UndoneRange) Descriptor() ([]byte, []int) {
+	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UndoneRange) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *UndoneRange) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UndoneRange) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *UndoneRange) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
 // ChangeQuery selects the changes of one device in a group shard. The account has authorized it.
 type ChangeQuery struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -196,7 +274,7 @@ type ChangeQuery struct {
 
 func (x *ChangeQuery) Reset() {
 	*x = ChangeQuery{}
-	mi := &file_internal_servicepb_change_log_proto_msgTypes[2]
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +286,7 @@ func (x *ChangeQuery) String() string {
 func (*ChangeQuery) ProtoMessage() {}
 
 func (x *ChangeQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_change_log_proto_msgTypes[2]
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +299,7 @@ func (x *ChangeQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeQuery.ProtoReflect.Descriptor instead.
 func (*ChangeQuery) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChangeQuery) GetUser() string {
@@ -296,7 +374,7 @@ type ChangeCount struct {
 
 func (x *ChangeCount) Reset() {
 	*x = ChangeCount{}
-	mi := &file_internal_servicepb_change_log_proto_msgTypes[3]
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +386,7 @@ func (x *ChangeCount) String() string {
 func (*ChangeCount) ProtoMessage() {}
 
 func (x *ChangeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_change_log_proto_msgTypes[3]
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +399,7 @@ func (x *ChangeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCount.ProtoReflect.Descriptor instead.
 func (*ChangeCount) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeCount) GetCount() uint32 {
@@ -342,7 +420,7 @@ type UndoResult struct {
 
 func (x *UndoResult) Reset() {
 	*x = UndoResult{}
-	mi := &file_internal_servicepb_change_log_proto_msgTypes[4]
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +432,7 @@ func (x *UndoResult) String() string {
 func (*UndoResult) ProtoMessage() {}
 
 func (x *UndoResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_servicepb_change_log_proto_msgTypes[4]
+	mi := &file_internal_servicepb_change_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +445,7 @@ func (x *UndoResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoResult.ProtoReflect.Descriptor instead.
 func (*UndoResult) Descriptor() ([]byte, []int) {
-	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_servicepb_change_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UndoResult) GetRemovedUsers() []string {
@@ -393,7 +471,7 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xeb\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x84\x02\n" +
 	"\x0eChangeLogEntry\x12+\n" +
 	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x1f\n" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
@@ -401,7 +479,13 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\rR\x05clock\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x124\n" +
-	"\x16first_undone_sequences\x18\x06 \x03(\x04R\x14firstUndoneSequences\"\xcd\x02\n" +
+	"\x16first_undone_sequences\x18\x06 \x03(\x04R\x14firstUndoneSequences\x12\x17\n" +
+	"\ais_lost\x18\a \x01(\bR\x06isLost\"\x88\x01\n" +
+	"\vUndoneRange\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
+	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12#\n" +
+	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xcd\x02\n" +
 	"\vChangeQuery\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -432,18 +516,19 @@ func file_internal_servicepb_change_log_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_change_log_proto_rawDescData
 }
 
-var file_internal_servicepb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_servicepb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_servicepb_change_log_proto_goTypes = []any{
 	(*Actor)(nil),                           // 0: korvel.service.Actor
 	(*ChangeLogEntry)(nil),                  // 1: korvel.service.ChangeLogEntry
-	(*ChangeQuery)(nil),                     // 2: korvel.service.ChangeQuery
-	(*ChangeCount)(nil),                     // 3: korvel.service.ChangeCount
-	(*UndoResult)(nil),                      // 4: korvel.service.UndoResult
-	(*v1.UndoMembershipChangesRequest)(nil), // 5: korvel.v1.UndoMembershipChangesRequest
+	(*UndoneRange)(nil),                     // 2: korvel.service.UndoneRange
+	(*ChangeQuery)(nil),                     // 3: korvel.service.ChangeQuery
+	(*ChangeCount)(nil),                     // 4: korvel.service.ChangeCount
+	(*UndoResult)(nil),                      // 5: korvel.service.UndoResult
+	(*v1.UndoMembershipChangesRequest)(nil), // 6: korvel.v1.UndoMembershipChangesRequest
 }
 var file_internal_servicepb_change_log_proto_depIdxs = []int32{
 	0, // 0: korvel.service.ChangeLogEntry.actor:type_name -> korvel.service.Actor
-	5, // 1: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
+	6, // 1: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -462,7 +547,7 @@ func file_internal_servicepb_change_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_change_log_proto_rawDesc), len(file_internal_servicepb_change_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

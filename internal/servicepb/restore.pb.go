@@ -116,7 +116,11 @@ type RestoreStep struct {
 	IsGroupShardRolledBack []bool         `protobuf:"varint,7,rep,packed,name=is_group_shard_rolled_back,json=isGroupShardRolledBack,proto3" json:"is_group_shard_rolled_back,omitempty"`
 	Seals                  []*SealRequest `protobuf:"bytes,8,rep,name=seals,proto3" json:"seals,omitempty"`
 	// With APPLY_REMOVALS from the ledger: who made them.
-	Changes       []*ChangeLogEntry `protobuf:"bytes,20,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*ChangeLogEntry `protobuf:"bytes,20,rep,name=changes,proto3" json:"changes,omitempty"`
+	// With APPLY_REMOVALS from the ledger: the additions and leaves in the group of reports[0] since its previous removal.
+	PrecedingChanges []*ChangeLogEntry `protobuf:"bytes,21,rep,name=preceding_changes,json=precedingChanges,proto3" json:"preceding_changes,omitempty"`
+	// With APPLY_REMOVALS from the ledger: the memberships that an undo has made unreadable.
+	UndoneRanges  []*UndoneRange `protobuf:"bytes,22,rep,name=undone_ranges,json=undoneRanges,proto3" json:"undone_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +218,20 @@ func (x *RestoreStep) GetChanges() []*ChangeLogEntry {
 	return nil
 }
 
+func (x *RestoreStep) GetPrecedingChanges() []*ChangeLogEntry {
+	if x != nil {
+		return x.PrecedingChanges
+	}
+	return nil
+}
+
+func (x *RestoreStep) GetUndoneRanges() []*UndoneRange {
+	if x != nil {
+		return x.UndoneRanges
+	}
+	return nil
+}
+
 type RestoreResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty when the step is complete.
@@ -304,7 +322,7 @@ var File_internal_servicepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_restore_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/restore.proto\x12\x0ekorvel.service\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/service.proto\"\xe8\x04\n" +
+	" internal/servicepb/restore.proto\x12\x0ekorvel.service\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/service.proto\"\xf7\x05\n" +
 	"\vRestoreStep\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .korvel.service.RestoreStep.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -314,7 +332,9 @@ const file_internal_servicepb_restore_proto_rawDesc = "" +
 	"\x13revokes_all_devices\x18\x06 \x01(\bR\x11revokesAllDevices\x12:\n" +
 	"\x1ais_group_shard_rolled_back\x18\a \x03(\bR\x16isGroupShardRolledBack\x121\n" +
 	"\x05seals\x18\b \x03(\v2\x1b.korvel.service.SealRequestR\x05seals\x128\n" +
-	"\achanges\x18\x14 \x03(\v2\x1e.korvel.service.ChangeLogEntryR\achanges\"\xad\x01\n" +
+	"\achanges\x18\x14 \x03(\v2\x1e.korvel.service.ChangeLogEntryR\achanges\x12K\n" +
+	"\x11preceding_changes\x18\x15 \x03(\v2\x1e.korvel.service.ChangeLogEntryR\x10precedingChanges\x12@\n" +
+	"\rundone_ranges\x18\x16 \x03(\v2\x1b.korvel.service.UndoneRangeR\fundoneRanges\"\xad\x01\n" +
 	"\x04Kind\x12\x13\n" +
 	"\x0fGET_INCARNATION\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\x11\n" +
@@ -355,19 +375,22 @@ var file_internal_servicepb_restore_proto_goTypes = []any{
 	(*MembershipReport)(nil), // 3: korvel.service.MembershipReport
 	(*SealRequest)(nil),      // 4: korvel.service.SealRequest
 	(*ChangeLogEntry)(nil),   // 5: korvel.service.ChangeLogEntry
+	(*UndoneRange)(nil),      // 6: korvel.service.UndoneRange
 }
 var file_internal_servicepb_restore_proto_depIdxs = []int32{
 	0, // 0: korvel.service.RestoreStep.kind:type_name -> korvel.service.RestoreStep.Kind
 	3, // 1: korvel.service.RestoreStep.reports:type_name -> korvel.service.MembershipReport
 	4, // 2: korvel.service.RestoreStep.seals:type_name -> korvel.service.SealRequest
 	5, // 3: korvel.service.RestoreStep.changes:type_name -> korvel.service.ChangeLogEntry
-	3, // 4: korvel.service.RestoreResult.reports:type_name -> korvel.service.MembershipReport
-	4, // 5: korvel.service.RestoreResult.seals:type_name -> korvel.service.SealRequest
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 4: korvel.service.RestoreStep.preceding_changes:type_name -> korvel.service.ChangeLogEntry
+	6, // 5: korvel.service.RestoreStep.undone_ranges:type_name -> korvel.service.UndoneRange
+	3, // 6: korvel.service.RestoreResult.reports:type_name -> korvel.service.MembershipReport
+	4, // 7: korvel.service.RestoreResult.seals:type_name -> korvel.service.SealRequest
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_restore_proto_init() }

@@ -55,6 +55,8 @@ type Group struct {
 	Rebuild *Rebuild `protobuf:"bytes,30,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// The number of the latest entry of the change log.
 	LastChangeNumber uint64 `protobuf:"varint,31,opt,name=last_change_number,json=lastChangeNumber,proto3" json:"last_change_number,omitempty"`
+	// The value of last_change_number at the group's latest entry of the ledger.
+	LedgerChangeNumber uint64 `protobuf:"varint,32,opt,name=ledger_change_number,json=ledgerChangeNumber,proto3" json:"ledger_change_number,omitempty"`
 	// The highest epoch that has had a PendingDeposit.
 	LastPendingDepositEpoch uint64 `protobuf:"varint,40,opt,name=last_pending_deposit_epoch,json=lastPendingDepositEpoch,proto3" json:"last_pending_deposit_epoch,omitempty"`
 	// The epoch that the latest commit with a copy in the evidence table started.
@@ -212,6 +214,13 @@ func (x *Group) GetRebuild() *Rebuild {
 func (x *Group) GetLastChangeNumber() uint64 {
 	if x != nil {
 		return x.LastChangeNumber
+	}
+	return 0
+}
+
+func (x *Group) GetLedgerChangeNumber() uint64 {
+	if x != nil {
+		return x.LedgerChangeNumber
 	}
 	return 0
 }
@@ -1842,12 +1851,14 @@ func (x *Expel) GetFirstUndoneSequences() []uint64 {
 	return nil
 }
 
-// SuspectCommits treats the commits of former members like those of a revoked device.
+// SuspectCommits treats the commits of former members like those of a revoked device, and undoes their memberships.
 type SuspectCommits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Users         []string               `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Users []string               `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	// As in Expel. If it is empty, no membership is undone.
+	FirstUndoneSequences []uint64 `protobuf:"varint,2,rep,packed,name=first_undone_sequences,json=firstUndoneSequences,proto3" json:"first_undone_sequences,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SuspectCommits) Reset() {
@@ -1883,6 +1894,13 @@ func (*SuspectCommits) Descriptor() ([]byte, []int) {
 func (x *SuspectCommits) GetUsers() []string {
 	if x != nil {
 		return x.Users
+	}
+	return nil
+}
+
+func (x *SuspectCommits) GetFirstUndoneSequences() []uint64 {
+	if x != nil {
+		return x.FirstUndoneSequences
 	}
 	return nil
 }
@@ -2865,7 +2883,7 @@ var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xad\a\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xdf\a\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -2886,7 +2904,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x11last_escrow_epoch\x18\x0e \x01(\x04R\x0flastEscrowEpoch\x120\n" +
 	"\x14last_rejoin_sequence\x18\x0f \x01(\x04R\x12lastRejoinSequence\x12/\n" +
 	"\arebuild\x18\x1e \x01(\v2\x15.korvel.group.RebuildR\arebuild\x12,\n" +
-	"\x12last_change_number\x18\x1f \x01(\x04R\x10lastChangeNumber\x12;\n" +
+	"\x12last_change_number\x18\x1f \x01(\x04R\x10lastChangeNumber\x120\n" +
+	"\x14ledger_change_number\x18  \x01(\x04R\x12ledgerChangeNumber\x12;\n" +
 	"\x1alast_pending_deposit_epoch\x18( \x01(\x04R\x17lastPendingDepositEpoch\x12.\n" +
 	"\x13last_evidence_epoch\x18< \x01(\x04R\x11lastEvidenceEpoch\x12(\n" +
 	"\x10held_epoch_count\x18= \x01(\x04R\x0eheldEpochCount\x12D\n" +
@@ -3039,9 +3058,10 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
 	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\x124\n" +
-	"\x16first_undone_sequences\x18\x04 \x03(\x04R\x14firstUndoneSequences\"&\n" +
+	"\x16first_undone_sequences\x18\x04 \x03(\x04R\x14firstUndoneSequences\"\\\n" +
 	"\x0eSuspectCommits\x12\x14\n" +
-	"\x05users\x18\x01 \x03(\tR\x05users\"j\n" +
+	"\x05users\x18\x01 \x03(\tR\x05users\x124\n" +
+	"\x16first_undone_sequences\x18\x02 \x03(\x04R\x14firstUndoneSequences\"j\n" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +

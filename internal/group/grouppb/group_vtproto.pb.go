@@ -44,6 +44,7 @@ func (m *Group) CloneVT() *Group {
 	r.LastRejoinSequence = m.LastRejoinSequence
 	r.Rebuild = m.Rebuild.CloneVT()
 	r.LastChangeNumber = m.LastChangeNumber
+	r.LedgerChangeNumber = m.LedgerChangeNumber
 	r.LastPendingDepositEpoch = m.LastPendingDepositEpoch
 	r.LastEvidenceEpoch = m.LastEvidenceEpoch
 	r.HeldEpochCount = m.HeldEpochCount
@@ -669,6 +670,11 @@ func (m *SuspectCommits) CloneVT() *SuspectCommits {
 		copy(tmpContainer, rhs)
 		r.Users = tmpContainer
 	}
+	if rhs := m.FirstUndoneSequences; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FirstUndoneSequences = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1191,6 +1197,13 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.LedgerChangeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedgerChangeNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LastChangeNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastChangeNumber))
@@ -2838,6 +2851,26 @@ func (m *SuspectCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstUndoneSequences) > 0 {
+		var pksize2 int
+		for _, num := range m.FirstUndoneSequences {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.FirstUndoneSequences {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
 	if len(m.Users) > 0 {
 		for iNdEx := len(m.Users) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Users[iNdEx])
@@ -3901,6 +3934,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.LastChangeNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastChangeNumber))
 	}
+	if m.LedgerChangeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedgerChangeNumber))
+	}
 	if m.LastPendingDepositEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastPendingDepositEpoch))
 	}
@@ -4556,6 +4592,13 @@ func (m *SuspectCommits) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.FirstUndoneSequences) > 0 {
+		l = 0
+		for _, e := range m.FirstUndoneSequences {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5401,6 +5444,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastChangeNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedgerChangeNumber", wireType)
+			}
+			m.LedgerChangeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedgerChangeNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9425,6 +9487,82 @@ func (m *SuspectCommits) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Users = append(m.Users, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.FirstUndoneSequences = append(m.FirstUndoneSequences, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.FirstUndoneSequences) == 0 {
+					m.FirstUndoneSequences = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.FirstUndoneSequences = append(m.FirstUndoneSequences, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUndoneSequences", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

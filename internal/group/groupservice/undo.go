@@ -42,7 +42,7 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	defer unlock()
 	c, response := &call{service: s, ctx: ctx, id: id}, &servicepb.UndoResult{}
 	response.RemovedUsers, err = c.undoAdditions(query)
-	if err == nil && query.Undo.All {
+	if err == nil {
 		err = c.suspectFormerMembers(query)
 	}
 	if err == nil {
@@ -77,12 +77,17 @@ func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ er
 }
 
 func (c *call) suspectFormerMembers(query *servicepb.ChangeQuery) error {
-	var users []string
-	err := c.readSnapshot(func(view *group.View) error { users = view.ListSuspectFormerMembers(c.id, query); return nil })
-	for batch := range slices.Chunk(users, korvelv1.MaxGroupMembers) {
+	var commands []*grouppb.SuspectCommits
+	err := c.readSnapshot(func(view *group.View) error {
+		for users := range slices.Chunk(view.ListSuspectFormerMembers(c.id, query), korvelv1.MaxGroupMembers) {
+			sequences := view.ListFirstAdditions(c.id, query, users)
+			commands = append(commands, &grouppb.SuspectCommits{Users: users, FirstUndoneSequences: sequences})
+		}
+		return nil
+	})
+	for _, command := range commands {
 		if err == nil {
-			body := &grouppb.Command_SuspectCommits{SuspectCommits: &grouppb.SuspectCommits{Users: batch}}
-			_, err = c.proposeWrite(&grouppb.Command{Body: body})
+			_, err = c.proposeWrite(&grouppb.Command{Body: &grouppb.Command_SuspectCommits{SuspectCommits: command}})
 		}
 	}
 	return err

@@ -96,7 +96,7 @@ func TestUndoFollowsAdditionsThroughRemovedUsers(t *testing.T) {
 		f.commitProposals(third, second.BuildRemove(), f.members[0].BuildRemove())
 		f.requireUndo(query, 1, "second", "third")
 		removal := "third REMOVED " + f.members[0].User
-		common := []string{"accomplice ADDED second SUPERSEDED", "second ADDED third UNDONE", "third REMOVED second SUPERSEDED"}
+		common := []string{"accomplice ADDED second UNDONE", "second ADDED third UNDONE", "third REMOVED second SUPERSEDED"}
 		f.requireChanges(query, append(common, " ADDED accomplice UNDOABLE", removal+" UNDOABLE")...)
 		f.requireUndo(query, 1)
 		f.requireChanges(query, append(common, " ADDED accomplice UNDONE", removal+" UNDONE")...)

@@ -77,8 +77,9 @@ type MembershipChange_State int32
 
 const (
 	MembershipChange_STATE_UNSPECIFIED MembershipChange_State = 0
-	// With ADDED, the user is still in the group, and an undo removes the user. Otherwise no member is left who could
-	// add the user again, and an undo lets the user rejoin, once it has undone the group's additions.
+	// With ADDED, the user is still in the group or, if since_unix_ms is set, can still download the messages of that
+	// membership. An undo ends both. Otherwise no member is left who could add the user again, and an undo lets the
+	// user rejoin, once it has undone the group's additions.
 	MembershipChange_UNDOABLE MembershipChange_State = 1
 	MembershipChange_UNDONE   MembershipChange_State = 2
 	// The membership has changed since, and nothing is left to undo.
