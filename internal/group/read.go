@@ -150,14 +150,14 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 	if latest.Sequence < v.findRetainedSequence(id, latest.Sequence, group.FirstSequence) {
 		return nil, korvelv1.Errorf(korvelv1.Error_EXPIRED, "the join at record %d is no longer retained", latest.Sequence)
 	}
-	isLatestUndone := isUndoneAt(member, latest.Sequence)
+	isLatestUndone := !isReadableAt(member, latest.Sequence)
 	if minSequence > 0 {
 		minSequence = v.findRetainedSequence(id, minSequence, group.FirstSequence)
 		member = v.findMemberVersion(id, user, member, minSequence)
 	}
 	join := latest
 	for _, earlier := range slices.Backward(member.Joins) {
-		if minSequence > 0 && earlier.Sequence >= minSequence && !isUndoneAt(member, earlier.Sequence) {
+		if minSequence > 0 && earlier.Sequence >= minSequence && isReadableAt(member, earlier.Sequence) {
 			join = earlier
 		}
 	}
@@ -193,4 +193,11 @@ func (v *View) GetJoin(id ID, user string, minSequence uint64) (*korvelv1.GetJoi
 		response.GroupInfo = groupInfo
 	}
 	return response, err
+}
+
+// isReadableAt is false in an undone membership, and between memberships, where a repair can replace an expelled leaf.
+func isReadableAt(member *grouppb.Member, sequence uint64) bool {
+	return !isUndoneAt(member, sequence) && slices.ContainsFunc(member.Spans, func(span *grouppb.Span) bool {
+		return span.FirstSequence <= sequence && (span.LastSequence == 0 || sequence <= span.LastSequence)
+	})
 }

@@ -140,3 +140,13 @@ func TestLostAdditionSupersedesNoRemoval(t *testing.T) {
 		}
 	})
 }
+
+func TestUndoneUserGetsNoWelcomeForAReplacedLeaf(t *testing.T) {
+	runWithGroup(t, 1, func(f *fixture) {
+		added, query := f.addAccomplice()
+		f.requireUndo(query, 1)
+		f.syncMembers(f.members[0])
+		f.commitProposals(f.members[0], added.BuildRemove(), added.BuildAdd())
+		requireNoAccess(f, added, query)
+	})
+}
