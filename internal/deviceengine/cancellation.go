@@ -67,7 +67,9 @@ func (g *group) resolveRemovedUsers(ctx context.Context, names []string) (users 
 	}
 	for _, name := range names {
 		holders := holdersByName[username.Fold(username.TrimNumber(name))]
-		matches := slices.DeleteFunc(slices.Clone(holders), func(holder string) bool { return !username.AreEqual(holder, name) })
+		matches := slices.DeleteFunc(slices.Clone(holders), func(holder string) bool {
+			return !username.AreEqual(holder, name) && !username.AreEqual(username.AppendNumber(holder, 1), name)
+		})
 		switch _, isReported := reported[name]; {
 		case slices.Contains(matches, name) || isReported && len(holders) == 0:
 			users = append(users, name)

@@ -100,7 +100,7 @@ func (g *group) attemptJoin(ctx context.Context) error {
 	err = g.update(func(t *transaction) error {
 		if latest := view.GetLatestJoin(); t.IsLost() {
 			t.recordMalformedWelcome(err)
-		} else if latest > 0 && latest >= t.Sequence {
+		} else if latest > t.Sequence {
 			// The cursor stays, so the next gap also covers the memberships before this join (P7).
 			t.loseSecrets(0)
 		}

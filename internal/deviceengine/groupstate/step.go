@@ -66,11 +66,17 @@ type Activation struct {
 	previous Step
 	// awaitedEpoch is the desynchronized epoch at the latest StepAwaitRepair.
 	awaitedEpoch uint64
+	// joinCursor is the cursor at the latest StepJoin, if hasTriedJoin is set.
+	joinCursor   uint64
+	hasTriedJoin bool
 }
 
 // PlanStep takes the state after the previous step.
 func (a *Activation) PlanStep(s State) Step {
 	a.previous = a.selectStep(s)
+	if a.previous == StepJoin {
+		a.joinCursor, a.hasTriedJoin = s.Sequence, true
+	}
 	return a.previous
 }
 
@@ -132,6 +138,8 @@ func (a *Activation) planRemedy(s State) Step {
 		return StepJoin
 	case s.IsLost() || s.isEvicted():
 		return StepResync
+	case !a.hasTriedJoin || a.joinCursor != s.Sequence: // An addition that the index lacks may follow the removal.
+		return StepJoin
 	}
 	return StepSyncAccount
 }
