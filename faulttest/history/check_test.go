@@ -243,10 +243,10 @@ func containsAll(changes, subset []device.MemberChange) bool {
 	return !slices.ContainsFunc(subset, func(change device.MemberChange) bool { return !slices.Contains(changes, change) })
 }
 
-// isAuthor reports whether user has made the commit in entry, or had sent a change for another member to carry.
-func (k *checker) isAuthor(log *groupLog, entry *logEntry, user string) bool {
-	return user == entry.User || slices.ContainsFunc(k.attempts, func(a *attempt) bool {
-		return a.client.user == user && a.getGroup() == log.id && a.request.GetCommit().GetPendingChange() != nil && a.start < entry.end
+// isAuthor reports whether the Sender of event has signed each of its changes, or has committed one that nobody has signed.
+func isAuthor(entry *logEntry, event device.Event) bool {
+	return !slices.ContainsFunc(event.Changes, func(change device.MemberChange) bool {
+		return event.Sender != cmp.Or(entry.authors[change.User], entry.User)
 	})
 }
 
@@ -340,7 +340,7 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 				k.expect("P6 a revoked device gets no later message", entry.start < r.acknowledgedTime, "%s %s", c, text)
 			}
 		case event.Kind == device.EventMembersChanged:
-			k.expect("C7 a membership event matches its commit", len(event.Changes) > 0 && containsAll(slices.Concat(entry.changes, entry.replacements), event.Changes) && k.isAuthor(log, entry, event.Sender), "%s %s, expected %v", c, text, entry.changes)
+			k.expect("C7 a membership event matches its commit", len(event.Changes) > 0 && containsAll(entry.changes, event.Changes) && isAuthor(entry, event.Event), "%s %s, expected %v", c, text, entry.changes)
 		}
 	}
 	for _, entry := range log.entries {

@@ -3,6 +3,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -13,7 +14,6 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
-	"korvel.example/korvel/virtualclient"
 )
 
 // checker uses no server code. It rebuilds each group's members from the public part of its final log.
@@ -44,8 +44,8 @@ type logEntry struct {
 	// evicted holds the users without a leaf who rejoin later.
 	evicted map[string]bool
 	changes []device.MemberChange
-	// replacements are reported only if their users have not signed them.
-	replacements  []device.MemberChange
+	// authors maps the user of each carried Add or Remove to the member who has signed it.
+	authors       map[string]string
 	removedUser   string
 	rejoinedUsers []string
 	submitter     *client
@@ -106,7 +106,19 @@ func (k *checker) findEntry(id device.GroupID, sequence uint64) *logEntry {
 
 // isUnreadable reports a record that no surviving user may fetch, or that a restore may have lost.
 func (k *checker) isUnreadable(id device.GroupID, sequence uint64, user string, span interval) bool {
-	return k.findEntry(id, sequence) == nil && (k.accounts[user].Deactivated || k.overlapsFault("restore", span))
+	return k.findEntry(id, sequence) == nil && (k.accounts[user].Deactivated || k.overlapsFault("restore", span) || slices.Contains(k.listUndoneUsers(id, span.start), user))
+}
+
+// listUndoneUsers returns the users whose memberships an undo that ended after since has made unreadable.
+func (k *checker) listUndoneUsers(id device.GroupID, since time.Duration) (users []string) {
+	for _, u := range k.undos {
+		for _, change := range u.after {
+			if since < u.end && device.GroupID(change.GroupId) == id && change.Kind == korvelv1.MembershipChange_ADDED && change.State == korvelv1.MembershipChange_UNDONE {
+				users = append(users, change.User)
+			}
+		}
+	}
+	return users
 }
 
 func (k *checker) buildLogs() {
@@ -128,10 +140,10 @@ func (k *checker) buildLogs() {
 	for id, log := range k.logs {
 		log.entries = slices.SortedFunc(maps.Values(log.bySequence), func(a, b *logEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
 		err := k.replayLog(log, creations[id])
-		// Nobody can fetch the records of a period in which all members were users who are deactivated now.
+		// Nobody can fetch the records of a period in which all members were users who are deactivated or undone now.
 		hasHoles := slices.ContainsFunc(log.entries, func(e *logEntry) bool {
 			return e.Kind != korvelv1.Record_CREATION && e.Kind != korvelv1.Record_RESTORE && log.bySequence[e.Sequence-1] == nil
-		}) && slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" })
+		}) && (len(k.listUndoneUsers(id, 0)) > 0 || slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" }))
 		if hasHoles || !k.expect("P4 the log is one chain of valid commits", err == nil, "%s: %v", log, err) {
 			log.entries = nil
 		}
@@ -193,21 +205,48 @@ func (k *checker) replayLog(log *groupLog, creation *korvelv1.CreateGroupRequest
 				proposals = append(proposals, proposal)
 			}
 			var summary *mls.CommitSummary
+			previous := public
 			if public, summary, err = public.ProcessCommit(message, proposals); err != nil {
 				return fmt.Errorf("sequence %d: %w", entry.Sequence, err)
 			}
 			members, proposals = listLeaves(public), nil
 			entry.changes = listChanges(summary, entry.before, members)
-			for _, addition := range summary.Added {
-				if user := readLeafCredential(addition.New).User; addition.KeyPackage != nil && virtualclient.IsReplacement(addition.KeyPackage) {
-					entry.changes = slices.DeleteFunc(entry.changes, func(change device.MemberChange) bool { return change.User == user })
-					entry.replacements = append(entry.replacements, device.MemberChange{User: user, Kind: device.MemberResynced})
-				}
-			}
+			entry.applyCarriedChanges(previous, summary)
 		}
 		entry.after = members
 	}
 	return nil
+}
+
+// applyCarriedChanges sets authors. It omits a Replacement that the removed leaf has signed, and any other is a resync.
+func (e *logEntry) applyCarriedChanges(previous *mls.PublicGroup, summary *mls.CommitSummary) {
+	carried := &korvelv1.CarriedChanges{}
+	if encoded, found := bytes.CutPrefix(summary.AuthenticatedData, []byte("korvel carried changes")); !found || carried.UnmarshalVT(encoded) != nil {
+		return
+	}
+	e.authors = map[string]string{}
+	for _, signed := range carried.Changes {
+		content := &korvelv1.ChangeContent{}
+		_ = content.UnmarshalVT(signed.Content)
+		_, leaf, _ := previous.Tree().FindLeaf([]byte(content.Author))
+		isSigned := leaf != nil && previous.VerifyData(leaf, signed.Content, signed.Signature) == nil
+		index := slices.Index(e.changes, device.MemberChange{User: content.Author, Kind: device.MemberReplaced})
+		switch isReplacement := content.GetReplacement() != nil && index >= 0; {
+		case isReplacement && isSigned:
+			e.changes = slices.Delete(e.changes, index, index+1)
+		case isReplacement:
+			e.changes[index].Kind = device.MemberResynced
+		case isSigned:
+			for _, user := range content.GetEdit().GetRemovedUsers() {
+				e.authors[user] = content.Author
+			}
+			for _, addition := range summary.Added {
+				if slices.ContainsFunc(content.GetEdit().GetKeyPackageRefs(), func(reference []byte) bool { return bytes.Equal(reference, addition.KeyPackage.Ref()) }) {
+					e.authors[readLeafCredential(addition.New).User] = content.Author
+				}
+			}
+		}
+	}
 }
 
 func listChanges(summary *mls.CommitSummary, before, after map[string]uint64) (changes []device.MemberChange) {
