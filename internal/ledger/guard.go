@@ -264,6 +264,7 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	current := newReplicator(ctx, g)
+	current.startPosition = state.Position
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()

@@ -133,8 +133,9 @@ func (p *ReplayPlan) CheckCompleteness(commonIncarnation uint64) error {
 	if start := korvelv1.ComputeIncarnationStart(commonIncarnation); max(newest.Position, p.State.Position) < start {
 		positions = append(positions, start)
 	}
+	current := p.related.excludeFormerCopies()
 	for _, position := range positions {
-		if err := p.related.checkMajority(position); err != nil {
+		if err := current.checkMajority(position); err != nil {
 			return err
 		}
 	}

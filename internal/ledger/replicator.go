@@ -33,6 +33,8 @@ var errLeadershipEnded = fmt.Errorf("%w: leadership ended before the ledger was 
 type replicator struct {
 	guard *guard
 	ctx   context.Context
+	// startPosition is the shard's position before this leader served.
+	startPosition uint64
 	// receipt is nil until a majority has stored a position of this leader.
 	receipt atomic.Pointer[korvelv1.HistoryReceipt]
 
@@ -55,6 +57,9 @@ type sender struct {
 	head *ledgerpb.Head
 	// confirmedHead is the latest Head that the node has answered. It requires the replicator's mutex.
 	confirmedHead *ledgerpb.Head
+	// openingID is that of the node's store. No directory from which the store was copied before that opening has
+	// passed openingPosition. Both require the replicator's mutex.
+	openingID, openingPosition uint64
 	// hasFailed describes the latest call to the node.
 	hasFailed atomic.Bool
 	// needsProbe makes the next request an empty one, which only obtains the head.
@@ -216,7 +221,7 @@ func (r *replicator) runTicks() {
 			continue
 		}
 		r.requestPosition(status.State.Position)
-		if tick.Nonce == 0 && !r.guard.needsTick.Load() {
+		if tick.Nonce == 0 && !r.guard.needsTick.Load() && !r.hasStoreOpenedAt(status.State.Position) {
 			continue
 		}
 		delay, tick.ReplicatedPosition = tickInterval, r.getReplicatedPosition()
@@ -284,9 +289,10 @@ func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
 	class := traffic.Revocation
 	if s.head != nil && !s.needsProbe {
 		var state *ledgerpb.State
+		describesVoters := listsVoters(s.head, s.getMembers().Voters) && s.excludesFormerCopies(s.head)
 		err := s.guard.replica.ViewSnapshot(func(reader shard.Reader) error {
 			state = readState(reader)
-			if isCurrent = state.Position == s.head.Position && listsVoters(s.head, s.getMembers().Voters); !isCurrent {
+			if isCurrent = state.Position == s.head.Position && describesVoters; !isCurrent {
 				s.fillRequest(request, reader, state)
 			}
 			return nil
@@ -316,8 +322,10 @@ func (s *sender) acceptHead(ctx context.Context, head, sent *ledgerpb.Head) erro
 	}
 	s.needsProbe = false
 	s.recordProgress(func() {
+		previous := s.head
 		if s.head = nil; relation == copyIsPrefix {
 			s.head = head
+			s.trackOpening(previous, sent)
 			s.renewReceipt(sent)
 		}
 	})
@@ -356,6 +364,7 @@ func (s *sender) fillRequest(request *ledgerpb.AppendRequest, reader shard.Reade
 	for _, voter := range members.Voters {
 		head.VoterNodeIds = append(head.VoterNodeIds, uint64(voter.NodeID))
 		head.VoterReplicaIds = append(head.VoterReplicaIds, voter.ReplicaID)
+		head.VoterPositions = append(head.VoterPositions, s.findCopyPosition(voter))
 	}
 	request.Head = head
 }

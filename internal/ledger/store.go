@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ type Store struct {
 	// archiveName is the subdirectory for the copies that this process replaces.
 	archiveName  string
 	nodeID       shard.NodeID
+	openingID    uint64
 	logger       *slog.Logger
 	openDatabase func() (*database, error)
 	operations   chan storeOperation
@@ -68,7 +70,7 @@ func OpenStore(fileSystem vfs.FS, directory string, nodeID shard.NodeID, logger 
 		return nil, fmt.Errorf("create the ledger directory: %w", err)
 	}
 	return startStore(&Store{
-		fileSystem: fileSystem, directory: directory, nodeID: nodeID, logger: logger,
+		fileSystem: fileSystem, directory: directory, nodeID: nodeID, openingID: rand.Uint64() | 1, logger: logger,
 		archiveName:  fmt.Sprint("replaced-", time.Now().UnixNano()),
 		openDatabase: func() (*database, error) { return openWritable(fileSystem, directory, logger) },
 	})
@@ -268,6 +270,7 @@ func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest
 	if appended, isAwaited := s.appendSignals.LoadAndDelete(request.ShardId); isAwaited {
 		close(appended.(chan struct{}))
 	}
+	head.OpeningId = s.openingID
 	return head, nil
 }
 

@@ -334,8 +334,12 @@ type Head struct {
 	MembershipVersion uint64 `protobuf:"varint,12,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// That of the State at position.
 	CommonIncarnation uint64 `protobuf:"varint,13,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For each of voter_replica_ids, a position that its copy has reached. A copy with a lower one is a former directory.
+	VoterPositions []uint64 `protobuf:"varint,14,rep,packed,name=voter_positions,json=voterPositions,proto3" json:"voter_positions,omitempty"`
+	// Set only in the reply to an AppendRequest. It is random for each opening of the store.
+	OpeningId     uint64 `protobuf:"fixed64,15,opt,name=opening_id,json=openingId,proto3" json:"opening_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -455,6 +459,20 @@ func (x *Head) GetMembershipVersion() uint64 {
 func (x *Head) GetCommonIncarnation() uint64 {
 	if x != nil {
 		return x.CommonIncarnation
+	}
+	return 0
+}
+
+func (x *Head) GetVoterPositions() []uint64 {
+	if x != nil {
+		return x.VoterPositions
+	}
+	return nil
+}
+
+func (x *Head) GetOpeningId() uint64 {
+	if x != nil {
+		return x.OpeningId
 	}
 	return 0
 }
@@ -1288,7 +1306,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eVerifiedResume\x12#\n" +
 	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
 	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xe8\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb0\x04\n" +
 	"\x04Head\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
@@ -1306,7 +1324,10 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\treplicaId\x12*\n" +
 	"\x11voter_replica_ids\x18\v \x03(\x04R\x0fvoterReplicaIds\x12-\n" +
 	"\x12membership_version\x18\f \x01(\x04R\x11membershipVersion\x12-\n" +
-	"\x12common_incarnation\x18\r \x01(\x04R\x11commonIncarnation\"\xac\x02\n" +
+	"\x12common_incarnation\x18\r \x01(\x04R\x11commonIncarnation\x12'\n" +
+	"\x0fvoter_positions\x18\x0e \x03(\x04R\x0evoterPositions\x12\x1d\n" +
+	"\n" +
+	"opening_id\x18\x0f \x01(\x06R\topeningId\"\xac\x02\n" +
 	"\rAppendRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +

@@ -1,0 +1,27 @@
+package ledger
+
+import (
+	"testing"
+
+	"korvel.example/korvel/internal/ledger/ledgerpb"
+)
+
+// The shard is idle and keeps its leader, so only the store's opening ID reveals the move.
+func TestFormerDirectoryOfAMovedLedgerDoesNotCount(t *testing.T) {
+	f := newFixture(t)
+	f.startNode(1)
+	second, former, moved := f.startNode(2), f.startNode(3), openTestStore(t, 3)
+	isComplete := func(sources ...Source) bool {
+		plan := &ReplayPlan{Status: &ledgerpb.Status{State: &ledgerpb.State{}}, related: f.findCopies(sources...)}
+		return plan.CheckCompleteness(0) == nil
+	}
+	const initialTickCount = 3
+	f.waitUntil("the copy has the ticks of a new shard", func() bool {
+		return f.findCopies(former).GetNewestHead().GetPosition() >= initialTickCount && isComplete(second, former)
+	})
+	requireNoError(t, f.findCopies(former).UpdateStore(t.Context(), moved))
+	moved.Serve(f.cluster.Router(3))
+	f.waitUntil("only the moved directory completes a majority", func() bool {
+		return !isComplete(second, former) && isComplete(second, moved)
+	})
+}
