@@ -10,12 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/ledger"
-	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/restore"
@@ -226,25 +223,4 @@ func (s *restoreScenario) waitForKeyPackage() {
 		_, err := s.colleague.ClaimKeyPackage(s.ctx, s.user)
 		return err == nil
 	})
-}
-
-// waitForLedgerCopies returns once a node's ledger has each shard's present position. A backup with a later position
-// cannot follow the restore of an older one, because resume cannot tell those ledgers from a trial's.
-func (s *restoreScenario) waitForLedgerCopies() {
-	s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
-		var sources []ledger.Source
-		for _, id := range client.ListDataNodes() {
-			sources = append(sources, ledger.NodeSource{Router: client.Router(), NodeID: id})
-		}
-		for _, id := range client.Router().Layout().ListShards(shard.KindAccount, shard.KindGroup) {
-			status, err := ledger.Control.Call(s.ctx, client.Router(), id, &ledgerpb.Command{})
-			for err == nil && ledger.FindCopies(s.ctx, id, sources).GetNewestHead().GetPosition() < status.State.Position {
-				err = backoff.Sleep(s.ctx, 10*time.Millisecond)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}))
 }

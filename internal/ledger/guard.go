@@ -96,6 +96,29 @@ func WaitForReplication(ctx context.Context, replica shard.Replica) error {
 	return errLeadershipEnded
 }
 
+// WaitForCopies precedes the export of the shard to a backup. It returns once a majority of the copies have the present
+// position. After the restore of an older backup, a resume would take a later position for that of an unknown history.
+// That refusal is safe, so a shard that is fenced, or has no such majority within nodeCallTimeout, is exported too.
+func (g *guard) WaitForCopies(ctx context.Context) error {
+	status, err := g.readStatus()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
+	defer cancel()
+	for g.ExplainFence() == "" {
+		if current := g.replicator.Load(); current != nil && current.waitForPosition(ctx, status.State.Position) == nil {
+			break
+		} else if g.replica.LeaderContext() == nil {
+			return errLeadershipEnded
+		} else if !shard.SleepContext(ctx, retryDelay) {
+			g.logger.Warn("backing up a position that a majority of the ledgers lack", "position", status.State.Position)
+			break
+		}
+	}
+	return nil
+}
+
 func (g *guard) getServingContext() context.Context {
 	if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
 		return current.ctx

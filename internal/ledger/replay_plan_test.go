@@ -8,8 +8,7 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// This shows the known issue in journal/bug-unreplicated-tick-blocks-second-restore.md. Its fix must prevent such
-// a backup, because the ledgers of a trial restore look the same.
+// WaitForCopies prevents such a backup. The refusal must stay, because the ledgers of a trial restore look the same.
 func TestExpectedRefusalOfABackupWithAnUnreplicatedTick(t *testing.T) {
 	head := &ledgerpb.Head{
 		NodeId: 1, VoterNodeIds: []uint64{1}, OriginUnixMs: 1000,
