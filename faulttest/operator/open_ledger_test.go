@@ -27,7 +27,7 @@ func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) {
 	})
 }
 
-// A copy by hand that loses only the last second of messages is not fenced, so a sequence is used twice (P7, O14).
+// A copy by hand that loses only the last second of messages must be fenced, or a sequence is used twice (P7, O14).
 func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 1})
 	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")

@@ -208,7 +208,7 @@ func TestFaultLedgersFromBeforeARestoreHideARevocation(t *testing.T) {
 }
 
 // Node 3 moves to a new machine by a copy of its volumes, so its replicas keep their IDs. A revocation reaches nodes 1
-// and 3, which are then lost. The former machine's ledger counts (P9, O15). In the control, the new machine starts empty.
+// and 3, which are then lost. The former machine's ledger must not count (P9, O15). In the control, the new machine starts empty.
 func TestFaultLedgerOfACopiedMachineHidesARevocation(t *testing.T) {
 	runWithControl(t, func(t *testing.T, copiesVolumes bool) {
 		c := startCluster(t, clusterOptions{})

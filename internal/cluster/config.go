@@ -52,6 +52,8 @@ type Config struct {
 	DataFS        vfs.FS
 	// RuntimeDirectory is outside DataDirectory and never restored with it (I8).
 	RuntimeDirectory string
+	// LedgerDirectory, if set, exists on Environment.FS. It is never restored either, but survives a reboot.
+	LedgerDirectory string
 
 	// InitialMembers are the data nodes that create the cluster, which happens
 	// when all of them are running with empty disks. Any other node joins.

@@ -51,6 +51,7 @@ type machine struct {
 	disk             *vfs.MemFS
 	wrapDisk         func(vfs.FS) vfs.FS
 	runtimeDirectory string
+	ledgerDirectory  string // optional
 	zone             string
 	replicas         *sync.Map // shard.ID to shard.Replica
 }
@@ -114,6 +115,7 @@ func (c *testCluster) getProxy(from, to shard.NodeID) *peertest.Proxy {
 func (c *testCluster) buildConfig(id shard.NodeID) Config {
 	m, config := c.machines[id], c.template
 	config.NodeID, config.Zone, config.GatewayOnly, config.AddressOverrides = id, m.zone, id == gatewayID, map[shard.NodeID]string{}
+	config.LedgerDirectory = m.ledgerDirectory
 	if config.DataFS, config.RuntimeDirectory = m.disk, m.runtimeDirectory; m.wrapDisk != nil {
 		config.DataFS = m.wrapDisk(m.disk)
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -361,6 +362,30 @@ func (g *guard) HasRecordedVoters(voters []shard.Member) bool {
 		return current.hasRecordedVoters(voters)
 	}
 	return g.ExplainFence() != ""
+}
+
+// RecordRollback tells a majority of the copies that the shard's replicas have lost a committed command. That loss
+// may lie between two ticks. The next leader hears one of those copies, and fences the shard.
+func (g *guard) RecordRollback(ctx context.Context, voters []shard.NodeID) error {
+	ctx = traffic.WithClass(ctx, traffic.Control)
+	results := make(chan error, len(voters))
+	for _, voter := range voters {
+		go func() {
+			request := &ledgerpb.AppendRequest{ShardId: uint32(g.replica.ShardID()), ReportsRollback: true}
+			_, err := NodeSource{g.router, voter}.appendEntries(ctx, request)
+			results <- err
+		}()
+	}
+	var failures []error
+	for range voters {
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if 2*len(failures) < len(voters) {
+		return nil
+	}
+	return errors.Join(failures...)
 }
 
 // fenceShard has no effect on a deposed leader, whose successor's copies are ahead without any rollback.

@@ -112,7 +112,8 @@ func classifyCopy(reader shard.Reader, head *ledgerpb.Head) copyRelation {
 		isAhead = isReceiptLost(reader, state, buildReceipt(0, head))
 	}
 	switch {
-	case isAhead:
+	case isAhead,
+		head.IsAheadOfData && isSameIncarnation(head.Position, state.Position) && hasSameOrigin(head, buildHead(state)):
 		return copyIsAhead
 	case head.LastDigest != readEntryDigest(reader, head.LastIndex),
 		head.Position != 0 && !hasSameOrigin(head, buildHead(state)):

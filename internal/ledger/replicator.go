@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// tickInterval is the minimum time between two ticks. A rollback of less may go unnoticed.
+	// tickInterval is the minimum time between two ticks. Only RecordRollback reveals a rollback of less.
 	tickInterval = time.Second
 	// pollInterval is the period at which the leader looks for new members and for a reason to tick.
 	pollInterval = 250 * time.Millisecond

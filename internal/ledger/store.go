@@ -256,6 +256,9 @@ func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest
 			return nil
 		case request.ArchivesCopy:
 			err = s.archiveCopy(d, head, request)
+		case request.ReportsRollback && head.Position != 0:
+			head.IsAheadOfData = true
+			err = d.setRow(buildStoreKey(request.ShardId, headIndex), head)
 		default:
 			err = s.extendCopy(d, head, request)
 		}

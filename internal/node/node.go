@@ -186,7 +186,7 @@ func convertMembers(members []Member) (converted []cluster.Member) {
 func (n *node) buildClusterConfig() cluster.Config {
 	config := n.config.BuildClusterConfig()
 	config.TLS, config.Services, config.Logger = n.secrets.newPeerTLSConfig(), n.buildServices(), n.logger
-	config.Environment = n.environment
+	config.Environment, config.LedgerDirectory = n.environment, n.config.GetLedgerDirectory()
 	return config
 }
 

@@ -337,7 +337,9 @@ type Head struct {
 	// For each of voter_replica_ids, a position that its copy has reached. A copy with a lower one is a former directory.
 	VoterPositions []uint64 `protobuf:"varint,14,rep,packed,name=voter_positions,json=voterPositions,proto3" json:"voter_positions,omitempty"`
 	// Set only in the reply to an AppendRequest. It is random for each opening of the store.
-	OpeningId     uint64 `protobuf:"fixed64,15,opt,name=opening_id,json=openingId,proto3" json:"opening_id,omitempty"`
+	OpeningId uint64 `protobuf:"fixed64,15,opt,name=opening_id,json=openingId,proto3" json:"opening_id,omitempty"`
+	// The shard's replicas have lost a committed command of position's incarnation.
+	IsAheadOfData bool `protobuf:"varint,16,opt,name=is_ahead_of_data,json=isAheadOfData,proto3" json:"is_ahead_of_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +479,13 @@ func (x *Head) GetOpeningId() uint64 {
 	return 0
 }
 
+func (x *Head) GetIsAheadOfData() bool {
+	if x != nil {
+		return x.IsAheadOfData
+	}
+	return false
+}
+
 // AppendRequest extends a copy. The reply is the copy's Head.
 type AppendRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -491,9 +500,11 @@ type AppendRequest struct {
 	// If set, the request has no effect on a copy with another last_digest.
 	ExpectedDigest *uint64 `protobuf:"fixed64,6,opt,name=expected_digest,json=expectedDigest,proto3,oneof" json:"expected_digest,omitempty"`
 	// The request only moves the copy to a subdirectory replaced-*.
-	ArchivesCopy  bool `protobuf:"varint,7,opt,name=archives_copy,json=archivesCopy,proto3" json:"archives_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ArchivesCopy bool `protobuf:"varint,7,opt,name=archives_copy,json=archivesCopy,proto3" json:"archives_copy,omitempty"`
+	// The request only sets Head.is_ahead_of_data.
+	ReportsRollback bool `protobuf:"varint,8,opt,name=reports_rollback,json=reportsRollback,proto3" json:"reports_rollback,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -571,6 +582,13 @@ func (x *AppendRequest) GetExpectedDigest() uint64 {
 func (x *AppendRequest) GetArchivesCopy() bool {
 	if x != nil {
 		return x.ArchivesCopy
+	}
+	return false
+}
+
+func (x *AppendRequest) GetReportsRollback() bool {
+	if x != nil {
+		return x.ReportsRollback
 	}
 	return false
 }
@@ -1306,7 +1324,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eVerifiedResume\x12#\n" +
 	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
 	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb0\x04\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xd9\x04\n" +
 	"\x04Head\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
@@ -1327,7 +1345,8 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12common_incarnation\x18\r \x01(\x04R\x11commonIncarnation\x12'\n" +
 	"\x0fvoter_positions\x18\x0e \x03(\x04R\x0evoterPositions\x12\x1d\n" +
 	"\n" +
-	"opening_id\x18\x0f \x01(\x06R\topeningId\"\xac\x02\n" +
+	"opening_id\x18\x0f \x01(\x06R\topeningId\x12'\n" +
+	"\x10is_ahead_of_data\x18\x10 \x01(\bR\risAheadOfData\"\xd7\x02\n" +
 	"\rAppendRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -1337,7 +1356,8 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x12,\n" +
 	"\x0fexpected_digest\x18\x06 \x01(\x06H\x00R\x0eexpectedDigest\x88\x01\x01\x12#\n" +
-	"\rarchives_copy\x18\a \x01(\bR\farchivesCopyB\x12\n" +
+	"\rarchives_copy\x18\a \x01(\bR\farchivesCopy\x12)\n" +
+	"\x10reports_rollback\x18\b \x01(\bR\x0freportsRollbackB\x12\n" +
 	"\x10_expected_digest\"\x9d\x01\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +

@@ -119,6 +119,7 @@ func (m *Head) CloneVT() *Head {
 	r.MembershipVersion = m.MembershipVersion
 	r.CommonIncarnation = m.CommonIncarnation
 	r.OpeningId = m.OpeningId
+	r.IsAheadOfData = m.IsAheadOfData
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -160,6 +161,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Head = m.Head.CloneVT()
 	r.FirstIndex = m.FirstIndex
 	r.ArchivesCopy = m.ArchivesCopy
+	r.ReportsRollback = m.ReportsRollback
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -735,6 +737,18 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAheadOfData {
+		i--
+		if m.IsAheadOfData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.OpeningId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OpeningId))
@@ -905,6 +919,16 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportsRollback {
+		i--
+		if m.ReportsRollback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ArchivesCopy {
 		i--
@@ -1821,6 +1845,9 @@ func (m *Head) SizeVT() (n int) {
 	if m.OpeningId != 0 {
 		n += 9
 	}
+	if m.IsAheadOfData {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1854,6 +1881,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 		n += 9
 	}
 	if m.ArchivesCopy {
+		n += 2
+	}
+	if m.ReportsRollback {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3279,6 +3309,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OpeningId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAheadOfData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAheadOfData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3488,6 +3538,26 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ArchivesCopy = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsRollback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsRollback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,6 +63,9 @@ type HostConfig struct {
 	// It is on RuntimeFS, which defaults to the operating system's.
 	RuntimeFS        vfs.FS
 	RuntimeDirectory string
+	// LedgerDirectory, if set, exists on LedgerFS and holds the commit marks. It must not be restored with the data.
+	LedgerFS        vfs.FS
+	LedgerDirectory string
 	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
 	RepairMetadata func(*Host) error
 	// ListDataNodes, if set, returns the nodes that may store segments. It must not block.
@@ -108,6 +111,7 @@ type Host struct {
 	scrub         scrubState
 	isSlow        atomic.Bool
 	counters      counters
+	commitMarks   vfs.File
 	// segmentShards lists the shards that had a segment directory at the last check.
 	segmentShards atomic.Pointer[[]shard.ID]
 
@@ -148,15 +152,17 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", config.DataDirectory, err)
 	}
 	h.storage = storage
-	if err := h.updateSegmentShards(); err != nil {
+	if err := errors.Join(h.openCommitMarks(), h.updateSegmentShards()); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	h.loop.initialize(storage.log.GetEndMark().Position)
 	for id, state := range recovered {
-		if _, err := h.addReplica(id, state); err != nil {
+		r, err := h.addReplica(id, state)
+		if err != nil {
 			h.stopReplicas()
 			return nil, errors.Join(err, h.Close())
 		}
+		r.commitMark = h.readCommitMark(id, r.record.ID)
 	}
 	h.goroutines.Go(h.runEventLoop)
 	h.goroutines.Go(h.runLogWriter)
@@ -295,5 +301,8 @@ func (h *Host) fail(err error) {
 func (h *Host) Close() error {
 	h.cancel()
 	h.goroutines.Wait()
+	if h.commitMarks != nil {
+		_ = h.commitMarks.Close() // As in writeCommitMark.
+	}
 	return h.storage.close()
 }

@@ -46,6 +46,8 @@ type replica struct {
 	leader     ReplicaID
 	applied    EntryID
 	membership Membership
+	// commitMark is the one that the node's previous process has left.
+	commitMark EntryID
 	// creatorMembership is the membership to which an empty replica is being added.
 	creatorMembership       Membership
 	nextBatch               applyBatch // committed entries after dispatchedIndex

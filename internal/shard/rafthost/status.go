@@ -26,6 +26,8 @@ type ReplicaStatus struct {
 	VoteFloor  EntryID    `json:"vote_floor"`
 	Applied    EntryID    `json:"applied"`
 	Membership Membership `json:"membership"`
+	// CommitMark is an entry that the replica had applied when its node started. The data directory may lack it.
+	CommitMark EntryID `json:"commit_mark,omitzero"`
 	// PendingMemberships are in the log but not applied.
 	PendingMemberships []Membership `json:"pending_memberships,omitempty"`
 	IsLeader           bool         `json:"is_leader"`
@@ -99,8 +101,8 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 	status := ReplicaStatus{
 		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
 		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil,
-		WaitReason: cmp.Or(r.explainWait(), r.explainPeerFault()),
-		IsDamaged:  r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "",
+		WaitReason: cmp.Or(r.explainWait(), r.explainPeerFault()), CommitMark: r.commitMark,
+		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "",
 	}
 	for _, entry := range r.log.listCachedAfter(r.applied.Index) {
 		if entry.GetType() == raftpb.EntryConfChange {

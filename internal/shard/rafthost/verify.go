@@ -67,6 +67,7 @@ type peerPoll struct {
 	membership Membership // the newest that any replica has applied
 	maxTerm    uint64
 	bestTail   EntryID
+	commitMark EntryID // the latest of any voter
 	// absent holds the voters whose durable state is unavailable or stale.
 	absent []ReplicaID
 	// hasLaggingVoter means that some voter has not applied membership.
@@ -82,8 +83,12 @@ func (r *replica) pollPeersIfDue() {
 	}
 	r.isPolling = true
 	nodes := append(ListNodes(r.getKnownMembership().Voters), r.host.loop.targets[r.id]...)
+	isUnverified, ownID := r.record.Trust == TrustUnverified, r.record.ID
 	r.host.goroutines.Go(func() {
 		poll := r.host.pollPeers(r.id, append(nodes, r.host.nodeID))
+		if isUnverified && r.recordLostEntries(poll) != nil {
+			poll.absent = []ReplicaID{ownID}
+		}
 		r.host.events.push(func() { r.finishPoll(poll) })
 	})
 }
@@ -129,7 +134,8 @@ func summarizePoll(statuses []ReplicaStatus) peerPoll {
 			continue
 		}
 		poll.hasLaggingVoter = poll.hasLaggingVoter || statuses[index].Membership.Version < poll.membership.Version
-		poll.maxTerm = max(poll.maxTerm, statuses[index].Term)
+		poll.maxTerm = max(poll.maxTerm, statuses[index].Term, statuses[index].CommitMark.Term)
+		poll.commitMark = selectLatestEntry(poll.commitMark, statuses[index].CommitMark)
 		poll.bestTail = selectLatestEntry(poll.bestTail, statuses[index].Tail, statuses[index].VoteFloor)
 	}
 	return poll
