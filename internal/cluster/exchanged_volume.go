@@ -28,11 +28,29 @@ func (c *Config) readRuntimeRecord() (record runtimeRecord, found bool) {
 	return record, found
 }
 
+func (c *Config) getRestoreRecordPath() string {
+	return c.Environment.FS.PathJoin(c.LedgerDirectory, "restored-cluster.json")
+}
+
+// readRestoreRecord returns the copy of the runtimeRecord that survives a reboot. Its ClusterID is not kept current.
+func (c *Config) readRestoreRecord() (record runtimeRecord) {
+	if c.LedgerDirectory != "" {
+		_, _ = durable.ReadJSON(c.Environment.FS, c.getRestoreRecordPath(), &record) // It is only a hint.
+	}
+	return record
+}
+
 func (c *Config) recordCluster(topology *Topology) error {
 	record, _ := c.readRuntimeRecord()
 	record.ClusterID = topology.ClusterID
 	if topology.RestoreUnixMs > record.RestoreUnixMs {
 		record.RestoredClusterID, record.RestoreUnixMs = topology.ClusterID, topology.RestoreUnixMs
+	}
+	if c.LedgerDirectory != "" && record.RestoreUnixMs > c.readRestoreRecord().RestoreUnixMs {
+		err := durable.WriteJSON(c.Environment.FS, c.getRestoreRecordPath(), record)
+		if err != nil {
+			c.Logger.Warn("recording the restore in the ledger directory failed", "error", err)
+		}
 	}
 	return durable.WriteJSON(c.Environment.RuntimeFS, c.getRuntimeRecordPath(), record)
 }
@@ -42,14 +60,17 @@ func (n *Node) prepareExchangedVolume(host rafthost.HostConfig) error {
 	var stored Topology
 	hasTopology, _ := durable.ReadJSON(n.config.DataFS, n.getTopologyPath(), &stored) // loadTopology handles an error.
 	record, hasRecord := n.config.readRuntimeRecord()
+	if kept := n.config.readRestoreRecord(); kept.RestoreUnixMs > record.RestoreUnixMs {
+		record.RestoredClusterID, record.RestoreUnixMs = kept.RestoredClusterID, kept.RestoreUnixMs
+	}
 	switch {
-	case !hasTopology || !hasRecord:
+	case !hasTopology:
 	case record.RestoreUnixMs > stored.RestoreUnixMs && n.isClusterRunning(record.RestoredClusterID):
 		// Only a former member joins unaided. For any other node, that cluster may be a trial.
 		directory, err := rafthost.MoveDataAside(host, successorFileName, topologyFileName)
 		n.config.Logger.Warn("the data directory precedes a restore of the cluster, and will be rebuilt", "old_data", directory)
 		return err
-	case record.ClusterID != stored.ClusterID:
+	case hasRecord && record.ClusterID != stored.ClusterID:
 		return rafthost.DiscardMark(host)
 	}
 	return nil

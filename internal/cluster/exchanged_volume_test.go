@@ -49,3 +49,21 @@ func TestDiskFromBeforeARestoreIsRebuilt(t *testing.T) {
 		t.Errorf("the directories of replaced data are %v, expected one", paths)
 	}
 }
+
+func TestDiskFromBeforeARestoreIsRebuiltAfterAReboot(t *testing.T) {
+	c := startClusterWithLedgerDirectories(t)
+	source, _ := c.createBackup()
+	c.killAllNodes()
+	oldDisk := c.copyDisk(3)
+	for _, id := range firstNodes {
+		requireNoError(t, c.restoreNode(id, source))
+	}
+	c.startInitialMembers()
+	c.cutPower(3)
+	c.machines[3].disk = oldDisk
+	c.startNode(3)
+	if paths := c.listFiles(3, "replaced-*"); len(paths) != 1 {
+		t.Fatalf("the directories of replaced data are %v, expected one", paths)
+	}
+	c.waitUntilHealthy()
+}
