@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -40,7 +41,9 @@ func (r *machineRegistry) recordContact(node NodeID, remote machine) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	last := r.entries[node]
-	if remote.generation < last.generation && remote.address != last.address && time.Since(last.contactTime) < replacementHoldDuration {
+	// Copies of one volume snapshot have equal generations. All peers then choose by address.
+	isOlder := cmp.Or(cmp.Compare(remote.generation, last.generation), cmp.Compare(remote.address, last.address)) < 0
+	if isOlder && remote.address != last.address && time.Since(last.contactTime) < replacementHoldDuration {
 		return fmt.Errorf("%w: node %d at %s has been replaced by the machine at %s; stop it",
 			errIncompatiblePeer, node, remote.address, last.address)
 	}
