@@ -28,6 +28,22 @@ func TestFaultReplacedMachineWithACopiedVolumeIsNotRefused(t *testing.T) {
 	})
 }
 
+// Two replacements start on one snapshot of node 3's volume, so they have one move_count too (O1, P7).
+func TestFaultTwoMachinesFromOneSnapshotStopShards(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	refused, accepted := c.addNode(), c.addNode()
+	c.signalNodes(syscall.SIGKILL, 3)
+	for _, id := range []int{refused, accepted} {
+		copyDirectory(t, c.getDataDirectory(3), c.getDataDirectory(id))
+		c.replaceConfigText(id, `node_id = \d+`, "node_id = 3")
+	}
+	c.startNodes(accepted)
+	c.checkDeliveryBesideReplacedMachine(refused, accepted, true)
+	if len(c.findLogLines("has been replaced")) == 0 {
+		t.Error("no node has refused one of the two machines")
+	}
+}
+
 func (c *cluster) checkDeliveryBesideReplacedMachine(original, replacement int, bootsAgain bool) {
 	t := c.t
 	c.waitUntilHealthy()
