@@ -12,6 +12,9 @@ restored cluster is running, the node moves its data to `replaced-*` and joins a
 **Rejected.** Joining any restored cluster that answers would move a production node into a trial restore. Acting on the record alone would empty all nodes
 when an operator reverses a mistaken restore.
 
-**Limit.** After a reboot there is no record. The node then exits with an error that names the restore, and the operator empties its data directory.
+At first a reboot lost that record, so the ledger directory now keeps a copy.
 
-**Test.** `TestDiskFromBeforeARestoreIsRebuilt` in `internal/cluster`.
+**Limit.** A node that has lost both records exits with an error that names the restore, and the operator empties its data directory.
+
+**Tests.** `TestDiskFromBeforeARestoreIsRebuilt` and `TestDiskFromBeforeARestoreIsRebuiltAfterAReboot` in `internal/cluster`, and
+`TestFaultDiskFromBeforeARestoreNeedsTheOperatorAfterAReboot`.

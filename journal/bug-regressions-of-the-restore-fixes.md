@@ -8,9 +8,5 @@
 | A device that restarted kept a removed user in `ListMembers` | The rebuild's task was only in memory | The short due time is stored again, and its commit checks for a rebuild | `TestRebuildForARemovedLeafSurvivesARestart` |
 | `resume` took a shard's ledgers from before an earlier restore as complete | That restore had moved the shard, and each shard was judged alone | Heads name the latest incarnation that all shards have entered | `TestLedgersFromBeforeAnEarlierRestoreDoNotCount` |
 
-Two finds remain, each with a fault test that is expected to fail.
-
-- With one failed ledger directory, a dead node is not rebuilt. Allowing it would let those two copies later pass for a majority that lacks revocations.
-  The status now names a single failed directory.
-- A machine whose volumes were copied to its successor has the same replica ID, so its old ledger counts. A random ID for each opening of a store, recorded by
-  the other voters, should tell them apart. That is untried.
+Two more finds have their own entries: [a failed ledger blocks a rebuild](bug-failed-ledger-blocks-a-rebuild.md), and
+[the ledger of a copied machine counted](bug-ledger-of-a-copied-machine-counts.md).

@@ -1,4 +1,4 @@
-# A backup's unreplicated tick blocks a second restore (open)
+# A backup's unreplicated tick blocked a second restore
 
 - **Found by** CI, as one failure of `TestWatchRevocationReturnsAfterASecondRestore`. It did not recur in repeated runs.
 - **Symptom.** With intact ledgers, `resume` refused: "no copy of incarnation 0 was found".
@@ -6,4 +6,7 @@
   the copies' position, so the newer backup seemed to come from a history that nobody had taken over.
 - **Failed attempt.** Ignoring ticks after the replicated position let the ledgers of a trial restore hide a revocation, as
   `TestLedgersOfATrialRestoreHideNoRevocation` showed. The refusal is the safe answer, and stays.
-- **Untried.** `backup create` could wait until the copies have its positions. The two tests that restore backups in this order now wait for that themselves.
+- **Fix.** A leader sends a backup no row until a majority of the copies have its position. The two tests no longer wait for that themselves.
+- **Cost.** At most one ledger write for each shard. Without a majority of ledgers, each shard is exported after 10 s, with a warning in the node's log:
+  that backup can meet the refusal, but is better than none.
+- **Tests.** `TestBackupRepeatsAnExportUntilTheCopiesAreCurrent` in `internal/cluster`, and `TestWaitForCopiesCoversTheLatestTick` in `internal/ledger`.

@@ -31,7 +31,7 @@ incarnation is the certificate.
 Directories that are copied back by hand carry no mark. So each shard has a position, which is also stored outside the data directory,
 in the ledger. A leader that finds a ledger ahead of its data fences the shard. Storing the position with every message would add
 a second fsync to the message path. It rises at most once a second instead, and with every ledger entry. A copy that loses
-less than a second of messages, and nothing else, can go unnoticed.
+less than a second of messages, and nothing else, is noticed by [commit marks](bug-rollback-of-the-last-second.md).
 
 ## What the ledger holds
 

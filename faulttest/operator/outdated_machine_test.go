@@ -238,6 +238,34 @@ func TestFaultLedgerOfACopiedMachineHidesARevocation(t *testing.T) {
 	})
 }
 
+// Node 3's ledger moves to another volume while node 2 is down, so node 2 cannot exclude the former directory (P9, O15).
+// In the control, node 2 stops after the move.
+func TestFaultLedgerMovedBesideADownNodeHidesARevocation(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isNodeDown bool) {
+		c := startCluster(t, clusterOptions{})
+		s := c.prepareTheft("kofi")
+		backupDirectory, directory := c.createBackup("backup"), c.getLedgerDirectory(3)
+		s.colleague.closeDevice()
+		if isNodeDown {
+			c.signalNodes(syscall.SIGTERM, 2)
+		}
+		c.signalNodes(syscall.SIGTERM, 3)
+		copyDirectory(t, directory, directory+"-former")
+		c.startNodes(3)
+		if !isNodeDown {
+			c.waitUntilHealthy()
+			time.Sleep(10 * time.Second) // The leader of an idle shard probes each copy every 3 s.
+			c.signalNodes(syscall.SIGTERM, 2)
+		}
+		s.revokeLaptop()
+		c.signalNodes(syscall.SIGKILL, 1, 3)
+		harness.RequireSuccess(t, "lose a ledger", os.RemoveAll(c.getLedgerDirectory(1)))
+		copyDirectory(t, directory+"-former", directory)
+		c.restoreNodes(backupDirectory, 1, 2, 3)
+		c.expectRefusalOrLockout(s)
+	})
+}
+
 func (c *cluster) expectRefusalOrLockout(s theft) {
 	output, err := c.runOperator("backup", "resume")
 	if err != nil && strings.Contains(output, "the ledger may be incomplete") {
