@@ -24,4 +24,4 @@ After a mistaken start on old data directories, the right ones need `resume` too
 Only the synced write closes that.
 
 **Tests.** `TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry` in `internal/cluster`, `TestRecordedRollbackFencesTheShard` in `internal/ledger`, and
-`TestFaultRollbackOfTheLastSecondReusesASequence`.
+`TestFaultRollbackOfTheLastSecondReusesASequence`. `TestFaultRollbackAfterAPowerLossReusesASequence` is expected to fail.

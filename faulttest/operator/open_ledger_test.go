@@ -28,7 +28,12 @@ func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) {
 }
 
 // A copy by hand that loses only the last second of messages must be fenced, or a sequence is used twice (P7, O14).
-func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) {
+func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) { rollBackLastSecond(t, false) }
+
+// The commit marks are not synced, so a power loss before that copy can lose them.
+func TestFaultRollbackAfterAPowerLossReusesASequence(t *testing.T) { rollBackLastSecond(t, true) }
+
+func rollBackLastSecond(t *testing.T, losesCommitMarks bool) {
 	c := startCluster(t, clusterOptions{shardCount: 1})
 	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
 	group := ama.createGroup("bob")
@@ -52,6 +57,9 @@ func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) {
 	for _, id := range c.listNodes() {
 		copyDirectory(t, c.buildPath("copy-%d", id), c.getDataDirectory(id))
 		harness.RequireSuccess(t, "reboot", os.RemoveAll(c.buildPath("primary/runtime-%d", id)))
+		if losesCommitMarks {
+			harness.RequireSuccess(t, "lose the unsynced writes", os.Truncate(c.getLedgerDirectory(id)+"/commit-marks", 0))
+		}
 	}
 	c.startNodes(c.listNodes()...)
 	t.Log(c.requireOperator("backup", "resume"))
