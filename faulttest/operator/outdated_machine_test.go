@@ -14,8 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
+	"korvel.example/korvel/internal/ledger"
+	"korvel.example/korvel/internal/ledger/ledgerpb"
+	"korvel.example/korvel/internal/shard"
 )
 
 func (c *cluster) computePeerAddress(id int) string {
@@ -254,7 +259,9 @@ func TestFaultLedgerMovedBesideADownNodeHidesARevocation(t *testing.T) {
 		c.startNodes(3)
 		if !isNodeDown {
 			c.waitUntilHealthy()
-			time.Sleep(10 * time.Second) // The leader of an idle shard probes each copy every 3 s.
+			harness.RequireSuccess(t, "wait for node 2's record", retryCall(callTimeout, func() error {
+				return checkFormerCopyIsExcluded(t, c.getLedgerDirectory(2), directory+"-former")
+			}))
 			c.signalNodes(syscall.SIGTERM, 2)
 		}
 		s.revokeLaptop()
@@ -264,6 +271,25 @@ func TestFaultLedgerMovedBesideADownNodeHidesARevocation(t *testing.T) {
 		c.restoreNodes(backupDirectory, 1, 2, 3)
 		c.expectRefusalOrLockout(s)
 	})
+}
+
+// checkFormerCopyIsExcluded reads the heads of the first account shard.
+func checkFormerCopyIsExcluded(t *testing.T, currentDirectory, formerDirectory string) error {
+	var heads []*ledgerpb.Head
+	for _, directory := range []string{currentDirectory, formerDirectory} {
+		store, err := ledger.OpenStoreForReading(vfs.Default, directory)
+		if err != nil {
+			return err
+		}
+		copies := ledger.FindCopies(t.Context(), shard.NewID(shard.KindAccount, 0), []ledger.Source{store})
+		heads = append(heads, copies.GetNewestHead())
+		harness.RequireSuccess(t, "close a ledger", store.Close())
+	}
+	positions, formerPosition := heads[0].GetVoterPositions(), heads[1].GetPosition()
+	if len(positions) == 0 || slices.Min(positions) <= formerPosition {
+		return fmt.Errorf("the voters' positions are %v, expected more than %d", positions, formerPosition)
+	}
+	return nil
 }
 
 func (c *cluster) expectRefusalOrLockout(s theft) {
