@@ -3,6 +3,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"crypto/rand"
 	"database/sql"
@@ -14,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
 	"modernc.org/sqlite"
@@ -24,8 +24,10 @@ import (
 const (
 	// KeyBytes is the length of the key that encrypts an SQLite store.
 	KeyBytes      = chacha20poly1305.KeySize
-	formatVersion = 1
+	formatVersion = 2
 	keyCheckLabel = "key check"
+
+	defaultPageBytes, smallPageBytes = 4096, 1024
 )
 
 var (
@@ -43,17 +45,25 @@ type SQLite struct {
 	aead        cipher.AEAD
 	path        string
 	releaseLock func() error
-	database    *sql.DB
 	writes      chan pendingWrite
 	closing     chan struct{}
 	closeOnce   sync.Once
 	writer      sync.WaitGroup
 	// erasures takes the channel for the result of an Erase.
 	erasures chan chan error
-	// The remaining fields belong to the writer. reopenError is why no empty database could follow an Erase.
-	logGeneration int32
-	reopenError   error
+	// file is the database's file. It stays open, because closing it would release SQLite's POSIX locks.
+	file *os.File
+	// closeFiles runs once, after the writer has stopped.
+	closeFiles func() error
+	// These fields belong to the writer. hasLog reports that logID is that of the current write-ahead log.
+	// reopenError is why the store must be opened again before a write.
+	logID       int32
+	hasLog      bool
+	reopenError error
 
+	// databaseMutex excludes reads while the writer replaces the remaining fields.
+	databaseMutex                               sync.RWMutex
+	database                                    *sql.DB
 	getStatement, setStatement, deleteStatement *sql.Stmt
 }
 
@@ -72,46 +82,55 @@ func OpenSQLite(path string, key []byte) (*SQLite, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", path, err)
 	}
-	if err := s.openFiles(); err != nil {
+	s.file, err = os.OpenFile(s.path, os.O_RDWR, 0)
+	if err == nil {
+		err = s.openFiles()
+	}
+	if err != nil {
+		_ = s.file.Close()
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", path, err), s.releaseLock())
 	}
+	s.closeFiles = sync.OnceValue(func() error { return errors.Join(s.closeDatabase(), s.file.Close(), s.releaseLock()) })
 	s.writer.Go(s.runWriter)
 	return s, nil
 }
 
-func (s *SQLite) openFiles() error {
-	hasLog, err := deleteForeignLog(s.path)
+func (s *SQLite) openFiles() (err error) {
+	s.hasLog, err = s.deleteForeignLog()
 	if err != nil {
 		return err
 	}
-	err = s.openDatabase(s.path, "NORMAL", min(runtime.GOMAXPROCS(0), 4)+1)
-	if lacksSharedMemory(err) {
+	err = s.openDatabase(buildWriteParameters("NORMAL", defaultPageBytes), min(runtime.GOMAXPROCS(0), 4)+1)
+	if hasErrorCode(err, sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_CANTOPEN) {
 		// A device with a full disk must still report a theft. One exclusive connection needs no -shm file.
-		err = s.openDatabase(s.path, "EXCLUSIVE", 1)
+		err = s.openDatabase(buildWriteParameters("EXCLUSIVE", defaultPageBytes), 1)
 	}
-	if err != nil {
-		return err
+	if hasErrorCode(err, sqlite3.SQLITE_CANTOPEN) && !s.hasLog {
+		// An immutable database needs no -wal file either, and so no free inode.
+		s.reopenError = fmt.Errorf("create the write-ahead log: %w", err)
+		err = s.openDatabase(url.Values{"immutable": {"1"}}, 1)
 	}
-	if err := s.selectLogGeneration(!hasLog); err != nil {
-		return errors.Join(err, s.database.Close())
-	}
-	return nil
+	return err
 }
 
-func lacksSharedMemory(err error) bool {
+func hasErrorCode(err error, codes ...int) bool {
 	cause, ok := errors.AsType[*sqlite.Error](err)
-	return ok && (cause.Code() == sqlite3.SQLITE_IOERR_SHMOPEN || cause.Code() == sqlite3.SQLITE_IOERR_SHMSIZE)
+	return ok && slices.Contains(codes, cause.Code())
 }
 
-func (s *SQLite) openDatabase(path, lockingMode string, connectionCount int) (err error) {
+func buildWriteParameters(lockingMode string, newPageBytes int) url.Values {
 	// On Apple systems fsync leaves data in the drive's cache, and fullfsync flushes it. Others ignore it.
 	// Each write empties the page caches of the other connections, so more than 256 KiB only costs memory.
 	// Only the writer makes checkpoints, because it reads the log before each.
 	// The driver sorts separate pragmas, and locking_mode must precede the first read.
-	pragmas := "locking_mode(" + lockingMode + `); PRAGMA journal_mode(WAL); PRAGMA synchronous(FULL);
+	pragmas := fmt.Sprintf("locking_mode(%s); PRAGMA page_size(%d);", lockingMode, newPageBytes) + `
+		PRAGMA journal_mode(WAL); PRAGMA synchronous(FULL);
 		PRAGMA fullfsync(ON); PRAGMA secure_delete(ON); PRAGMA cache_size(-256); PRAGMA wal_autocheckpoint(0)`
-	query := url.Values{"_pragma": {"busy_timeout(10000)", pragmas}}
-	if s.database, err = sql.Open("sqlite", "file:"+url.PathEscape(path)+"?"+query.Encode()); err != nil {
+	return url.Values{"_pragma": {"busy_timeout(10000)", pragmas}}
+}
+
+func (s *SQLite) openDatabase(query url.Values, connectionCount int) (err error) {
+	if s.database, err = sql.Open("sqlite", "file:"+url.PathEscape(s.path)+"?"+query.Encode()); err != nil {
 		return err
 	}
 	s.database.SetMaxOpenConns(connectionCount)
@@ -124,18 +143,20 @@ func (s *SQLite) openDatabase(path, lockingMode string, connectionCount int) (er
 
 // initialize creates the schema of a new file, and checks the format version and the key.
 func (s *SQLite) initialize() error {
-	var version int
-	err := s.database.QueryRow("PRAGMA user_version").Scan(&version)
+	var version, tableCount int
+	err := s.database.QueryRow(`SELECT user_version, application_id, (SELECT count(*) FROM sqlite_schema)
+		FROM pragma_user_version, pragma_application_id`).Scan(&version, &s.logID, &tableCount)
 	switch {
 	case err != nil:
-	case version == 0:
-		_, err = s.database.Exec(fmt.Sprintf(`BEGIN;
-			CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB NOT NULL);
-			CREATE TABLE key_check AS SELECT x'%x' AS value;
-			PRAGMA user_version = %d;
-			COMMIT`, s.encryptValue(keyCheckLabel, nil), formatVersion))
-	case version != formatVersion:
-		err = fmt.Errorf("format version is %d, this program reads version %d", version, formatVersion)
+	case version < 0 || version > formatVersion:
+		err = fmt.Errorf("format version is %d, this program reads versions 1 to %d", version, formatVersion)
+	case tableCount == 0:
+		s.hasLog = false // No transaction has committed.
+		err = s.runTransaction(func(transaction *sql.Tx) error {
+			_, err := transaction.Exec(fmt.Sprintf(`CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+				CREATE TABLE key_check AS SELECT x'%x' AS value`, s.encryptValue(keyCheckLabel, nil)))
+			return err
+		})
 	}
 	if err != nil {
 		return err
@@ -186,6 +207,8 @@ func (s *SQLite) Get(key string) ([]byte, error) { return s.AppendValue(nil, key
 
 // AppendValue implements ValueAppender.
 func (s *SQLite) AppendValue(destination []byte, key string) (result []byte, err error) {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
 	err = s.getStatement.QueryRow([]byte(key)).Scan(blobScanner(func(sealed []byte) (err error) {
 		result, err = s.decryptValue(destination, key, sealed)
 		return err
@@ -215,6 +238,8 @@ func (s *SQLite) ScanKeys(prefix string, visit func(key string) error) error {
 }
 
 func (s *SQLite) readEntries(prefix string, needsValues bool) ([]Change, error) {
+	s.databaseMutex.RLock()
+	defer s.databaseMutex.RUnlock()
 	query := "SELECT key, NULL FROM entries WHERE key >= ? ORDER BY key"
 	if needsValues {
 		query = "SELECT key, value FROM entries WHERE key >= ? ORDER BY key"
@@ -244,7 +269,7 @@ func (s *SQLite) readEntries(prefix string, needsValues bool) ([]Change, error) 
 }
 
 // Erase implements Eraser. When it returns, the files hold no key or value.
-// It must not overlap a read. It needs no free space, but the store may then have to be opened again.
+// It needs no free space, but the store may then have to be opened again.
 func (s *SQLite) Erase() error {
 	result := make(chan error, 1)
 	select {
@@ -256,34 +281,48 @@ func (s *SQLite) Erase() error {
 }
 
 // truncateFiles replaces the database by an empty one.
-func (s *SQLite) truncateFiles() error {
+func (s *SQLite) truncateFiles(isDiskFull bool) error {
+	s.databaseMutex.Lock()
+	defer s.databaseMutex.Unlock()
 	_ = s.database.Close() // Its content is not needed.
-	// SQLite ignores the log of an empty database.
-	if err := errors.Join(os.Truncate(s.path, 0), os.RemoveAll(s.path+"-wal")); err != nil {
-		return fmt.Errorf("store: erase: %w", err)
+	// The database is first, because SQLite ignores the log of an empty one.
+	for _, path := range []string{s.path, s.path + "-wal"} {
+		if err := truncateFile(path); err != nil {
+			return fmt.Errorf("store: erase: %w", err)
+		}
 	}
-	s.reopenError = s.openFiles()
+	s.hasLog, s.reopenError = false, nil
+	if isDiskFull { // Small pages and no -shm file leave space for an entry, even where the smallest store was.
+		s.reopenError = s.openDatabase(buildWriteParameters("EXCLUSIVE", smallPageBytes), 1)
+	} else if err := s.openFiles(); err != nil {
+		s.reopenError = err
+	}
 	return nil
 }
 
 func (s *SQLite) eraseEntries() error {
-	if _, err := s.database.Exec("DELETE FROM entries; VACUUM"); err != nil {
-		return s.truncateFiles()
-	}
-	for {
-		isEmpty, err := s.truncateLog()
-		if err != nil {
-			return fmt.Errorf("store: erase the write-ahead log: %w", err)
-		} else if isEmpty {
-			return nil
-		}
-		time.Sleep(time.Millisecond) // A reader is finishing.
-	}
+	// If there is space for it, secure_delete overwrites the values before their blocks are freed.
+	err := s.runTransaction(func(transaction *sql.Tx) error {
+		_, err := transaction.Exec("DELETE FROM entries")
+		return err
+	})
+	return s.truncateFiles(err != nil)
 }
 
-// Close implements Store. Closing the last connection makes SQLite delete the write-ahead log.
+// Close implements Store. If it succeeds, the database's file alone holds the store. Otherwise, as on a full disk,
+// the -wal file may hold part of it until the next successful Close.
 func (s *SQLite) Close() error {
 	s.closeOnce.Do(func() { close(s.closing) })
 	s.writer.Wait()
-	return errors.Join(s.database.Close(), s.releaseLock())
+	return s.closeFiles()
+}
+
+func (s *SQLite) closeDatabase() (err error) {
+	// Closing the last connection also makes a checkpoint, but does not report its failure.
+	if s.hasLog && s.reopenError == nil {
+		if isEmpty, cause := s.truncateLog(); !isEmpty {
+			err = fmt.Errorf("store: close: %s-wal still holds part of the store: %w", s.path, cmp.Or(cause, ErrInUse))
+		}
+	}
+	return errors.Join(err, s.database.Close())
 }

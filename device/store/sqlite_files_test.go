@@ -4,6 +4,7 @@ package store
 
 import (
 	"bytes"
+	"database/sql"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -34,13 +35,46 @@ func TestRestoredFileIgnoresLogOfLaterState(t *testing.T) {
 	s.writer.Wait()
 	requireNoError(t, s.commitBatch([]pendingWrite{{changes: []Change{{"third", []byte{}}}}}))
 	log := readTestFile(t, path+"-wal")
+	backups = append(backups, readTestFile(t, path)) // The log continues only this file.
 
-	for index, expectedCount := range []int{1, 3} {
+	for index, expectedCount := range []int{1, 2, 3} {
 		restoredPath := filepath.Join(t.TempDir(), "store")
 		requireNoError(t, os.WriteFile(restoredPath, backups[index], 0o600))
 		requireNoError(t, os.WriteFile(restoredPath+"-wal", log, 0o600))
 		if count := len(listEntries(t, openTestStore(t, restoredPath), "")); count != expectedCount {
 			t.Errorf("backup %d has %d entries, expected %d", index, count, expectedCount)
+		}
+	}
+}
+
+func TestRestoredFileIgnoresJournalOfANewStore(t *testing.T) {
+	path, newPath := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "store")
+	s := openTestStore(t, path)
+	requireNoError(t, errors.Join(s.Write([]Change{{"key", []byte{}}}), s.Close()))
+	database, err := sql.Open("sqlite", newPath)
+	requireNoError(t, err)
+	defer database.Close()
+	// Without syncs, the journal has a valid header before the commit.
+	_, err = database.Exec("PRAGMA synchronous(OFF); BEGIN; CREATE TABLE first (value)")
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path+"-journal", readTestFile(t, newPath+"-journal"), 0o600))
+	if entries := listEntries(t, openTestStore(t, path), ""); len(entries) != 1 {
+		t.Errorf("the entries are %v, expected 1", entries)
+	}
+}
+
+func TestLogOfFormatVersion1IsApplied(t *testing.T) {
+	for _, statement := range []string{"", "PRAGMA application_id = 0;", "PRAGMA application_id = 1;"} {
+		path, crashDirectory := filepath.Join(t.TempDir(), "store"), t.TempDir()
+		s := openTestStore(t, path)
+		requireNoError(t, errors.Join(s.Write([]Change{{"a", []byte{}}, {"b", []byte{}}}), s.Close()))
+		database, err := sql.Open("sqlite", path)
+		requireNoError(t, err)
+		_, err = database.Exec(`PRAGMA user_version = 1; PRAGMA application_id = 0; PRAGMA wal_checkpoint(TRUNCATE);` +
+			statement + "DELETE FROM entries WHERE key = x'61'")
+		requireNoError(t, errors.Join(err, os.CopyFS(crashDirectory, os.DirFS(filepath.Dir(path))), database.Close()))
+		if entries := listEntries(t, openTestStore(t, filepath.Join(crashDirectory, "store")), ""); len(entries) != 1 {
+			t.Errorf("after %q the entries are %v, expected 1", statement, entries)
 		}
 	}
 }
@@ -108,8 +142,8 @@ func TestRebalancedPagesHoldNoDeletedValue(t *testing.T) {
 }
 
 func TestSecondOpenerByHardLinkIsRefused(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux locks the file itself")
+	if runtime.GOOS != "linux" && runtime.GOOS != "darwin" && runtime.GOOS != "windows" {
+		t.Skip("this system does not lock the file itself")
 	}
 	directory := t.TempDir()
 	path, link := filepath.Join(directory, "store"), filepath.Join(directory, "link")

@@ -7,9 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
+
+// inodeLockOffset is the byte that lockInode locks, beyond those that SQLite locks. That excludes the openers of any
+// hard link, bind mount or later name of the file.
+const inodeLockOffset = 1 << 40
 
 // resolveFile returns path without symbolic links. It creates a missing file, which SQLite would make
 // world-readable.
@@ -35,12 +40,21 @@ func acquireLock(resolvedPath string) (release func() error, _ error) {
 	if err == nil && !isLocked {
 		err = ErrInUse
 	}
-	if err != nil {
+	// Without a free inode for the lock file, the lock of the database's file must suffice.
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return nil, err
 	}
-	releaseInode, err := lockInode(resolvedPath)
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+	file, openErr := os.OpenFile(resolvedPath, os.O_RDWR, 0)
+	if openErr != nil {
+		return nil, errors.Join(openErr, lock.Close())
 	}
-	return sync.OnceValue(func() error { return errors.Join(releaseInode(), lock.Close()) }), nil
+	// Where the file system does not support this lock, that of the path remains.
+	inodeErr := lockInode(file)
+	if errors.Is(inodeErr, ErrInUse) || inodeErr != nil && !isLocked {
+		return nil, errors.Join(inodeErr, err, file.Close(), lock.Close())
+	}
+	return sync.OnceValue(func() error {
+		unlockInode(file) // Closing alone would leave the lock to a child process that has yet to call exec.
+		return errors.Join(file.Close(), lock.Close())
+	}), nil
 }

@@ -1,6 +1,13 @@
-//go:build !linux && !js
+//go:build !linux && !darwin && !windows && !js
 
 package store
 
-// lockInode does nothing, because a lock of the whole file would conflict with SQLite's own on this system.
-func lockInode(string) (release func() error, _ error) { return func() error { return nil }, nil }
+import (
+	"errors"
+	"os"
+)
+
+// lockInode fails, because a lock of the whole file would conflict with SQLite's own on this system.
+func lockInode(*os.File) error { return errors.ErrUnsupported }
+
+func unlockInode(*os.File) {}

@@ -5,17 +5,21 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 )
 
 // SQLite applies a write-ahead log to whatever file has its name, so a log that a crash has left would corrupt a
-// restored backup. Each log therefore has a generation, one above the database's, which its transactions write to the
-// application_id. The offsets are those of SQLite's "Database File Format", sections 1.3 and 4.1.
+// restored backup. Each log therefore has a random ID. It is durable in the database's application_id before the log
+// has a frame, and each transaction repeats it. IDs are negative; format version 1 has 0 or a counter there.
+// The offsets are those of SQLite's "Database File Format", sections 1.3 and 4.1.
 const (
 	databaseMagic       = "SQLite format 3\x00"
+	userVersionOffset   = 60
 	applicationIDOffset = 68
 	logHeaderBytes      = 32
 	frameHeaderBytes    = 24
@@ -53,42 +57,77 @@ func ignoreEOF(err error) error {
 	return err
 }
 
-// deleteForeignLog deletes a write-ahead log that does not continue the closed database at path. hasLog reports one
-// that does.
-func deleteForeignLog(path string) (hasLog bool, err error) {
-	var logGeneration uint32
-	err = visitLogPages(path, func(pageNumber uint32, page []byte) bool {
-		hasLog = pageNumber == 1 && bytes.HasPrefix(page, []byte(databaseMagic))
-		logGeneration = binary.BigEndian.Uint32(page[applicationIDOffset:])
-		return !hasLog
-	})
-	if !hasLog || err != nil {
-		return false, err
+// readHeader returns the database's header up to the end of its application_id, or nil if the file has none.
+func (s *SQLite) readHeader() ([]byte, error) {
+	header := make([]byte, applicationIDOffset+4)
+	if _, err := s.file.ReadAt(header, 0); err != nil || !bytes.HasPrefix(header, []byte(databaseMagic)) {
+		return nil, ignoreEOF(err)
 	}
-	file, err := os.Open(path)
+	return header, nil
+}
+
+func decodeLogID(header []byte) int32 {
+	return int32(binary.BigEndian.Uint32(header[applicationIDOffset:]))
+}
+
+// deleteForeignLog deletes a write-ahead log or rollback journal that does not continue the closed database.
+// hasLog reports a log that does.
+func (s *SQLite) deleteForeignLog() (hasLog bool, _ error) {
+	header, err := s.readHeader()
 	if err != nil {
 		return false, err
 	}
-	defer file.Close()
-	header := make([]byte, applicationIDOffset+4)
-	_, err = io.ReadFull(file, header)
-	// An interrupted checkpoint may have copied the log's last generation. A new or erased store's log has two.
-	distance := int32(logGeneration - binary.BigEndian.Uint32(header[applicationIDOffset:]))
-	if err != nil || !bytes.HasPrefix(header, []byte(databaseMagic)) || -1 <= distance && distance <= 1 {
-		return true, ignoreEOF(err)
+	var logID int32
+	var hasLogID bool
+	err = visitLogPages(s.path, func(pageNumber uint32, page []byte) bool {
+		hasLog, hasLogID = true, pageNumber == 1 && bytes.HasPrefix(page, []byte(databaseMagic))
+		logID = decodeLogID(page)
+		return !hasLogID
+	})
+	if header == nil || err != nil {
+		return hasLog, err
 	}
-	return false, os.Remove(path + "-wal")
+	// Only the creation of a database has a rollback journal, which would truncate this one to no pages.
+	if binary.BigEndian.Uint32(header[userVersionOffset:]) != 0 {
+		if err := os.RemoveAll(s.path + "-journal"); err != nil {
+			return false, err
+		}
+	}
+	databaseID := decodeLogID(header)
+	isOwnLog := hasLogID && logID == databaseID
+	if databaseID >= 0 { // Format version 1
+		isOwnLog = !hasLogID || logID >= 0 && -1 <= logID-databaseID && logID-databaseID <= 1
+	}
+	if !hasLog || isOwnLog {
+		return hasLog, nil
+	}
+	return false, truncateFile(s.path + "-wal")
 }
 
-// selectLogGeneration starts a generation if isLogEmpty, and otherwise continues that of the log.
-func (s *SQLite) selectLogGeneration(isLogEmpty bool) error {
-	var generation int32
-	if err := s.database.QueryRow("PRAGMA application_id").Scan(&generation); err != nil {
+// startLog writes formatVersion and a new logID to the database's header. The write-ahead log must be empty.
+func (s *SQLite) startLog() error {
+	header, err := s.readHeader()
+	if header == nil {
+		return cmp.Or(err, errors.New("the database has no header"))
+	}
+	logID := ^rand.Int32()
+	binary.BigEndian.PutUint32(header[userVersionOffset:], formatVersion)
+	binary.BigEndian.PutUint32(header[applicationIDOffset:], uint32(logID))
+	_, err = s.file.WriteAt(header[userVersionOffset:], userVersionOffset)
+	if err == nil {
+		err = s.file.Sync()
+	}
+	s.logID, s.hasLog = logID, err == nil
+	return err
+}
+
+// truncateFile durably empties the file at path, if it exists.
+func truncateFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if isLogEmpty {
-		generation++
-	}
-	s.logGeneration = generation
-	return nil
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -108,8 +108,8 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 	switch err = cmp.Or(err, stored.UnmarshalVT(value)); {
 	case err != nil:
 		return nil, fmt.Errorf("%w: reading key %q: %w", ErrStorage, accountKey, err)
-	case value == nil:
-		return nil, nil
+	case value == nil: // On a full disk, a lockout replaces the device.
+		return nil, checkLockout(source)
 	case stored.FormatVersion == 0 || stored.FormatVersion > storeFormatVersion:
 		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", ErrStorage, stored.FormatVersion, storeFormatVersion)
 	case len(stored.DeviceKeySeed) != ed25519.SeedSize:

@@ -16,7 +16,7 @@ var lockoutErrors = map[string]error{"revoked": ErrRevoked, "deactivated": ErrDe
 func (d *Device) saveLockout(cause error) {
 	for name, lockout := range lockoutErrors {
 		if errors.Is(cause, lockout) && d.writer != nil && d.isEnrolled.Load() {
-			d.writer.WriteAhead(store.Change{Key: lockoutKey, Value: []byte(name)})
+			d.writer.WriteOrErase(store.Change{Key: lockoutKey, Value: []byte(name)})
 		}
 	}
 }

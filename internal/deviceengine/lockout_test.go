@@ -62,3 +62,32 @@ func TestRevokedDeviceReturnsNoPlaintextAndIsErased(t *testing.T) {
 	h.requireNoError(disk.Scan("", func(key string, _ []byte) error { return errors.New("the store still has " + key) }))
 	h.requireDelivery(group, colleague, h.linkDevice(phone, withStore(disk)))
 }
+
+// fullDiskStore refuses writes until it is erased.
+type fullDiskStore struct{ *crashingStore }
+
+func (s fullDiskStore) Erase() error {
+	s.remainingWrites.Store(math.MaxInt64)
+	return store.Erase(s.Store)
+}
+
+func TestLockoutIsStoredOnAFullDisk(t *testing.T) {
+	h := newHarness(t)
+	phone := h.enrolUser()
+	for _, hasFailedWrite := range []bool{false, true} {
+		disk := fullDiskStore{newCrashingStore(store.NewMemory(), math.MaxInt64)}
+		laptop := h.linkDevice(phone, withStore(disk))
+		group := h.createGroup(laptop, h.enrolUser())
+		disk.remainingWrites.Store(0)
+		if hasFailedWrite {
+			h.requireErrorIs(getError(laptop.Send(h.ctx, group, []byte("text"))), deviceengine.ErrStorage)
+		}
+		h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
+		h.waitUntil("the laptop is locked out", func() bool {
+			return errors.Is(getError(laptop.ListDevices(h.ctx)), deviceengine.ErrRevoked)
+		})
+		_ = laptop.Close()
+		h.requireErrorIs(getError(deviceengine.Open(laptop.Config)), deviceengine.ErrRevoked)
+		h.requireErrorIs(getError(deviceengine.BeginLink(h.ctx, laptop.Config)), deviceengine.ErrRevoked)
+	}
+}

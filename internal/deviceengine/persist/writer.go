@@ -49,6 +49,9 @@ type Writer struct {
 	isRunning    bool
 	delay        time.Duration
 	directWrites sync.WaitGroup
+	// refusesForcedWrite is set by the first WriteOrErase, and by Close.
+	refusesForcedWrite bool
+	forcedWrite        sync.WaitGroup
 }
 
 // NewWriter returns a Writer for destination that passes its first write error to fail.
@@ -127,6 +130,27 @@ func (w *Writer) WriteAhead(change store.Change) *Batch {
 	return batch
 }
 
+// WriteOrErase starts writing change ahead of the queue, even after a failed write. If that fails, it stops the
+// Writer and erases the store, which frees the space for change. Only its first call before Close has an effect.
+func (w *Writer) WriteOrErase(change store.Change) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.refusesForcedWrite {
+		return
+	}
+	w.refusesForcedWrite = true
+	w.forcedWrite.Go(func() {
+		changes := []store.Change{change}
+		if w.store.Write(changes) == nil {
+			return
+		}
+		_ = w.stopWrites()
+		if store.Erase(w.store) == nil {
+			_ = w.store.Write(changes) // Otherwise the store stays empty.
+		}
+	})
+}
+
 func (w *Writer) writeBatches() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -179,11 +203,22 @@ func (w *Writer) Flush(ctx context.Context) error {
 
 // Close flushes, and then refuses all use of the store.
 func (w *Writer) Close() error {
-	err := w.Flush(context.Background())
-	defer w.directWrites.Wait()
+	err := w.stopWrites()
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.refusesForcedWrite = true
+	w.mutex.Unlock()
+	w.forcedWrite.Wait()
+	return err
+}
+
+func (w *Writer) stopWrites() error {
+	err := w.Flush(context.Background())
+	w.mutex.Lock()
 	w.err = cmp.Or(w.err, ErrClosed)
+	lastBatch := w.writing
+	w.mutex.Unlock()
+	_ = lastBatch.Wait(context.Background())
+	w.directWrites.Wait()
 	return err
 }
 
