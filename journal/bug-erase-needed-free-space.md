@@ -1,14 +1,18 @@
-# Erasing a store needed free space
+# Erasing a store, or recording its lockout, needed free space
 
 **Found by** an independent model tester of the clients.
 
-**Symptom.** A revoked phone with a full disk could not erase its store, and returned unread messages offline.
+**Symptom.** A revoked phone with a full disk could neither erase its store nor record the lockout, and returned unread messages offline.
 
-**Cause.** `Erase` was a transaction.
+**Cause.** Both were transactions. A device that had stopped with `ErrStorage` did not even try the second.
 
-**Fix.** If that fails, it truncates the files. A full disk still cannot record the lockout itself, so the store opens offline until the
-application calls `Erase`.
+**Fix.** `Erase` truncates the files and syncs them. If the lockout's write fails, the device erases the store and writes the lockout into the
+space that this frees. If another program takes that space first, the store stays empty.
 
-**Cost.** None.
+**Failed attempt.** A small store freed less than a new database and its `-shm` file need. That database now has pages of 1 KiB and no such file.
+A flag in the header was rejected, because the checkpoint of a pending log overwrites it.
 
-**Test.** `TestEraseNeedsNoFreeSpace`.
+**Cost.** A store that was erased on a full disk keeps the small pages until its next `Erase`. Nothing readable is lost: a lockout is permanent.
+
+**Tests.** `TestEraseNeedsNoFreeSpace`, `TestLockoutIsStoredOnAFullDisk`, `TestFaultLockoutNeedsFreeSpace`. The missing sync was found by
+reading, and `TestFaultPowerLossUndoesErase` covers it.

@@ -6,9 +6,9 @@
 
 **Cause.** The device stored its inner commit before it sent the report, and SQLite needed a new `-shm` file.
 
-**Fix.** The report goes without the inner commit, in a session of its own, and the store falls back to one exclusive connection. It still
-needs a free inode.
+**Fix.** The report goes without the inner commit, in a session of its own, and the store falls back to one exclusive connection. Without
+a free inode it opens as immutable, which needs no other file, and refuses writes.
 
 **Cost.** Such a device refreshes no group until it has space.
 
-**Test.** `TestStoreIsReadableOnAFullDisk`, and `TestUseDeviceWithFullDisk` in `faulttest`.
+**Test.** `TestStoreIsReadableOnAFullDisk`, and `TestUseDeviceWithFullDisk` and `TestFaultRevocationNeedsFreeInode` in `faulttest`.

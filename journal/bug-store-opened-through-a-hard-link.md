@@ -6,8 +6,9 @@
 
 **Cause.** The lock was on a file beside the path.
 
-**Fix.** On Linux and Android the opener also holds an open file description lock on one byte of the database. Elsewhere `flock` would
-conflict with SQLite's own locks, so those paths still pass.
+**Fix.** The opener also locks one byte of the database: with an open file description lock on Linux, Android and Apple systems, and with
+`LockFileEx` on Windows. Only the Linux code has been run; the rest was cross-compiled. The BSDs have neither, and their `flock` would
+conflict with SQLite's own locks, so those paths still pass there.
 
 **Cost.** One file descriptor.
 

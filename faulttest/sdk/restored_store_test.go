@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,5 +139,50 @@ func TestFaultRestartWhileWaitingForEpochs(t *testing.T) {
 		phone.syncDevice()
 		ama.sendMessage(group, "after the restore")
 		phone.expectMessages(group, "before the restore", "after the restore")
+	})
+}
+
+// P7, O21: release 0.2.0 skips a sibling's expired messages and keeps the generations that those used. In the control
+// this release skips them.
+func TestFaultUpgradedStoreReusesMessageKeys(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t, `retention = "3s"`)
+		previous := *c
+		previous.binary = os.Getenv("KORVEL_SECOND_RELEASE_BINARY")
+		ama, tablet := c.enrolDevice("ama", "desktop"), c.createDevice("kofi", "tablet")
+		previous.requireDeviceCommand(tablet.String(), "enrol", "kofi", "tablet")
+		previous.linkByCommand("kofi", "phone", func(code string) { previous.requireDeviceCommand(tablet.String(), "approve", code) })
+		group := ama.createGroup("kofi")
+		previous.requireDeviceCommand(tablet.String(), "send", group.String(), "tablet 0")
+		previous.requireDeviceCommand("kofi-phone", "send", group.String(), "phone 0")
+		previous.requireDeviceCommand(tablet.String(), "sync")
+		previous.requireDeviceCommand("kofi-phone", "send", group.String(), "phone 1")
+		time.Sleep(10 * time.Second) // The message expires.
+		if hasTrigger {
+			previous.requireDeviceCommand(tablet.String(), "sync")
+		}
+		tablet.openDevice()
+		tablet.sendMessage(group, "tablet 1")
+		if !pollCondition(30*time.Second, func() bool { return slices.Contains(ama.listMessages(group), "tablet 1") }) {
+			t.Errorf("ama lacks the upgraded device's message and has %q", ama.listMessages(group))
+		}
+	})
+}
+
+// C14: the only other holder of the missed epoch is offline while the restored device waits. In the control it is online.
+func TestFaultRestoredStoreWithOfflineSibling(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t)
+		ama, phone := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "phone")
+		tablet, laptop, group := phone.linkDevice("tablet"), phone.linkDevice("laptop"), phone.createGroup("ama")
+		backup := phone.backUpStore()
+		phone.revokeDevice(laptop)
+		ama.sendMessage(group, "hello")
+		if tablet.syncDevice(); hasTrigger {
+			tablet.stopProcess()
+		}
+		phone.restoreStore(backup)
+		phone.openDevice()
+		phone.expectMessages(group, "hello")
 	})
 }

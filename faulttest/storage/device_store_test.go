@@ -69,6 +69,37 @@ func TestFaultUnsyncedLockFileBlocksStore(t *testing.T) {
 	}
 }
 
+// TestFaultPowerLossUndoesErase checks B2. The power fails after Erase has returned. The control has free space.
+func TestFaultPowerLossUndoesErase(t *testing.T) {
+	for _, name := range []string{"full disk", "control"} {
+		t.Run(name, func(t *testing.T) {
+			v := createVolume(t, t.TempDir()+"/phone", 16, "defaults")
+			path := v.mountPoint + "/phone.db"
+			database, err := store.OpenSQLite(path, storeKey)
+			harness.RequireSuccess(t, "create the store", err)
+			harness.RequireSuccess(t, "write", database.Write([]store.Change{{Key: "key", Value: []byte("secret")}}))
+			harness.RequireSuccess(t, "close the store", database.Close())
+			for index := 0; name != "control" && err == nil; index++ {
+				err = os.WriteFile(fmt.Sprint(v.mountPoint, "/filler", index), make([]byte, 16<<10), 0o600)
+			}
+			runProgram(t, "sync", "-f", path)
+			database, err = store.OpenSQLite(path, storeKey)
+			harness.RequireSuccess(t, "open the store", err)
+			harness.RequireSuccess(t, "erase", database.Erase())
+			v.cutPower(false)
+			_ = database.Close()
+			v.restorePower()
+			runProgram(t, "find", v.mountPoint, "-name", "filler*", "-delete")
+			database, err = store.OpenSQLite(path, storeKey)
+			harness.RequireSuccess(t, "open the erased store", err)
+			defer database.Close()
+			if value, err := database.Get("key"); value != nil || err != nil {
+				t.Errorf("Get of the erased store returned %q and %v", value, err)
+			}
+		})
+	}
+}
+
 // deviceProcess is an application that sends numbered messages and acknowledges events until it is killed.
 type deviceProcess struct {
 	StorePath string
@@ -126,6 +157,8 @@ func TestHeldDevicePowerLoss(t *testing.T) {
 			alice := c.enrolUser("alice")
 			phone, closeStore := c.enrolWithSQLite("kofi", p.StorePath)
 			p.Group = alice.createGroup(phone)
+			// Sync, which createGroup calls, can precede the account's entry for the group.
+			harness.RequireSuccess(t, "join", phone.SyncGroup(phone.createContext(), p.Group))
 			closeStore()
 			runProgram(t, "sync", p.StorePath+"-lock")
 			var texts []string
