@@ -15,4 +15,4 @@ A flag in the header was rejected, because the checkpoint of a pending log overw
 **Cost.** A store that was erased on a full disk keeps the small pages until its next `Erase`. Nothing readable is lost: a lockout is permanent.
 
 **Tests.** `TestEraseNeedsNoFreeSpace`, `TestLockoutIsStoredOnAFullDisk`, `TestFaultLockoutNeedsFreeSpace`. The missing sync was found by
-reading, and `TestFaultPowerLossUndoesErase` covers it.
+reading. `TestFaultPowerLossUndoesErase` also passes without it, probably because on ext4 the new database's sync commits the truncation too.
