@@ -6,15 +6,12 @@ Found by an independent model tester of durability.
 
 **Cause.** The acknowledgement waited for the gateways to drop the device, but not for the writes that they had already forwarded.
 
-**Fix.** A gateway counts each session's unanswered writes, including those that timed out, and reports them when it confirms a revocation. The account then waits for the seal.
-It does so too if a lease expires unconfirmed, and for 30 s after any gateway's last lease. That case comes from reading: on real processes,
-relays through other nodes delivered both the message and the seal before the acknowledgement.
+**Fix.** The acknowledgement always waits for the seal, after which no group applies such a write.
 
-A time limit would not do, because a link or a Raft log without a quorum can hold a write for any time. Delaying the gateway's confirmation would let one thief delay every
-revocation of the shard. Always waiting for the seal would hide a real lockout whenever one group shard is down.
+**Failed attempt.** Gateways first counted each session's unanswered writes, and the account waited only if one was reported, or a lease had expired in the last 30 s.
+That missed a gateway whose lease had expired earlier, or under an earlier leader. No time limit will do, because a link or a Raft log without a quorum can hold
+a write for any time. Storing expired leases for ever would make every revocation wait after the first crash, so the counting was removed.
 
-**Cost.** In those cases, an unavailable group shard delays "locked out". The device is refused as early as before.
+**Cost.** While the shard of one of the user's groups is unavailable, the revocation reads as "recorded", and `korvel admin revoke` waits. The device is refused as early as before.
 
-A write can still apply before a delayed seal if its gateway has had no lease for over 30 s, or lost it under an earlier leader of the account.
-
-**Test.** `TestConfirmationReportsTheRevokedDevicesUnansweredWrite` and `TestAcknowledgementWaitsForTheSealIfAWriteMayBeInFlight`.
+**Test.** `TestAcknowledgementWaitsForTheSealIfAWriteMayBeInFlight` and `TestFaultMessageOfExpiredGatewayPassesLockout`.

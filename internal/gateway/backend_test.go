@@ -39,15 +39,14 @@ type backend struct {
 	// interceptReply, if set, decides when a computed reply is sent.
 	interceptReply atomic.Pointer[func(request shard.Request, send func())]
 
-	mutex            sync.Mutex
-	groups           map[groupID]*modelGroup
-	events           map[shard.ID][]*servicepb.GroupEvent
-	revoked          []*servicepb.RevokedDevice
-	groupsOfUser     map[string][]byte
-	confirmedCursor  uint64
-	unresolvedCursor uint64
-	recordCount      int
-	served           []*servicepb.DeviceRequest
+	mutex           sync.Mutex
+	groups          map[groupID]*modelGroup
+	events          map[shard.ID][]*servicepb.GroupEvent
+	revoked         []*servicepb.RevokedDevice
+	groupsOfUser    map[string][]byte
+	confirmedCursor uint64
+	recordCount     int
+	served          []*servicepb.DeviceRequest
 }
 
 type modelGroup struct {
@@ -250,7 +249,6 @@ func (b *backend) renewLease(request *servicepb.LeaseRequest) *servicepb.LeaseGr
 	grant := &servicepb.LeaseGrant{Cursor: uint64(len(b.revoked)), TermMs: uint32(b.leaseTerm.Milliseconds())}
 	if !request.IsInitial {
 		grant.Revoked, b.confirmedCursor = b.revoked[request.Cursor:], request.Cursor
-		b.unresolvedCursor = request.UnresolvedCursor
 	}
 	return grant
 }

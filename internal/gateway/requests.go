@@ -185,7 +185,7 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 		refusal = s.getMeter().checkQuota()
 	}
 	if refusal == nil && c.kind.isGroupWrite() {
-		refusal = s.BeginWrite()
+		refusal = s.GetEndCause()
 	}
 	if refusal != nil {
 		c.fail(refusal)
@@ -213,9 +213,6 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 // slows the reads that fill it.
 func (c *forwardedCall) receiveReply(response []byte, err error) {
 	c.span.AddEvent("reply received")
-	if c.kind.isGroupWrite() && servicepb.ConvertError(err).GetCode() != korvelv1.Error_OUTCOME_UNKNOWN {
-		c.session.ResolveWrite()
-	}
 	isGranted := len(response) <= maxUnmeteredResponseBytes ||
 		c.class == traffic.Revocation && (len(response) <= maxUnmeteredSyncBytes || c.session.IsRefreshing())
 	if !isGranted {

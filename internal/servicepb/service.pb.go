@@ -1261,11 +1261,9 @@ type LeaseRequest struct {
 	// The gateway has dropped every device that was revoked up to cursor.
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The gateway has no session of this shard and needs no revocations.
-	IsInitial bool `protobuf:"varint,3,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
-	// The cursor of the latest grant that revoked a device with a write which a group shard may still apply.
-	UnresolvedCursor uint64 `protobuf:"varint,4,opt,name=unresolved_cursor,json=unresolvedCursor,proto3" json:"unresolved_cursor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	IsInitial     bool `protobuf:"varint,3,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -1317,13 +1315,6 @@ func (x *LeaseRequest) GetIsInitial() bool {
 		return x.IsInitial
 	}
 	return false
-}
-
-func (x *LeaseRequest) GetUnresolvedCursor() uint64 {
-	if x != nil {
-		return x.UnresolvedCursor
-	}
-	return 0
 }
 
 type RevokedDevice struct {
@@ -2000,14 +1991,13 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"addedUsers\x12#\n" +
 	"\ris_deferrable\x18\x05 \x01(\bR\fisDeferrable\x12'\n" +
 	"\x0frefreshed_users\x18\x06 \x03(\tR\x0erefreshedUsers\x12)\n" +
-	"\x10abridgement_plan\x18\a \x01(\fR\x0fabridgementPlan\"\x91\x01\n" +
+	"\x10abridgement_plan\x18\a \x01(\fR\x0fabridgementPlan\"j\n" +
 	"\fLeaseRequest\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1d\n" +
 	"\n" +
-	"is_initial\x18\x03 \x01(\bR\tisInitial\x12+\n" +
-	"\x11unresolved_cursor\x18\x04 \x01(\x04R\x10unresolvedCursor\"\x9e\x01\n" +
+	"is_initial\x18\x03 \x01(\bR\tisInitialJ\x04\b\x04\x10\x05\"\x9e\x01\n" +
 	"\rRevokedDevice\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +

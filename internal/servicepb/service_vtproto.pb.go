@@ -540,7 +540,6 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.GatewayId = m.GatewayId
 	r.Cursor = m.Cursor
 	r.IsInitial = m.IsInitial
-	r.UnresolvedCursor = m.UnresolvedCursor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2005,11 +2004,6 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnresolvedCursor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnresolvedCursor))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.IsInitial {
 		i--
 		if m.IsInitial {
@@ -3145,9 +3139,6 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.IsInitial {
 		n += 2
-	}
-	if m.UnresolvedCursor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnresolvedCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6335,25 +6326,6 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInitial = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnresolvedCursor", wireType)
-			}
-			m.UnresolvedCursor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnresolvedCursor |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,10 +18,6 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-// forwardedWriteLifetime is how long after a gateway's last lease a revocation still waits for the seal. It is several
-// times the period in which that gateway repeats a write or keeps a silent connection.
-const forwardedWriteLifetime = 30 * time.Second
-
 var errUnknownHolder = errors.New("the gateway is not a stored lease holder")
 
 // leaseTable records the leases that one leader has granted, to decide when every gateway enforces
@@ -49,10 +45,6 @@ type leaseTable struct {
 	mutex sync.Mutex
 	// holders is indexed by gateway ID. Each entry has a stored row.
 	holders map[uint64]*leaseHolder
-	// unresolvedCursor is that of the next ConfirmLeases.
-	unresolvedCursor uint64
-	// lastExpiry is when a gateway was last found to have no grant left.
-	lastExpiry time.Time
 }
 
 type leaseHolder struct {
@@ -180,7 +172,7 @@ func (l *leaseTable) recordGrant(request *servicepb.LeaseRequest, cursor uint64)
 		return errUnknownHolder
 	}
 	if request.Cursor > holder.confirmedCursor && request.Cursor <= cursor {
-		holder.confirmedCursor, l.unresolvedCursor = request.Cursor, max(l.unresolvedCursor, request.UnresolvedCursor)
+		holder.confirmedCursor = request.Cursor
 		l.changed.notify()
 	}
 	holder.grants = slices.DeleteFunc(holder.grants, func(grant leaseGrant) bool { return grant.cursor == cursor })
@@ -196,12 +188,7 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 	enforced = headCursor
 	for _, holder := range l.holders {
 		for len(holder.grants) > 0 && now.After(holder.grants[0].expiry) {
-			if max(holder.confirmedCursor, holder.grants[0].cursor) < headCursor { // Its writes in flight are unknown.
-				l.unresolvedCursor = max(l.unresolvedCursor, headCursor)
-			}
-			if holder.grants = holder.grants[1:]; len(holder.grants) == 0 {
-				l.lastExpiry = now
-			}
+			holder.grants = holder.grants[1:]
 		}
 		if len(holder.grants) == 0 {
 			continue
@@ -211,15 +198,6 @@ func (l *leaseTable) computeEnforcedCursor(headCursor uint64, now time.Time) (en
 		}
 	}
 	return enforced, laggingNodes
-}
-
-func (l *leaseTable) buildConfirmation(enforcedCursor uint64) *accountpb.ConfirmLeases {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if time.Since(l.lastExpiry) < forwardedWriteLifetime {
-		l.unresolvedCursor = max(l.unresolvedCursor, enforcedCursor)
-	}
-	return &accountpb.ConfirmLeases{Cursor: enforcedCursor, UnresolvedCursor: l.unresolvedCursor}
 }
 
 // confirmRevocations advances the shard's confirmed cursor until ctx ends.
@@ -257,9 +235,9 @@ func (l *leaseTable) advanceConfirmedCursor(ctx context.Context) (isCurrent bool
 		if err := ledger.WaitForReplication(ctx, l.replica); err != nil {
 			return false, err
 		}
-		_, err = l.proposeCommand(ctx, &accountpb.Command{
-			Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: l.buildConfirmation(enforced)},
-		})
+		// S3: a link or a Raft log can hold a forwarded write for any time, even after its gateway has stopped. Only the seal voids it.
+		confirmation := &accountpb.ConfirmLeases{Cursor: enforced, UnresolvedCursor: enforced}
+		_, err = l.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: confirmation}})
 	}
 	return err == nil && max(enforced, state.ConfirmedCursor) == state.LeaseCursor, err
 }

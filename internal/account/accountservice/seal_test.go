@@ -34,15 +34,15 @@ func TestSealIsRepeatedUntilConfirmed(t *testing.T) {
 		f.cluster.SetAvailable(groupShard, false)
 		f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
 		advanceClock(time.Minute)
-		if status := f.getStatus(); !status.Acknowledged || status.Sealed || status.UnsealedCount != 1 || status.Pending[0].Sealed {
-			f.Fatalf("status is %v, expected an acknowledgement and one unsealed group", status)
+		if status := f.getStatus(); status.Acknowledged || status.Sealed || status.UnsealedCount != 1 || status.Pending[0].Sealed {
+			f.Fatalf("status is %v, expected no acknowledgement and one unsealed group", status)
 		}
 		requireEqual(f, "unsealed groups", f.metrics.computeGauges()[unsealedGroupsMetric], 1)
 		requireEqual(f, "unsealed seconds", f.metrics.computeGauges()[oldestUnsealedMetric], 60)
 		f.cluster.ChangeLeader(accountShard)
 		f.cluster.SetAvailable(groupShard, true)
 		advanceClock(time.Second)
-		if status := f.getStatus(); !status.Sealed || status.Done || status.UnsealedCount != 0 || !status.Pending[0].Sealed {
+		if status := f.getStatus(); !status.Acknowledged || !status.Sealed || status.Done || status.UnsealedCount != 0 || !status.Pending[0].Sealed {
 			f.Fatalf("status is %v, expected one sealed and pending group", status)
 		}
 		requireEqual(f, "unsealed groups after the seal", f.metrics.computeGauges()[unsealedGroupsMetric], 0)

@@ -4,33 +4,39 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestAcknowledgementWaitsForTheSealIfAWriteMayBeInFlight(t *testing.T) {
-	for name, confirmation := range map[string]*servicepb.LeaseRequest{
-		"no write":         {GatewayId: 2, Cursor: 1},
-		"unanswered write": {GatewayId: 2, Cursor: 1, UnresolvedCursor: 1},
-		"silent gateway":   nil,
-		"expired lease":    nil,
+	for name, test := range map[string]struct {
+		leaseAge                   time.Duration
+		changesLeader, isConfirmed bool
+	}{
+		"confirmed":                             {isConfirmed: true},
+		"silent gateway":                        {},
+		"expired lease":                         {leaseAge: 3 * DefaultLeaseTerm},
+		"lease expired long ago":                {leaseAge: time.Hour},
+		"lease expired under an earlier leader": {leaseAge: 3 * DefaultLeaseTerm, changesLeader: true},
 	} {
-		runWithFixture(t, func(f *fixture) {
-			f.joinGroup("first")
-			f.renewLease(0)
-			if name == "expired lease" {
-				advanceClock(3 * DefaultLeaseTerm)
-			}
-			f.cluster.SetAvailable(groupShard, false)
-			f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
-			if confirmation != nil {
-				mustSucceed(servicepb.RenewLease.Call(f.Context(), f.cluster.Router(2), accountShard, confirmation))
-			}
-			advanceClock(time.Minute)
-			requireEqual(f, name+": acknowledged before the seal", f.getStatus().Acknowledged, name == "no write")
-			f.cluster.SetAvailable(groupShard, true)
-			advanceClock(time.Minute)
-			requireEqual(f, name+": acknowledged after the seal", f.getStatus().Acknowledged, true)
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.joinGroup("first")
+				f.renewLease(0)
+				advanceClock(test.leaseAge)
+				if test.changesLeader {
+					f.cluster.ChangeLeader(accountShard)
+				}
+				f.cluster.SetAvailable(groupShard, false)
+				f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
+				if test.isConfirmed {
+					f.renewLease(1)
+				}
+				advanceClock(time.Minute)
+				requireEqual(f, "acknowledged before the seal", f.getStatus().Acknowledged, false)
+				f.cluster.SetAvailable(groupShard, true)
+				advanceClock(time.Minute)
+				requireEqual(f, "acknowledged after the seal", f.getStatus().Acknowledged, true)
+			})
 		})
 	}
 }

@@ -157,15 +157,10 @@ func (l *lease) renew(ctx context.Context, request *servicepb.LeaseRequest) (tim
 	}
 	if grant.ResetSessions && !request.IsInitial {
 		l.endAllSessions(korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the node missed revocations of shard %s", l.id))
-		request.UnresolvedCursor = grant.Cursor
 	}
 	for _, device := range grant.Revoked {
 		l.applyRevocation(device)
-		if l.table.unresolvedDevices.Contains(string(device.DeviceKey)) {
-			request.UnresolvedCursor = grant.Cursor
-		}
 	}
-	request.UnresolvedCursor = min(request.UnresolvedCursor, grant.Cursor) // A restore can lower the cursor.
 	term := time.Duration(grant.TermMs) * time.Millisecond
 	l.expiry.Store(int64(requestTime + term))
 	needsConfirmation := grant.Cursor != request.Cursor
@@ -190,8 +185,15 @@ func (l *lease) applyRevocation(device *servicepb.RevokedDevice) {
 		default:
 			s.endAndNotify(korvelv1.Errorf(korvelv1.Error_DEVICE_REVOKED, "device %x is revoked", s.DeviceKey))
 		}
-		s.rememberUnresolvedWrites() // A concurrent End may not have done so yet.
 	}
+}
+
+// confirmActive records that the account's first revocationCount revocations were of other devices.
+func (s *Session) confirmActive(revocationCount uint64) {
+	s.mutex.Lock()
+	s.activeRevocationCount.Store(max(revocationCount, s.activeRevocationCount.Load()))
+	s.mutex.Unlock()
+	s.ObserveRevocations(revocationCount, true)
 }
 
 func (l *lease) listSessions() []*Session {

@@ -45,8 +45,6 @@ type Session struct {
 	priorityExpiry  atomic.Int64 // in ReadClock time; 0 if no revocation is pending
 
 	activeRevocationCount atomic.Uint64 // as in servicepb.Caller
-	unresolvedWriteCount  atomic.Int32
-	isCountedAsUnresolved bool // guarded by Table.unresolvedMutex
 
 	mutex   sync.Mutex
 	waiters []func(*korvelv1.Error) // pipelined behind the authentication
@@ -225,7 +223,6 @@ func (s *Session) End(cause *korvelv1.Error) bool {
 	}
 	s.lease.table.inactiveSessions.Remove(s)
 	s.lease.table.sessionCount.Add(-1)
-	s.rememberUnresolvedWrites()
 	s.lease.unregisterSession(s)
 	go func() {
 		s.ReleaseWaiters()

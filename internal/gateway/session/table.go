@@ -30,16 +30,12 @@ type Table struct {
 	leases           []*lease // by shard index
 	inactiveSessions *lru.Cache[*Session, struct{}]
 	sessionCount     atomic.Int64
-	// unresolvedDevices counts, by device key, the ended sessions with an unresolved write. unresolvedMutex orders its updates.
-	unresolvedDevices *lru.Cache[string, int]
-	unresolvedMutex   sync.Mutex
 }
 
 // NewTable returns a Table whose leases are renewed while Run runs.
 func NewTable(config Config) *Table {
 	t := &Table{config: config}
 	t.inactiveSessions, _ = lru.NewWithEvict(config.MaxInactiveSessions, t.displaceSession)
-	t.unresolvedDevices, _ = lru.New[string, int](maxUnresolvedDevices)
 	for _, id := range config.Router.Layout().ListShards(shard.KindAccount) {
 		t.leases = append(t.leases, &lease{table: t, id: id, wake: make(wakeup.Signal, 1), sessions: map[string][]*Session{}})
 	}
