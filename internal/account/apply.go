@@ -128,6 +128,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.saveProviderKeys(body.SaveProviderKeys)
 	case *accountpb.Command_ReserveSubject:
 		return t.reserveSubject(body.ReserveSubject)
+	case *accountpb.Command_SaveDeactivations:
+		t.saveDeactivations(body.SaveDeactivations.Entries)
 	case *accountpb.Command_Deactivate:
 		return t.editAccount(t.caller.User).deactivateAccount()
 	case *accountpb.Command_ReserveGenerations:

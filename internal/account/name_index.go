@@ -117,5 +117,8 @@ func LookUpAccounts(reader shard.Reader, request *servicepb.LookupRequest) (*ser
 			response.Entries = append(response.Entries, entry)
 		}
 	}
+	if request.IncludesDeactivations {
+		response.Entries = append(response.Entries, lookUpDeactivations(reader, request)...)
+	}
 	return response, nil
 }

@@ -30,6 +30,7 @@ const (
 	tableProviderKeys table = 'K' // issuer URL: ProviderKeys.encoded
 	tableSubject      table = 'J' // subject digest, user: user
 	tableReservation  table = 'R' // subject digest: SubjectReservation
+	tableDeactivation table = 'D' // key of tableName or tableSubject: DirectoryEntry of a deactivated account of any shard
 )
 
 // Tables whose keys buildUserKey builds from an organization.

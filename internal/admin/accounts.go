@@ -154,6 +154,10 @@ func (s *Server) DeactivateAccount(
 	if err := checkResponse(accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(caller.User), caller)); err != nil {
 		return nil, err
 	}
+	err = accountservice.CopyDeactivation(ctx, s.config.Router, caller.User)
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "user %q is deactivated, but not every account shard has stored that: %v", caller.User, err)
+	}
 	return s.readAccount(ctx, caller, &korvelv1.GetAccountRequest{}) // The account may be the administrator's own.
 }
 

@@ -77,13 +77,28 @@ func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.I
 		return nil, convertSignInError(err)
 	}
 	_, grantsAccess := request.(*korvelv1.ApproveAccountRecoveryRequest)
-	switch isDeactivated, isComplete := s.deactivations.CheckIdentity(ctx, identity, grantsAccess); {
+	isDeactivated, isComplete := s.deactivations.CheckIdentity(ctx, identity, grantsAccess)
+	if !isComplete && !grantsAccess && !isDiagnostic(request) {
+		isDeactivated, isComplete = s.deactivations.WaitForAnyShard(ctx, identity)
+	}
+	switch {
 	case isDeactivated:
 		return nil, status.Errorf(codes.PermissionDenied, "the account of administrator %q is deactivated", identity.User)
 	case grantsAccess && !isComplete:
 		return nil, status.Error(codes.Unavailable, "an approval needs every account shard, and one is unavailable")
+	case !isComplete && !isDiagnostic(request):
+		return nil, status.Error(codes.Unavailable, "every account shard is unavailable")
 	}
 	return identity, nil
+}
+
+// isDiagnostic reports whether request concerns no user, and is needed most when no account shard is available.
+func isDiagnostic(request sizedRequest) bool {
+	switch request.(type) {
+	case *korvelv1.GetClusterHealthRequest, *korvelv1.GetNodeMetricsRequest:
+		return true
+	}
+	return false
 }
 
 func convertSignInError(err error) error {

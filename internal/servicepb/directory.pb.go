@@ -192,8 +192,10 @@ type LookupRequest struct {
 	User           string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	SubjectDigests [][]byte               `protobuf:"bytes,3,rep,name=subject_digests,json=subjectDigests,proto3" json:"subject_digests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Also return the matching deactivated accounts of other shards.
+	IncludesDeactivations bool `protobuf:"varint,4,opt,name=includes_deactivations,json=includesDeactivations,proto3" json:"includes_deactivations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -245,6 +247,13 @@ func (x *LookupRequest) GetSubjectDigests() [][]byte {
 		return x.SubjectDigests
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetIncludesDeactivations() bool {
+	if x != nil {
+		return x.IncludesDeactivations
+	}
+	return false
 }
 
 type LookupResponse struct {
@@ -543,11 +552,12 @@ const file_internal_servicepb_directory_proto_rawDesc = "" +
 	"\x16is_from_first_provider\x18\x03 \x01(\bR\x13isFromFirstProvider\x12*\n" +
 	"\x11is_name_permanent\x18\x04 \x01(\bR\x0fisNamePermanent\x126\n" +
 	"\x17standard_subject_digest\x18\x05 \x01(\fR\x15standardSubjectDigest\x123\n" +
-	"\x16needs_approval_to_bind\x18\x06 \x01(\bR\x13needsApprovalToBind\"`\n" +
+	"\x16needs_approval_to_bind\x18\x06 \x01(\bR\x13needsApprovalToBind\"\x97\x01\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
-	"\x0fsubject_digests\x18\x03 \x03(\fR\x0esubjectDigests\"J\n" +
+	"\x0fsubject_digests\x18\x03 \x03(\fR\x0esubjectDigests\x125\n" +
+	"\x16includes_deactivations\x18\x04 \x01(\bR\x15includesDeactivations\"J\n" +
 	"\x0eLookupResponse\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.korvel.service.DirectoryEntryR\aentries\"\xd0\x01\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +

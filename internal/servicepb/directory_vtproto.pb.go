@@ -81,6 +81,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r := new(LookupRequest)
 	r.User = m.User
 	r.Name = m.Name
+	r.IncludesDeactivations = m.IncludesDeactivations
 	if rhs := m.SubjectDigests; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -392,6 +393,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesDeactivations {
+		i--
+		if m.IncludesDeactivations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.SubjectDigests) > 0 {
 		for iNdEx := len(m.SubjectDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -787,6 +798,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IncludesDeactivations {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1410,6 +1424,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 			m.SubjectDigests = append(m.SubjectDigests, make([]byte, postIndex-iNdEx))
 			copy(m.SubjectDigests[len(m.SubjectDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesDeactivations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesDeactivations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1329,6 +1329,7 @@ type Command struct {
 	//	*Command_ApproveRecovery
 	//	*Command_SaveProviderKeys
 	//	*Command_ReserveSubject
+	//	*Command_SaveDeactivations
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1658,6 +1659,15 @@ func (x *Command) GetReserveSubject() *servicepb.Binding {
 	return nil
 }
 
+func (x *Command) GetSaveDeactivations() *servicepb.LookupResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SaveDeactivations); ok {
+			return x.SaveDeactivations
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1776,6 +1786,10 @@ type Command_ReserveSubject struct {
 	ReserveSubject *servicepb.Binding `protobuf:"bytes,120,opt,name=reserve_subject,json=reserveSubject,proto3,oneof"`
 }
 
+type Command_SaveDeactivations struct {
+	SaveDeactivations *servicepb.LookupResponse `protobuf:"bytes,121,opt,name=save_deactivations,json=saveDeactivations,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -1831,6 +1845,8 @@ func (*Command_ApproveRecovery) isCommand_Body() {}
 func (*Command_SaveProviderKeys) isCommand_Body() {}
 
 func (*Command_ReserveSubject) isCommand_Body() {}
+
+func (*Command_SaveDeactivations) isCommand_Body() {}
 
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
@@ -3204,7 +3220,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\x9e\x10\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xef\x10\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3244,7 +3260,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthentications\x12L\n" +
 	"\x10approve_recovery\x18P \x01(\v2\x1f.korvel.account.ApproveRecoveryH\x00R\x0fapproveRecovery\x12L\n" +
 	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeys\x12B\n" +
-	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubjectB\x06\n" +
+	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubject\x12O\n" +
+	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivationsB\x06\n" +
 	"\x04body\"\xa7\x03\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -3407,9 +3424,10 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*servicepb.ChargeRequest)(nil),      // 49: korvel.service.ChargeRequest
 	(*servicepb.SetQuotaRequest)(nil),    // 50: korvel.service.SetQuotaRequest
 	(*servicepb.ProviderKeys)(nil),       // 51: korvel.service.ProviderKeys
-	(*v1.GetLinkResponse)(nil),           // 52: korvel.v1.GetLinkResponse
-	(*v1.Replacement)(nil),               // 53: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 54: korvel.v1.AuditEntry
+	(*servicepb.LookupResponse)(nil),     // 52: korvel.service.LookupResponse
+	(*v1.GetLinkResponse)(nil),           // 53: korvel.v1.GetLinkResponse
+	(*v1.Replacement)(nil),               // 54: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 55: korvel.v1.AuditEntry
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	34, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
@@ -3455,23 +3473,24 @@ var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	18, // 40: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
 	51, // 41: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
 	34, // 42: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
-	6,  // 43: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	52, // 44: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	14, // 45: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	14, // 46: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	33, // 47: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	53, // 48: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	22, // 49: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	27, // 50: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	13, // 51: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 52: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	54, // 53: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	11, // 54: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	52, // 43: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
+	6,  // 44: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	53, // 45: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	14, // 46: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	14, // 47: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	33, // 48: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	54, // 49: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	22, // 50: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	27, // 51: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	13, // 52: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 53: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	55, // 54: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	11, // 55: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -3508,6 +3527,7 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_ApproveRecovery)(nil),
 		(*Command_SaveProviderKeys)(nil),
 		(*Command_ReserveSubject)(nil),
+		(*Command_SaveDeactivations)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

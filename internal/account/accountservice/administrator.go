@@ -28,34 +28,55 @@ type DeactivationChecker struct {
 	failureTimes sync.Map
 }
 
-// CheckIdentity asks every account shard. isComplete is false if one has not answered. Unless needsAllShards is set,
-// it does not wait for an unavailable one, so that the help desk can work on the others.
+// CheckIdentity asks every account shard. Each has all confirmed deactivations, so isComplete needs only one answer,
+// and an unavailable shard delays the call only briefly. With needsAllShards, it waits for every answer.
 func (c *DeactivationChecker) CheckIdentity(
 	ctx context.Context, identity *signin.Identity, needsAllShards bool,
 ) (isDeactivated, isComplete bool) {
+	isDeactivated, answerCount := c.queryShards(ctx, identity, needsAllShards, func() {})
+	if needsAllShards {
+		return isDeactivated, answerCount == c.Router.Layout().AccountShardCount
+	}
+	return isDeactivated, answerCount > 0
+}
+
+// WaitForAnyShard follows a CheckIdentity that got no answer in time. It waits for the first one.
+func (c *DeactivationChecker) WaitForAnyShard(ctx context.Context, identity *signin.Identity) (isDeactivated, isComplete bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isDeactivated, answerCount := c.queryShards(ctx, identity, true, cancel)
+	return isDeactivated, answerCount > 0
+}
+
+func (c *DeactivationChecker) queryShards(
+	ctx context.Context, identity *signin.Identity, isRequired bool, onAnswer func(),
+) (isDeactivated bool, answerCount int) {
 	signIn := buildVerifiedSignIn(identity)
-	request := &servicepb.LookupRequest{SubjectDigests: account.ListSubjectDigests(signIn)}
+	request := &servicepb.LookupRequest{SubjectDigests: account.ListSubjectDigests(signIn), IncludesDeactivations: true}
 	if account.CheckUser(identity.User) == nil { // An account that is not bound yet has only its name.
 		request.Name = identity.User
 	}
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	var lookups sync.WaitGroup
-	var isFound, hasFailed atomic.Bool
+	var isFound atomic.Bool
+	var count atomic.Int32
 	for _, id := range c.Router.Layout().ListShards(shard.KindAccount) {
 		lookups.Go(func() {
-			response, err := c.lookUpInShard(ctx, id, request, needsAllShards)
+			response, err := c.lookUpInShard(ctx, id, request, isRequired)
 			if err != nil {
-				hasFailed.Store(true)
+				return
 			}
-			if slices.ContainsFunc(response.GetEntries(), func(entry *servicepb.DirectoryEntry) bool {
+			if slices.ContainsFunc(response.Entries, func(entry *servicepb.DirectoryEntry) bool {
 				return entry.IsDeactivated && account.IsOwner(entry, signIn, false)
 			}) {
 				isFound.Store(true)
 			}
+			count.Add(1)
+			onAnswer()
 		})
 	}
 	lookups.Wait()
-	return isFound.Load(), !hasFailed.Load()
+	return isFound.Load(), int(count.Load())
 }
 
 func (c *DeactivationChecker) lookUpInShard(

@@ -77,7 +77,9 @@ func requireEqual[T comparable](tb testing.TB, name string, actual, expected T) 
 	}
 }
 
-func runWithFixture(t *testing.T, test func(*fixture)) {
+func runWithFixture(t *testing.T, test func(*fixture)) { runWithAccountShards(t, 1, test) }
+
+func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture)) {
 	bubble.RunTest(t, func(t *testing.T) {
 		f := &fixture{T: t, metrics: NewMetrics(), verifier: plainTokenVerifier{testOrganization}}
 		issuer := mustSucceed(credential.NewIssuer(newTestDevice().privateKey))
@@ -86,7 +88,8 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 			IsOnline: func(shard.ID, string) bool { return !f.isOffline.Load() }, GetPresence: f.getPresence,
 			PublishUpdate: func(_ shard.ID, _ string, update *korvelv1.AccountUpdate) { f.updates.recordValue(update) },
 		})
-		f.cluster = shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1, GroupShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
+		layout := shard.Layout{AccountShardCount: shardCount, GroupShardCount: 1}
+		f.cluster = shardtest.NewCluster(t, layout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: factory,
 			shard.KindGroup: func(shard.Replica, shard.Router) shard.Service {
 				return groupStub{evictions: &f.evictions, seals: &f.seals}
