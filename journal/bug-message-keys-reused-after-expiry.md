@@ -13,4 +13,8 @@ Any member's commit clears it.
 
 **Cost.** One commit in each group whose epoch has outlasted the retention period while the device was offline.
 
-**Test.** `TestSendAfterExpiredSiblingMessagesUsesNewKeys`.
+**After an upgrade.** A store of 0.2.0 that had already skipped such records still reused the keys, which was found by reading. That release left
+no trace of the skip, so a commit precedes the first message in each epoch that it entered. Committing in all groups at the upgrade would
+load the service for groups in which nobody sends.
+
+**Tests.** `TestSendAfterExpiredSiblingMessagesUsesNewKeys`, `TestFaultUpgradedStoreReusesMessageKeys`.

@@ -61,6 +61,9 @@ type Progress struct {
 	JoinSequence uint64
 	// LastEpochs is an encoded storepb.LastEpochs, or empty.
 	LastEpochs string
+	// MayReuseGenerations reports that an earlier release entered Epoch. It may have skipped siblings' expired messages
+	// without setting RepairTime, so a commit must precede the next message (P7).
+	MayReuseGenerations bool
 }
 
 // IsNew reports that the device has never held the group's secrets, and has no cursor.
@@ -105,6 +108,7 @@ func (p *Progress) Join(sequence, epoch, unconfirmedEpoch uint64) {
 // EnterEpoch follows Join, or a commit in an active group. Any commit has the effect that RepairTime asks for.
 func (p *Progress) EnterEpoch(epoch uint64, memberCount uint32) {
 	p.Epoch, p.MemberCount, p.RepairTime = epoch, memberCount, 0
+	p.MayReuseGenerations = false
 }
 
 // AddVerifiedEpoch extends Verified, or starts it again if an epoch was omitted.
@@ -198,6 +202,7 @@ func (p Progress) Encode() *storepb.Progress {
 		RepairUnixMs: p.RepairTime, UpdateUnixMs: p.UpdateTime, UnconfirmedEpoch: p.Repair.UnconfirmedEpoch,
 		JoinSequence: new(p.JoinSequence), LastEpochs: []byte(p.LastEpochs),
 		FirstVerifiedEpoch: p.Verified.First, LastVerifiedEpoch: p.Verified.Last, UnreportedEpoch: p.UnreportedEpoch,
+		KnowsUsedGenerations: !p.MayReuseGenerations,
 	}
 	if p.Repair.UnrepairedEpoch != 0 {
 		stored.UnrepairedEpoch = new(p.Repair.UnrepairedEpoch)
@@ -217,6 +222,7 @@ func DecodeProgress(stored *storepb.Progress) Progress {
 		Repair:       PendingRepair{UnrepairedEpoch: stored.GetUnrepairedEpoch(), UnconfirmedEpoch: stored.UnconfirmedEpoch},
 		JoinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence), LastEpochs: string(stored.LastEpochs),
 		Verified: EpochRange{stored.FirstVerifiedEpoch, stored.LastVerifiedEpoch}, UnreportedEpoch: stored.UnreportedEpoch,
+		MayReuseGenerations: !stored.KnowsUsedGenerations,
 	}
 	if p.phase == phaseLost && stored.DesynchronizedEpoch != nil {
 		p.phase, p.desynchronizedEpoch = phaseDesynchronized, *stored.DesynchronizedEpoch

@@ -473,8 +473,10 @@ type Progress struct {
 	FirstVerifiedEpoch uint64 `protobuf:"varint,31,opt,name=first_verified_epoch,json=firstVerifiedEpoch,proto3" json:"first_verified_epoch,omitempty"`
 	LastVerifiedEpoch  uint64 `protobuf:"varint,32,opt,name=last_verified_epoch,json=lastVerifiedEpoch,proto3" json:"last_verified_epoch,omitempty"`
 	UnreportedEpoch    uint64 `protobuf:"varint,33,opt,name=unreported_epoch,json=unreportedEpoch,proto3" json:"unreported_epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent until an epoch after the upgrade from format version 2.
+	KnowsUsedGenerations bool `protobuf:"varint,50,opt,name=knows_used_generations,json=knowsUsedGenerations,proto3" json:"knows_used_generations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -617,6 +619,13 @@ func (x *Progress) GetUnreportedEpoch() uint64 {
 		return x.UnreportedEpoch
 	}
 	return 0
+}
+
+func (x *Progress) GetKnowsUsedGenerations() bool {
+	if x != nil {
+		return x.KnowsUsedGenerations
+	}
+	return false
 }
 
 // LastEpochs is what a device keeps after a commit that it cannot follow, to read late messages.
@@ -1283,7 +1292,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"\x8f\x01\n" +
 	"\rEpochTransfer\x12J\n" +
 	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x122\n" +
-	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\"\xc6\x05\n" +
+	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\"\xfc\x05\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1301,7 +1310,8 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"lastEpochs\x120\n" +
 	"\x14first_verified_epoch\x18\x1f \x01(\x04R\x12firstVerifiedEpoch\x12.\n" +
 	"\x13last_verified_epoch\x18  \x01(\x04R\x11lastVerifiedEpoch\x12)\n" +
-	"\x10unreported_epoch\x18! \x01(\x04R\x0funreportedEpochB\x17\n" +
+	"\x10unreported_epoch\x18! \x01(\x04R\x0funreportedEpoch\x124\n" +
+	"\x16knows_used_generations\x182 \x01(\bR\x14knowsUsedGenerationsB\x17\n" +
 	"\x15_desynchronized_epochB\x13\n" +
 	"\x11_unrepaired_epochB\x10\n" +
 	"\x0e_join_sequence\"\x85\x03\n" +

@@ -235,6 +235,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.FirstVerifiedEpoch = m.FirstVerifiedEpoch
 	r.LastVerifiedEpoch = m.LastVerifiedEpoch
 	r.UnreportedEpoch = m.UnreportedEpoch
+	r.KnowsUsedGenerations = m.KnowsUsedGenerations
 	if rhs := m.DesynchronizedEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.DesynchronizedEpoch = &tmpVal
@@ -982,6 +983,18 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnowsUsedGenerations {
+		i--
+		if m.KnowsUsedGenerations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.UnreportedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreportedEpoch))
@@ -1869,6 +1882,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.UnreportedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreportedEpoch))
+	}
+	if m.KnowsUsedGenerations {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3780,6 +3796,26 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsUsedGenerations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsUsedGenerations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
