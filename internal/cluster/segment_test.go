@@ -143,7 +143,7 @@ func TestRebuiltReplicaVotesBeforeItHasItsSegments(t *testing.T) {
 func TestReplicaWithoutSegmentsLeadsAndReadsThem(t *testing.T) {
 	c := startClusterWithSegments(t, 3)
 	c.waitUntilHealthy()
-	preferred := c.findLeader(accountShard)
+	preferred := c.getShardStatus(accountShard).Targets[0]
 	c.cutPower(firstNodes...)
 	paths := c.listFiles(preferred, segmentPattern)
 	// The scan of the second file fails after some rows.
