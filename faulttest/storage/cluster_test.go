@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type node struct {
 	id, port int
 	command  *exec.Cmd
 	exited   chan struct{}
+	// commandPrefix starts the node's command, for example in another network namespace.
+	commandPrefix []string
 }
 
 func (n *node) isRunning() bool {
@@ -171,7 +174,8 @@ func (c *cluster) startNodes() {
 // startNode runs the node under a group ID equal to its port, by which a packet filter can select its sockets.
 func (c *cluster) startNode(id int) {
 	n := c.nodes[id]
-	command := exec.Command(c.binary, "node", "--config", c.buildPath("config/node-%d/node.toml", id))
+	arguments := slices.Concat(n.commandPrefix, []string{c.binary, "node", "--config", c.buildPath("config/node-%d/node.toml", id)})
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Credential: &syscall.Credential{Gid: uint32(n.port)}}
 	output, err := os.OpenFile(c.buildPath("node-%d.log", id), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	harness.RequireSuccess(c.t, "open a log", err)
@@ -210,6 +214,7 @@ type shardStatus struct {
 	Replicas   []int
 	Targets    []int
 	WaitReason string `json:"wait_reason"`
+	IsFenced   bool   `json:"is_fenced"`
 }
 
 type clusterStatus struct {
