@@ -51,7 +51,7 @@ func (p *Publisher) ListConnectedDevices(ctx context.Context, id shard.ID, users
 }
 
 // ConfirmPushes is ListConnectedDevices for users with new messages. A gateway calls servicepb.MethodReportMessages
-// if a listed device's session ends before the device has confirmed its pushes.
+// if a listed device's session ends before the device has confirmed its pushes. If the gateway's stream ends, this node does.
 func (p *Publisher) ConfirmPushes(ctx context.Context, id shard.ID, users []string) map[string][][]byte {
 	keysOfUser, _ := p.queryGateways(ctx, id, servicepb.NodeMethodConfirmPushes, users)
 	return keysOfUser
@@ -64,6 +64,11 @@ func (p *Publisher) queryGateways(
 	for _, user := range users {
 		for _, node := range s.listFollowingNodes([]byte(user)) {
 			usersOfNode[node] = append(usersOfNode[node], user)
+		}
+	}
+	if method == servicepb.NodeMethodConfirmPushes {
+		for _, candidate := range s.streams {
+			candidate.recipients.addUsers(usersOfNode[candidate.node])
 		}
 	}
 	isComplete = !s.leaderTime.IsZero() && time.Since(s.leaderTime) >= reopenTimeout

@@ -54,6 +54,7 @@ type stream struct {
 	// minPosition is that of the latest FollowResponse. A read that starts below it is not held.
 	minPosition uint64
 	expiry      *time.Timer
+	recipients  recentRecipients
 
 	// reply answers the held read, or is nil. No event in [readPosition, scanPosition) is followed.
 	reply                      func([]byte, error)
@@ -157,6 +158,9 @@ func (s *service) addStream(leadership context.Context, added *stream) {
 		defer s.mutex.Unlock()
 		s.streams = slices.DeleteFunc(s.streams, func(other *stream) bool { return other == added })
 		added.sendReply(encodeClosure())
+		if users := added.recipients.listUsers(); len(users) > 0 {
+			go s.reportMessages(context.WithoutCancel(leadership), users)
+		}
 	})
 }
 

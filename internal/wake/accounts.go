@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -16,6 +17,11 @@ import (
 
 const (
 	methodReportMessages = servicepb.MethodReportMessages
+	// methodTransferWakes gives an account shard's leader a JSON object with the reasons that its predecessor has not posted.
+	methodTransferWakes = methodReportMessages + 1
+	// methodRepeatReports asks a group shard to report its recent messages again. It takes an account shard's ID in JSON.
+	methodRepeatReports = methodReportMessages + 2
+	transferTimeout     = time.Second
 	// lowPoolSize is a quarter of the SDK's default pool, which a connected device refills at half.
 	lowPoolSize = 8
 )
@@ -25,7 +31,10 @@ type accountService struct {
 	shard.Service
 	config  Config
 	replica shard.Replica
+	router  shard.Router
 	reasons *coalescer[string, reasonSet]
+	// recentReasons omits messages, which only the leader learns of.
+	recentReasons *recentValues[string, reasonSet]
 	// revokedUsers has no interval. revocationSignal is signalled after each addition to it.
 	revokedUsers     *coalescer[string, reasonSet]
 	revocationSignal chan struct{}
@@ -37,9 +46,10 @@ type accountService struct {
 func (h *Hook) WrapAccountFactory(factory shard.ServiceFactory) shard.ServiceFactory {
 	return func(replica shard.Replica, router shard.Router) shard.Service {
 		return &accountService{
-			Service: factory(replica, router), config: h.config, replica: replica,
-			reasons:      newCoalescer[string](h.config.Interval, mergeReasons),
-			revokedUsers: newCoalescer[string](0, mergeReasons), revocationSignal: make(chan struct{}, 1),
+			Service: factory(replica, router), config: h.config, replica: replica, router: router,
+			recentReasons: newRecentValues[string](h.config.Interval, mergeReasons),
+			reasons:       newCoalescer[string](h.config.Interval, mergeReasons),
+			revokedUsers:  newCoalescer[string](0, mergeReasons), revocationSignal: make(chan struct{}, 1),
 			failedReasons: newCoalescer[string](0, mergeReasons), failedRevocations: newCoalescer[string](0, mergeReasons),
 		}
 	}
@@ -49,34 +59,55 @@ func mergeReasons(a, b reasonSet) reasonSet { return a | b }
 
 // HandleRequest implements shard.Service.
 func (s *accountService) HandleRequest(request shard.Request) {
-	if request.Method != methodReportMessages {
+	switch request.Method {
+	case methodReportMessages:
+		request.ServeInGoroutine(s.acceptReport)
+	case methodTransferWakes:
+		request.ServeInGoroutine(s.acceptTransfer)
+	default:
 		s.Service.HandleRequest(request)
-		return
 	}
-	request.ServeInGoroutine(func(_ context.Context, payload []byte) ([]byte, error) {
-		var users []string
-		err := json.Unmarshal(payload, &users)
-		for _, user := range users {
-			s.reasons.addValue(user, reasonMessage)
-		}
-		return nil, err
-	})
+}
+
+func (s *accountService) acceptReport(_ context.Context, payload []byte) ([]byte, error) {
+	var users []string
+	err := json.Unmarshal(payload, &users)
+	for _, user := range users {
+		s.reasons.addValue(user, reasonMessage)
+	}
+	return nil, err
+}
+
+func (s *accountService) acceptTransfer(_ context.Context, payload []byte) ([]byte, error) {
+	var pending map[string]reasonSet
+	err := json.Unmarshal(payload, &pending)
+	for user, reasons := range pending {
+		s.reasons.addValue(user, reasons)
+	}
+	return nil, err
 }
 
 // ObserveApplied implements shard.Service.
 func (s *accountService) ObserveApplied(results []any) {
 	s.Service.ObserveApplied(results)
-	if s.replica.LeaderContext() == nil {
-		return
-	}
 	for _, result := range results {
 		for _, change := range result.(*account.Result).Changes {
-			if change.HasRevocation {
-				s.observeRevocation(change.User)
-			} else if reasons := classifyChange(change); reasons != 0 {
-				s.reasons.addValue(change.User, reasons)
-			}
+			s.observeChange(change)
 		}
+	}
+}
+
+func (s *accountService) observeChange(change *account.Change) {
+	reasons := classifyChange(change)
+	if reasons != 0 && !change.HasRevocation {
+		s.recentReasons.addValue(change.User, reasons)
+	}
+	switch {
+	case s.replica.LeaderContext() == nil:
+	case change.HasRevocation:
+		s.observeRevocation(change.User)
+	case reasons != 0:
+		s.reasons.addValue(change.User, reasons)
 	}
 }
 
@@ -96,7 +127,39 @@ func classifyChange(change *account.Change) (reasons reasonSet) {
 
 // RunLeader implements shard.Service.
 func (s *accountService) RunLeader(ctx context.Context) {
-	runConcurrently(ctx, s.Service.RunLeader, s.postRevocationWakes, s.retryRevocationWakes, s.postOrdinaryWakes, s.retryOrdinaryWakes)
+	runConcurrently(ctx, s.Service.RunLeader, s.resumeOrdinaryWakes,
+		s.postRevocationWakes, s.retryRevocationWakes, s.postOrdinaryWakes, s.retryOrdinaryWakes)
+	s.transferWakes(context.WithoutCancel(ctx))
+}
+
+// resumeOrdinaryWakes repeats the wakes that a crash of the previous leader may have lost.
+func (s *accountService) resumeOrdinaryWakes(ctx context.Context) {
+	for user, reasons := range s.recentReasons.listValues() {
+		s.reasons.addValue(user, reasons)
+	}
+	payload, _ := json.Marshal(s.replica.ShardID())
+	for _, id := range s.router.Layout().ListShards(shard.KindGroup) {
+		// If that shard has no leader, its next one repeats the reports by itself.
+		s.router.CallAsync(ctx, id, methodRepeatReports, payload, func([]byte, error) {})
+	}
+}
+
+// transferWakes follows a leadership. In a rolling restart, the other replicas may have lost their recent values.
+func (s *accountService) transferWakes(ctx context.Context) {
+	pending := s.reasons.takeAll()
+	for user, reasons := range s.failedReasons.takeAll() {
+		pending[user] |= reasons
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	for users := range slices.Chunk(slices.Collect(maps.Keys(pending)), maxUsersPerReport) {
+		batch := map[string]reasonSet{}
+		for _, user := range users {
+			batch[user] = pending[user]
+		}
+		payload, _ := json.Marshal(batch)
+		_, _ = s.router.Call(ctx, s.replica.ShardID(), methodTransferWakes, payload) // A failure equals a crash.
+	}
 }
 
 func (s *accountService) postOrdinaryWakes(ctx context.Context) {
@@ -117,17 +180,26 @@ func (s *accountService) retryOrdinaryWakes(ctx context.Context) {
 
 // wakeUsers posts the wakes in due, and leaves the failed ones to retryOrdinaryWakes.
 func (s *accountService) wakeUsers(ctx context.Context, due map[string]reasonSet) {
-	post := func(users []string) error { return s.wakeSleepingDevices(ctx, users, due) }
-	for _, user := range postBatches(slices.Collect(maps.Keys(due)), post) {
-		s.failedReasons.addValue(user, due[user])
+	var posts sync.WaitGroup
+	defer posts.Wait()
+	for users := range slices.Chunk(slices.Collect(maps.Keys(due)), maxUsersPerReport) {
+		posts.Go(func() {
+			wakes, err := s.listSleepingDevices(ctx, users, due)
+			if err == nil {
+				users = s.postWakes(ctx, wakes)
+			}
+			for _, user := range users {
+				s.failedReasons.addValue(user, due[user])
+			}
+		})
 	}
 }
 
-func (s *accountService) wakeSleepingDevices(ctx context.Context, users []string, reasons map[string]reasonSet) error {
+func (s *accountService) listSleepingDevices(ctx context.Context, users []string, reasons map[string]reasonSet) ([]Wake, error) {
 	connected := s.listConnectedDevices(ctx, users, reasons)
 	accounts, err := s.readAccounts(users)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var wakes []Wake
 	for index, user := range users {
@@ -139,7 +211,7 @@ func (s *accountService) wakeSleepingDevices(ctx context.Context, users []string
 		}
 		wakes = appendWake(wakes, user, sleeping, reasons[user])
 	}
-	return s.postWakes(ctx, wakes)
+	return wakes, nil
 }
 
 func (s *accountService) listConnectedDevices(ctx context.Context, users []string, reasons map[string]reasonSet) map[string][][]byte {
@@ -157,11 +229,19 @@ func (s *accountService) listConnectedDevices(ctx context.Context, users []strin
 	return connected
 }
 
-func (s *accountService) postWakes(ctx context.Context, wakes []Wake) error {
-	if len(wakes) == 0 {
-		return nil
+// postWakes returns the users whose wakes were not accepted.
+func (s *accountService) postWakes(ctx context.Context, wakes []Wake) (failed []string) {
+	wakesByUser := map[string]Wake{}
+	for _, wake := range wakes {
+		wakesByUser[wake.User] = wake
 	}
-	return s.config.PostWakes(ctx, wakes)
+	return postBatches(slices.Collect(maps.Keys(wakesByUser)), func(users []string) error {
+		var batch []Wake
+		for _, user := range users {
+			batch = append(batch, wakesByUser[user])
+		}
+		return s.config.PostWakes(ctx, batch)
+	})
 }
 
 func (s *accountService) readAccounts(users []string) (accounts []*accountpb.Account, err error) {

@@ -4,32 +4,61 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// splitCount is the number of parts of a failed batch. Two splits reduce maxBatchSize to one user.
+// splitCount is the number of parts of a set of users. Two splits reduce maxBatchSize to one user.
 const splitCount = 23
 
-// postBatches calls post concurrently for batches of users, and returns the users whose wakes were not accepted.
-// It splits a failed batch, so that a user whom the webhook refuses blocks no other. It splits only a random one
-// of each size, which bounds the posts while the webhook is down. It reorders users.
-func postBatches(users []string, post func(users []string) error) (failed []string) {
+// postBatches calls post concurrently for parts of users, and returns the users whose wakes were not accepted.
+// It splits each failed batch, so that a user whom the webhook refuses blocks no other. While the webhook accepts
+// nothing, it only tries splitCount random users alone, which bounds the posts of an outage. It reorders users.
+func postBatches(users []string, post func(users []string) error) []string {
 	rand.Shuffle(len(users), func(i, j int) { users[i], users[j] = users[j], users[i] })
-	for size := maxBatchSize; len(users) > 0; size = (len(users) + splitCount - 1) / splitCount {
-		batches := slices.Collect(slices.Chunk(users, size))
-		results := make([]error, len(batches))
-		var posts sync.WaitGroup
-		for index, batch := range batches {
-			posts.Go(func() { results[index] = post(batch) })
-		}
-		posts.Wait()
-		users = nil
-		for index, batch := range batches {
-			if results[index] != nil && len(batch) > 1 && users == nil {
-				users = batch
-			} else if results[index] != nil {
-				failed = append(failed, batch...)
+	failed, isAnyAccepted := postParts([][]string{users}, post)
+	if !isAnyAccepted && len(users) > splitCount {
+		users = slices.Concat(failed...)
+		sampleCount := min(len(users), splitCount)
+		failed, isAnyAccepted = postParts([][]string{users[:sampleCount]}, post)
+		failed = append(failed, users[sampleCount:])
+	}
+	var refused []string
+	for isAnyAccepted && len(failed) > 0 {
+		var divisible [][]string
+		for _, batch := range failed {
+			if len(batch) > 1 {
+				divisible = append(divisible, batch)
+			} else {
+				refused = append(refused, batch...)
 			}
 		}
+		failed, _ = postParts(divisible, post)
 	}
-	return failed
+	return append(refused, slices.Concat(failed...)...)
+}
+
+// postParts splits each of batches, and returns the parts that failed.
+func postParts(batches [][]string, post func(users []string) error) (failed [][]string, isAnyAccepted bool) {
+	var mutex sync.Mutex
+	var posts errgroup.Group
+	posts.SetLimit(maxIdleConnections)
+	for _, batch := range batches {
+		partSize := min(max(1, (len(batch)+splitCount-1)/splitCount), maxBatchSize)
+		for part := range slices.Chunk(batch, partSize) {
+			posts.Go(func() error {
+				err := post(part)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err == nil {
+					isAnyAccepted = true
+				} else {
+					failed = append(failed, part)
+				}
+				return nil
+			})
+		}
+	}
+	_ = posts.Wait()
+	return failed, isAnyAccepted
 }

@@ -68,3 +68,10 @@ func (c *coalescer[K, V]) takeDue() map[K]V {
 	}
 	return due
 }
+
+// takeAll is takeDue without the interval.
+func (c *coalescer[K, V]) takeAll() map[K]V {
+	clear(c.releaseTimes)
+	defer clear(c.releaseTimes)
+	return c.takeDue()
+}

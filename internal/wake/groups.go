@@ -24,7 +24,10 @@ type groupService struct {
 	replica shard.Replica
 	router  shard.Router
 	// senders holds the sender of a group's new messages, or "" if they have several.
-	senders *coalescer[group.ID, string]
+	senders       *coalescer[group.ID, string]
+	recentSenders *recentValues[group.ID, string]
+	// resumedShards holds the account shards that have called methodRepeatReports.
+	resumedShards *coalescer[shard.ID, reasonSet]
 }
 
 // WrapGroupFactory returns a factory whose services act on ObserveGroupEvents.
@@ -32,6 +35,7 @@ func (h *Hook) WrapGroupFactory(factory shard.ServiceFactory) shard.ServiceFacto
 	return func(replica shard.Replica, router shard.Router) shard.Service {
 		service := &groupService{
 			factory(replica, router), replica, router, newCoalescer[group.ID](min(groupInterval, h.config.Interval), mergeSenders),
+			newRecentValues[group.ID](h.config.Interval, mergeSenders), newCoalescer[shard.ID](0, mergeReasons),
 		}
 		h.groupServices.Store(replica.ShardID(), service)
 		return service
@@ -49,16 +53,36 @@ func mergeSenders(a, b string) string {
 func (h *Hook) ObserveGroupEvents(id shard.ID, events []*servicepb.GroupEvent) {
 	value, _ := h.groupServices.Load(id)
 	service := value.(*groupService)
-	if service.replica.LeaderContext() == nil {
-		return
-	}
 	for _, event := range events {
 		for _, record := range event.Records {
 			if record.Kind == korvelv1.Record_MESSAGE {
-				service.senders.addValue(group.ID(event.GroupId), record.User)
+				service.observeMessage(group.ID(event.GroupId), record.User)
 			}
 		}
 	}
+}
+
+func (s *groupService) observeMessage(id group.ID, sender string) {
+	s.recentSenders.addValue(id, sender)
+	if s.replica.LeaderContext() != nil {
+		s.senders.addValue(id, sender)
+	}
+}
+
+// HandleRequest implements shard.Service.
+func (s *groupService) HandleRequest(request shard.Request) {
+	if request.Method != methodRepeatReports {
+		s.Service.HandleRequest(request)
+		return
+	}
+	request.ServeInGoroutine(func(_ context.Context, payload []byte) ([]byte, error) {
+		var id shard.ID
+		err := json.Unmarshal(payload, &id)
+		if err == nil {
+			s.resumedShards.addValue(id, reasonMessage)
+		}
+		return nil, err
+	})
 }
 
 // RunLeader implements shard.Service.
@@ -67,18 +91,30 @@ func (s *groupService) RunLeader(ctx context.Context) {
 }
 
 func (s *groupService) reportRecipients(ctx context.Context) {
+	for id, sender := range s.recentSenders.listValues() {
+		s.senders.addValue(id, sender)
+	}
 	for shard.SleepContext(ctx, flushInterval) {
-		usersByShard := map[shard.ID][]string{}
-		for user := range s.findRecipients(s.senders.takeDue()) {
-			id := servicepb.LocateAccount(s.router.Layout(), user)
+		s.sendReports(ctx, s.senders.takeDue(), func(shard.ID) bool { return true })
+		if resumed := s.resumedShards.takeDue(); len(resumed) > 0 {
+			s.sendReports(ctx, s.recentSenders.listValues(), func(id shard.ID) bool { return resumed[id] != 0 })
+		}
+	}
+}
+
+// sendReports reports the recipients of the messages of senders to the account shards for which isSelected is true.
+func (s *groupService) sendReports(ctx context.Context, senders map[group.ID]string, isSelected func(shard.ID) bool) {
+	usersByShard := map[shard.ID][]string{}
+	for user := range s.findRecipients(senders) {
+		if id := servicepb.LocateAccount(s.router.Layout(), user); isSelected(id) {
 			usersByShard[id] = append(usersByShard[id], user)
 		}
-		for id, users := range usersByShard {
-			for batch := range slices.Chunk(users, maxUsersPerReport) {
-				payload, _ := json.Marshal(batch)
-				// The router follows a leader change. A report to a shard without a quorum is dropped.
-				s.router.CallAsync(ctx, id, methodReportMessages, payload, func([]byte, error) {})
-			}
+	}
+	for id, users := range usersByShard {
+		for batch := range slices.Chunk(users, maxUsersPerReport) {
+			payload, _ := json.Marshal(batch)
+			// The router follows a leader change. A report to a shard without a quorum is dropped.
+			s.router.CallAsync(ctx, id, methodReportMessages, payload, func([]byte, error) {})
 		}
 	}
 }

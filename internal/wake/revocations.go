@@ -102,18 +102,18 @@ func (s *accountService) retryRevocationWakes(ctx context.Context) {
 // wakeSiblings posts the wakes of users, and leaves the failed ones to retryRevocationWakes. It includes connected
 // devices, because the connection of a suspended application can stay open.
 func (s *accountService) wakeSiblings(ctx context.Context, users []string) {
-	failed := postBatches(users, func(batch []string) error {
-		accounts, err := s.readAccounts(batch)
-		if err != nil {
-			return err
-		}
+	if len(users) == 0 {
+		return
+	}
+	accounts, err := s.readAccounts(users)
+	if err == nil {
 		var wakes []Wake
-		for index, user := range batch {
+		for index, user := range users {
 			wakes = appendWake(wakes, user, accounts[index].GetActiveKeys(), reasonRevocation)
 		}
-		return s.postWakes(ctx, wakes)
-	})
-	for _, user := range failed {
+		users = s.postWakes(ctx, wakes)
+	}
+	for _, user := range users {
 		s.failedRevocations.addValue(user, reasonRevocation)
 	}
 }

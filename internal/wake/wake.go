@@ -4,7 +4,7 @@
 // group's leader reports the members of groups with new messages to their account shards. An
 // account's leader coalesces those reports with the account's own changes, and posts the devices
 // that have no session. Revocations have their own loop, which no backlog delays and which a new
-// leader resumes from the stored state. All other state is soft.
+// leader resumes from the stored state. All other state is in memory, and a new leader repeats the recent wakes.
 package wake
 
 import (
@@ -23,6 +23,8 @@ const (
 	// flushInterval is the period at which a leader looks for wakes that are due.
 	flushInterval = 250 * time.Millisecond
 	retryDelay    = time.Second
+	// failoverMargin covers an unanswered post and an election.
+	failoverMargin = 15 * time.Second
 	// maxBatchSize bounds the wakes of one post.
 	maxBatchSize = 500
 )

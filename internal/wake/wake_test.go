@@ -44,6 +44,7 @@ type hookTest struct {
 	refused sync.Map
 	// While blocksOrdinaryPosts is set, only a post of revocations gets a response.
 	blocksOrdinaryPosts atomic.Bool
+	refusesAllPosts     atomic.Bool
 }
 
 func startHookTest(t *testing.T) *hookTest {
@@ -77,7 +78,7 @@ func (h *hookTest) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
-	if _, wasRefused := h.refused.LoadOrStore(body.Wakes[0].User+body.Wakes[0].Reasons[0], true); !wasRefused {
+	if _, wasRefused := h.refused.LoadOrStore(body.Wakes[0].User+body.Wakes[0].Reasons[0], true); !wasRefused || h.refusesAllPosts.Load() {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
