@@ -11,6 +11,6 @@ before the acknowledgement, the gateway reports the user's messages again. Wakin
 wake most users who have just read it. Counting background sessions as asleep would not cover lost coverage.
 
 **Cost.** With a webhook, one write and one read for each connected recipient, at most every 250 ms. The wake waits until the gateway notices the
-end of the connection, and is lost if the gateway stops.
+end of the connection.
 
 **Test.** `TestDeviceIsWokenIfItsSessionEndsBeforeItConfirmsAPush` in `internal/wake`.

@@ -10,6 +10,8 @@ Found by an independent model tester of revocation.
 
 `Send` still waits for that shard, because the leave must be committed first. Deciding from the group shard's own minimum would end the wait, but would complete a thief's leave
 whenever the seal is late too. The owner would then lose the group and its messages.
+Two more ways were rejected without building them. Sending before the commit gives new messages to a user whose leave has returned.
+Committing the leave as a provisional eviction needs the user's devices for the deposits, and only the same shard knows them.
 
 **Cost.** The refresh first waits for the failed call, about 5 s.
 
