@@ -8,7 +8,8 @@ Found by independent model testers of durability and of recorded histories.
 
 **Fix.** A `revoke` of a device that is already reported succeeds for any active sibling, whatever its token, and changes nothing. A revoked device must get no answer (P6),
 so its error now also matches `ErrOutcomeUnknown`.
+An enrolment, link request or approval with a refused token likewise succeeds, and changes nothing, if the account shows that this device's copy was applied.
 
-**Cost.** An enrolment, link or approval whose token expires between two copies is still refused. Repeating the call is safe.
+**Cost.** One linearizable read for each refused sign-in.
 
-**Test.** `TestRetryOfAnAppliedRevocationNeedsNoValidToken` and `TestRevocationAfterALostReplyIsAnUnknownOutcome`.
+**Test.** The four `TestRetryOfAnApplied…` tests and `TestRevocationAfterALostReplyIsAnUnknownOutcome`.

@@ -3,6 +3,7 @@ package account
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -167,6 +168,25 @@ func (e *editor) activateDevice(device *korvelv1.Device) {
 	e.change.HasNewDevice = true
 }
 
+// FindEnrolment returns the sequence of the inner creation with groupInfo if caller is active, and otherwise zero.
+func FindEnrolment(reader shard.Reader, caller *servicepb.Caller, groupInfo []byte) uint64 {
+	value, found := reader.Get(buildReceiptKey(caller.User, korvelv1.AccountRecord_INNER_CREATION, groupInfo))
+	if !found || !containsKey(GetAccount(reader, caller.User).GetActiveKeys(), caller.DeviceKey) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(value)
+}
+
+// IsLinkRequested reports whether caller's link request with keyPackage has been applied.
+func IsLinkRequested(reader shard.Reader, caller *servicepb.Caller, keyPackage []byte) bool {
+	device := getDevice(reader, caller.User, caller.DeviceKey).GetDevice()
+	if device.GetState() == korvelv1.Device_ACTIVE {
+		_, found := reader.Get(tableLink.buildUserKey(caller.User, caller.DeviceKey))
+		return found
+	}
+	return device.GetState() == korvelv1.Device_LINKING && bytes.Equal(device.KeyPackage, keyPackage)
+}
+
 func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	key := e.caller.DeviceKey
 	if err := checkAccountExists(e.Account, e.user); err != nil {
@@ -176,9 +196,7 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	switch {
 	case state.Error != nil:
 		return state.Error
-	case state.State == korvelv1.Device_ACTIVE && e.hasRow(tableLink, key),
-		state.State == korvelv1.Device_LINKING &&
-			bytes.Equal(getDevice(e.store, e.user, key).GetDevice().GetKeyPackage(), command.KeyPackage):
+	case IsLinkRequested(e.store, e.caller, command.KeyPackage):
 		return nil
 	case state.State != korvelv1.Device_UNSPECIFIED:
 		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "device %x is already %s", key, state.State)

@@ -28,13 +28,13 @@ func computeDigest(parts ...[]byte) []byte {
 	return hash.Sum(nil)
 }
 
-func (e *editor) buildReceiptKey(kind korvelv1.AccountRecord_Kind, body []byte) []byte {
-	return tableReceipt.buildUserKey(e.user, computeDigest([]byte{byte(kind)}, body))
+func buildReceiptKey(user string, kind korvelv1.AccountRecord_Kind, body []byte) []byte {
+	return tableReceipt.buildUserKey(user, computeDigest([]byte{byte(kind)}, body))
 }
 
 // findReceipt reports whether the log holds such a record, and sets the result's sequence if so.
 func (e *editor) findReceipt(kind korvelv1.AccountRecord_Kind, body []byte) bool {
-	value, found := e.store.Get(e.buildReceiptKey(kind, body))
+	value, found := e.store.Get(buildReceiptKey(e.user, kind, body))
 	if found {
 		e.result.Sequence = binary.BigEndian.Uint64(value)
 	}
@@ -50,7 +50,7 @@ func (e *editor) appendRecord(record *korvelv1.AccountRecord) *korvelv1.AccountR
 	e.HeadSequence++
 	record.Sequence, record.DeviceKey, record.RevocationCount = e.HeadSequence, e.caller.GetDeviceKey(), e.RevocationCount
 	e.setRow(tableRecord, encodeUint64(record.Sequence), record)
-	e.store.Set(e.buildReceiptKey(record.Kind, record.Body), encodeUint64(record.Sequence))
+	e.store.Set(buildReceiptKey(e.user, record.Kind, record.Body), encodeUint64(record.Sequence))
 	e.LogBytes += uint64(len(record.Body))
 	e.result.Sequence = record.Sequence
 	e.markVisibleChange()
@@ -65,7 +65,7 @@ func (e *editor) trimLog() {
 			return // Only after a storage failure, which discards the transaction.
 		}
 		e.deleteRow(tableRecord, encodeUint64(record.Sequence))
-		e.store.Delete(e.buildReceiptKey(record.Kind, record.Body))
+		e.store.Delete(buildReceiptKey(e.user, record.Kind, record.Body))
 		e.TrimmedSequence, e.SkippedSequenceCount = record.Sequence, e.SkippedSequenceCount-(record.Sequence-1-e.TrimmedSequence)
 		e.LogBytes -= uint64(len(record.Body))
 	}

@@ -137,6 +137,15 @@ func IsRecoveryApproved(reader shard.Reader, caller *servicepb.Caller, unixMs in
 	return len(listRecoveryApprovals(GetAccount(reader, caller.User), caller, unixMs)) > 0
 }
 
+// HasApproved reports whether caller's approval of fingerprint is valid at unixMs.
+func HasApproved(reader shard.Reader, caller *servicepb.Caller, fingerprint []byte, unixMs int64) bool {
+	account := GetAccount(reader, caller.User)
+	return slices.ContainsFunc(account.GetRecoveryApprovals(), func(approval *accountpb.RecoveryApproval) bool {
+		return bytes.Equal(approval.ApproverKey, caller.DeviceKey) && bytes.Equal(approval.KeyFingerprint, fingerprint) &&
+			isApprovalValid(account, approval, unixMs)
+	})
+}
+
 // authorizeEnrolment decides whether the caller, whose token binds signInCount, may create or recover the account.
 // An approval replaces that count, and the help desk's also the quota: a thief with an active device controls both.
 func (e *editor) authorizeEnrolment(signInCount uint64) error {

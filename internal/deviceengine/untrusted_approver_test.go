@@ -101,3 +101,20 @@ func TestRevocationAfterLinkByStolenApprover(t *testing.T) {
 		})
 	}
 }
+
+func TestLinkDropsARemovalThatTheLogContradicts(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	group := h.createGroup(colleague, laptop)
+	thief := h.stealDevice(laptop, group)
+	cursor, err := (&storepb.TransferredGroup{Sequence: 2, SeenRemovals: map[string]uint64{colleague.User(): 2}}).MarshalVT()
+	h.requireNoError(err)
+	transfer := thief.Keyring.BeginTransfer()
+	transfer.AddGroup(thief.Groups[group].Group, cursor)
+	phone := thief.approveNewDevice(thief.Inner, transfer)
+	h.revokeDevice(phone, laptop)
+	h.requireDelivery(group, phone, colleague)
+	if count, _ := h.measureStore(phone.Config.Store, "removal/"); count != 0 {
+		t.Errorf("the store has %d removals to repeat after a restore, expected none", count)
+	}
+}
