@@ -9,6 +9,6 @@ Found by independent model testers of revocation and of the help desk.
 **Fix.** After a deactivation or an undo, it ends all memberships if every remaining member is deactivated. An evicted user who rejoins must remove those leaves before the next message.
 Ending each deactivated membership at once would report "done" while colleagues still have that leaf in their trees.
 
-**Cost.** A deactivation reads the group's pending removals. A revocation that was already stuck in release 0.2.0 stays pending, because its account does not ask again.
+**Cost.** A deactivation reads the group's pending removals. Each new leader of an account repeats a pending deactivation's requests, which finishes one that was stuck in release 0.2.0.
 
-**Test.** `TestLastDeactivatedMembersAreRemovedWithoutACommit`.
+**Test.** `TestLastDeactivatedMembersAreRemovedWithoutACommit` and `TestFaultDeactivationStaysPendingAfterTheUpgrade`.

@@ -108,15 +108,20 @@ func (t *transaction) markUndoneRange(undone *servicepb.UndoneRange) {
 	t.saveRow(memberTable.buildNameKey(id, undone.User), member)
 }
 
+// ListDeactivations returns the pending removals of deactivated users who are still members.
+func (v *View) ListDeactivations(id ID, row *grouppb.Group) []*grouppb.Removal {
+	return slices.DeleteFunc(v.ListRemovals(id, row), func(removal *grouppb.Removal) bool {
+		return !removal.IsDeactivated || removal.IsExpelled
+	})
+}
+
 // expelIfAllDeactivated ends the remaining memberships if no member is left who could commit their removals.
 // The caller saves group.
 func (t *transaction) expelIfAllDeactivated(group *groupState) (reports []*servicepb.MembershipReport) {
 	if t.rulesVersion == 0 {
 		return nil
 	}
-	removals := slices.DeleteFunc(t.ListRemovals(group.id, &group.Group), func(removal *grouppb.Removal) bool {
-		return !removal.IsDeactivated || removal.IsExpelled
-	})
+	removals := t.ListDeactivations(group.id, &group.Group)
 	if len(removals) < int(group.MemberCount) {
 		return nil
 	}

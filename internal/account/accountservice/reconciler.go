@@ -105,6 +105,8 @@ type revocationWorker struct {
 	changed notifier
 	// evictionTimes is indexed by revocation count. It uses the monotonic clock.
 	evictionTimes map[uint64]time.Time
+	// hasEvicted is false in each new term, which repeats a deactivation's requests: release 0.2.0 left some unfinished.
+	hasEvicted bool
 	// The remaining fields are guarded by the reconciler's mutex.
 	activity siblingActivity
 	offers   *offerRun
@@ -123,8 +125,9 @@ func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool
 		err = w.resolveStaleIntents(ctx, state.RevocationCount)
 	}
 	dueCount, timeout := w.findDueEviction(state)
-	if dueCount > state.EvictionCount {
+	if dueCount > state.EvictionCount || dueCount > 0 && state.Deactivated && !w.hasEvicted {
 		err = errors.Join(err, w.evictStaleLeaves(ctx, state, dueCount))
+		w.hasEvicted = err == nil
 	}
 	if account.HasRejoinsToCancel(state) {
 		err = errors.Join(err, w.cancelRejoins(ctx, state.RevocationCount))

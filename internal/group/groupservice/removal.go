@@ -92,12 +92,29 @@ func (c *call) evictLeaf(request *servicepb.EvictRequest) error {
 		return err
 	case member.GetState() == korvelv1.Membership_EVICTED && !request.MayRejoin:
 		return c.proposeCancelRejoin(request.User, nil)
-	case member.GetState() != korvelv1.Membership_MEMBER || removal.IsDeactivated:
+	case member.GetState() != korvelv1.Membership_MEMBER:
 		return nil
+	case removal.IsDeactivated:
+		return c.repeatIfAllDeactivated(removal)
 	case request.MayRejoin && max(member.RevocationCount, removal.EvictBelowCount) >= request.RevocationCount:
 		return nil
 	}
 	removal.EvictBelowCount, removal.IsDeactivated = request.RevocationCount, !request.MayRejoin
+	return c.proposeRemoval(removal, nil)
+}
+
+// repeatIfAllDeactivated ends the memberships that release 0.2.0 kept, although no member could commit their removals.
+func (c *call) repeatIfAllDeactivated(removal *grouppb.Removal) error {
+	hasCommitter := true
+	err := c.readSnapshot(func(view *group.View) error {
+		if row := view.GetGroup(c.id); row != nil {
+			hasCommitter = len(view.ListDeactivations(c.id, row)) < int(row.MemberCount)
+		}
+		return nil
+	})
+	if err != nil || hasCommitter {
+		return err
+	}
 	return c.proposeRemoval(removal, nil)
 }
 
