@@ -7,9 +7,10 @@ removed a colleague after the next restore.
 
 **Cause.** Only the cursor of a transferred group was compared with the log.
 
-**Fix.** Both epochs are limited to the group's, and removals beyond its head are dropped. One invented at an existing sequence cannot be
-told from a real one.
+**Fix.** Both epochs are limited to the group's, and removals beyond its head are dropped. After a restore, one invented at an existing sequence cannot be
+told from a lost one. So the new device asks the service at once, and drops a removal whose user has been a member ever since.
+It keeps one that is dated before an earlier restore, or in a group that its user has left: neither can be checked, and dropping a real one would readmit a removed member (P9).
 
-**Cost.** None.
+**Cost.** One request for each transferred group that has removals.
 
-**Test.** `TestRevocationAfterLinkByStolenApprover`.
+**Test.** `TestRevocationAfterLinkByStolenApprover` and `TestLinkDropsARemovalThatTheLogContradicts`.

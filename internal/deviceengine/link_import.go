@@ -107,6 +107,11 @@ func (g *group) importSecrets(ctx context.Context, transferred *virtualclient.Tr
 // verifyTransferredCursor refuses a position that would hide the user's leaf or later records from the device (P3, P7).
 // It limits the other fields of cursor to the log. groupContext is nil for a state without secrets.
 func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext) error {
+	// This precedes the fetch, which then shows any restore that has brought one of these users back.
+	remainingUsers, err := g.listRemainingUsers(ctx, cursor.SeenRemovals)
+	if err != nil {
+		return err
+	}
 	request := &korvelv1.FetchRequest{AfterSequence: cursor.Sequence, MaxBytes: 1, OnlyIfComplete: true}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if err != nil {
@@ -135,5 +140,10 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 	maps.DeleteFunc(cursor.SeenRemovals, func(_ string, sequence uint64) bool {
 		return sequence > max(cursor.Sequence, fetched.GetHeadSequence())
 	})
+	for _, user := range remainingUsers { // Only a restore can reverse a real removal.
+		if !isLaterIncarnation(fetched.GetHeadSequence(), cursor.SeenRemovals[user]) {
+			delete(cursor.SeenRemovals, user)
+		}
+	}
 	return nil
 }

@@ -69,17 +69,40 @@ func (g *group) repeatLostRemovals(ctx context.Context, cursor uint64) error {
 	}
 	seen, err := g.readSeenRemovals()
 	maps.DeleteFunc(seen, func(_ string, sequence uint64) bool { return !isLaterIncarnation(cursor, sequence) })
-	for users := range slices.Chunk(slices.Collect(maps.Keys(seen)), korvelv1.MaxSeenRemovals) {
-		request := &korvelv1.LeaseRepairRequest{SeenRemovals: map[string]uint64{}}
-		for _, user := range users {
-			request.SeenRemovals[user] = seen[user]
-		}
+	for _, request := range buildRemovalQueries(seen) {
 		err = errors.Join(err, g.removeRemainingUsers(ctx, request))
 	}
 	if err == nil {
 		g.handleEvent(groupstate.RemovalsRepeated{Cursor: cursor})
 	}
 	return err
+}
+
+func buildRemovalQueries(seen map[string]uint64) (requests []*korvelv1.LeaseRepairRequest) {
+	for users := range slices.Chunk(slices.Collect(maps.Keys(seen)), korvelv1.MaxSeenRemovals) {
+		request := &korvelv1.LeaseRepairRequest{SeenRemovals: map[string]uint64{}}
+		for _, user := range users {
+			request.SeenRemovals[user] = seen[user]
+		}
+		requests = append(requests, request)
+	}
+	return requests
+}
+
+// listRemainingUsers returns the users whose membership has outlasted their removal in seen. It first deletes from seen
+// the names for whose size the service would refuse the request.
+func (g *group) listRemainingUsers(ctx context.Context, seen map[string]uint64) (users []string, err error) {
+	maps.DeleteFunc(seen, func(user string, _ uint64) bool { return len(user) > korvelv1.MaxNameBytes })
+	for _, request := range buildRemovalQueries(seen) {
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
+		if errors.Is(err, ErrNotMember) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		users = append(users, response.GetRepairLease().GetRemovedUsers()...)
+	}
+	return users, nil
 }
 
 func (g *group) removeRemainingUsers(ctx context.Context, request *korvelv1.LeaseRepairRequest) error {
