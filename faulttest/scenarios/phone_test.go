@@ -388,7 +388,7 @@ func TestRevokeDeviceAfterManyInstallations(t *testing.T) {
 		harness.ExpectSuccess(t, "link after 40 abandoned attempts", c.installApplication("tavi", "tablet").startDevice(s.phone.approveNewDevice))
 		harness.RequireSuccess(t, "revoke", s.phone.revokeDevice(s.laptop.ID()))
 		s.expectLockout()
-		c.requireAdmin("revoke", "tavi", "tab0")
+		c.requireAdmin("revoke", "tavi", "tab39")
 		s.phone.linkDevice("first")
 		s.phone.linkDevice("second")
 		t.Log("revoking works, and frees the slot of an abandoned link")

@@ -200,13 +200,17 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 		return nil
 	case state.State != korvelv1.Device_UNSPECIFIED:
 		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS, "device %x is already %s", key, state.State)
-	case len(e.ActiveKeys)+len(e.LinkingKeys) >= korvelv1.MaxDevices:
+	case len(e.ActiveKeys)+len(e.LinkingKeys) >= korvelv1.MaxDevices && (len(e.LinkingKeys) == 0 || !command.ReplacesOldest):
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE,
 			"user %q has reached the limit of %d active and linking devices", e.user, korvelv1.MaxDevices)
 	}
 	err := cmp.Or(e.checkLinkQuota(len(e.ActiveKeys)+len(e.LinkingKeys)), e.checkSignInCount(command.SignInRevocationCount))
 	if err != nil {
 		return err
+	}
+	if len(e.ActiveKeys)+len(e.LinkingKeys) >= korvelv1.MaxDevices {
+		e.cancelLinkRequest(e.LinkingKeys[0])
+		e.spendLinkTokens(1) // Each request adds to the ledger and the audit log.
 	}
 	e.setRow(tableDevice, key, &accountpb.DeviceRow{Device: &korvelv1.Device{
 		Key: key, Name: command.DeviceName, State: korvelv1.Device_LINKING, CreatedUnixMs: e.unixMs, KeyPackage: command.KeyPackage,

@@ -124,6 +124,7 @@ func AdmitLinkRequest(deviceKey []byte, request *korvelv1.RequestLinkRequest) (*
 	}
 	return &accountpb.RequestLink{
 		SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceName: request.DeviceName, KeyPackage: request.KeyPackage,
+		ReplacesOldest:   true,
 		AcceptsEscrowKey: request.AcceptsEscrowKey,
 	}, nil
 }

@@ -2060,8 +2060,10 @@ type RequestLink struct {
 	DeviceName            string                 `protobuf:"bytes,2,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
 	KeyPackage            []byte                 `protobuf:"bytes,3,opt,name=key_package,json=keyPackage,proto3" json:"key_package,omitempty"`
 	AcceptsEscrowKey      bool                   `protobuf:"varint,4,opt,name=accepts_escrow_key,json=acceptsEscrowKey,proto3" json:"accepts_escrow_key,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// At the limit of devices, cancel the oldest link request. Earlier releases did not set it.
+	ReplacesOldest bool `protobuf:"varint,5,opt,name=replaces_oldest,json=replacesOldest,proto3" json:"replaces_oldest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RequestLink) Reset() {
@@ -2118,6 +2120,13 @@ func (x *RequestLink) GetKeyPackage() []byte {
 func (x *RequestLink) GetAcceptsEscrowKey() bool {
 	if x != nil {
 		return x.AcceptsEscrowKey
+	}
+	return false
+}
+
+func (x *RequestLink) GetReplacesOldest() bool {
+	if x != nil {
+		return x.ReplacesOldest
 	}
 	return false
 }
@@ -3285,14 +3294,15 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"deviceName\x12\x18\n" +
 	"\arecover\x18\x03 \x01(\bR\arecover\x12;\n" +
 	"\bcreation\x18\x04 \x01(\v2\x1f.korvel.account.InnerTransitionR\bcreation\x12\"\n" +
-	"\forganization\x18\x05 \x01(\tR\forganization\"\xb6\x01\n" +
+	"\forganization\x18\x05 \x01(\tR\forganization\"\xdf\x01\n" +
 	"\vRequestLink\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
 	"deviceName\x12\x1f\n" +
 	"\vkey_package\x18\x03 \x01(\fR\n" +
 	"keyPackage\x12,\n" +
-	"\x12accepts_escrow_key\x18\x04 \x01(\bR\x10acceptsEscrowKey\"\xa4\x01\n" +
+	"\x12accepts_escrow_key\x18\x04 \x01(\bR\x10acceptsEscrowKey\x12'\n" +
+	"\x0freplaces_oldest\x18\x05 \x01(\bR\x0ereplacesOldest\"\xa4\x01\n" +
 	"\x06Revoke\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
 	"\n" +

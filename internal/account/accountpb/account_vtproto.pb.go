@@ -1003,6 +1003,7 @@ func (m *RequestLink) CloneVT() *RequestLink {
 	r.SignInRevocationCount = m.SignInRevocationCount
 	r.DeviceName = m.DeviceName
 	r.AcceptsEscrowKey = m.AcceptsEscrowKey
+	r.ReplacesOldest = m.ReplacesOldest
 	if rhs := m.KeyPackage; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3707,6 +3708,16 @@ func (m *RequestLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacesOldest {
+		i--
+		if m.ReplacesOldest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AcceptsEscrowKey {
 		i--
 		if m.AcceptsEscrowKey {
@@ -5707,6 +5718,9 @@ func (m *RequestLink) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AcceptsEscrowKey {
+		n += 2
+	}
+	if m.ReplacesOldest {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -11469,6 +11483,26 @@ func (m *RequestLink) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsEscrowKey = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesOldest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesOldest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
