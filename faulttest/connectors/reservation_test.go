@@ -14,7 +14,7 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// C1. A user who is renamed just after a failed enrolment must wait for its reservation to expire.
+// C1. A user who is renamed just after a failed enrolment must not wait for its reservation to expire.
 func TestFaultReservationDelaysARenamedUser(t *testing.T) {
 	runWithControl(t, func(t *testing.T, isRenamed bool) {
 		c := startCluster(t, clusterOptions{})

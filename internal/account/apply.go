@@ -20,6 +20,8 @@ type Result struct {
 	// may release the KeyPackages.
 	BlockingAttempts []*servicepb.JoinAttempt
 	Changes          []*Change
+	// ReservedUser is the user ID because of which a reservation of a subject was refused.
+	ReservedUser string
 	// NeedsLedger means that the reply must wait for ledger.WaitForReplication.
 	NeedsLedger bool
 	Restore     *servicepb.RestoreResult
@@ -127,7 +129,7 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 	case *accountpb.Command_SaveProviderKeys:
 		t.saveProviderKeys(body.SaveProviderKeys)
 	case *accountpb.Command_ReserveSubject:
-		return t.reserveSubject(body.ReserveSubject)
+		return t.reserveSubject(body.ReserveSubject, command.TakenUser)
 	case *accountpb.Command_SaveDeactivations:
 		t.saveDeactivations(body.SaveDeactivations.Entries)
 	case *accountpb.Command_Deactivate:

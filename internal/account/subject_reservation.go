@@ -11,10 +11,12 @@ import (
 // subjectReservationLifetime outlasts an enrolment. After that, a lookup finds its account.
 const subjectReservationLifetime = 15 * time.Second
 
-// reserveSubject orders the enrolments of one subject, whose names select different shards.
-func (t *transaction) reserveSubject(binding *servicepb.Binding) error {
+// reserveSubject orders the enrolments of one subject, whose names select different shards. binding has the user ID as its name.
+func (t *transaction) reserveSubject(binding *servicepb.Binding, takenUser string) error {
 	key := tableReservation.buildKey(binding.SubjectDigest)
-	if row := getRow[accountpb.SubjectReservation](t.store, key); t.unixMs < row.GetExpiryUnixMs() && row.Name != binding.Name {
+	row := getRow[accountpb.SubjectReservation](t.store, key)
+	if t.unixMs < row.GetExpiryUnixMs() && row.Name != binding.Name && row.Name != takenUser {
+		t.result.ReservedUser = row.Name
 		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS,
 			"the user %q has begun to enrol as %q in the last %v", binding.Name, row.Name, subjectReservationLifetime)
 	}

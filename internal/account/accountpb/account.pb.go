@@ -1299,6 +1299,8 @@ type Command struct {
 	DefaultQuota *servicepb.Quota `protobuf:"bytes,40,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
 	// Set if the command needs a sign-in, except by format version 1.
 	SignIn *servicepb.VerifiedSignIn `protobuf:"bytes,43,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	// With reserve_subject: a user ID that belongs to another subject, so that its reservation is void.
+	TakenUser string `protobuf:"bytes,122,opt,name=taken_user,json=takenUser,proto3" json:"taken_user,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Enrol
@@ -1398,6 +1400,13 @@ func (x *Command) GetSignIn() *servicepb.VerifiedSignIn {
 		return x.SignIn
 	}
 	return nil
+}
+
+func (x *Command) GetTakenUser() string {
+	if x != nil {
+		return x.TakenUser
+	}
+	return ""
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -2940,7 +2949,7 @@ func (x *Replay) GetAuditEntry() *v1.AuditEntry {
 	return nil
 }
 
-// SubjectReservation is the only name under which a subject may create an account until expiry_unix_ms.
+// SubjectReservation is the only user ID under which a subject may create an account until expiry_unix_ms.
 type SubjectReservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3229,13 +3238,15 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xef\x10\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\x8e\x11\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
 	"\x06caller\x18\x03 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12:\n" +
 	"\rdefault_quota\x18( \x01(\v2\x15.korvel.service.QuotaR\fdefaultQuota\x127\n" +
-	"\asign_in\x18+ \x01(\v2\x1e.korvel.service.VerifiedSignInR\x06signIn\x12-\n" +
+	"\asign_in\x18+ \x01(\v2\x1e.korvel.service.VerifiedSignInR\x06signIn\x12\x1d\n" +
+	"\n" +
+	"taken_user\x18z \x01(\tR\ttakenUser\x12-\n" +
 	"\x05enrol\x18\x04 \x01(\v2\x15.korvel.account.EnrolH\x00R\x05enrol\x12@\n" +
 	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12D\n" +
 	"\finner_commit\x18\x06 \x01(\v2\x1f.korvel.account.InnerTransitionH\x00R\vinnerCommit\x12E\n" +

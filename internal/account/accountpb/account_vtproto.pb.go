@@ -527,6 +527,7 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.FormatVersion = m.FormatVersion
 	r.UnixMs = m.UnixMs
+	r.TakenUser = m.TakenUser
 	if rhs := m.Caller; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *servicepb.Caller }); ok {
 			r.Caller = vtpb.CloneVT()
@@ -2689,6 +2690,15 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.TakenUser) > 0 {
+		i -= len(m.TakenUser)
+		copy(dAtA[i:], m.TakenUser)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TakenUser)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.SignIn != nil {
 		if vtmsg, ok := interface{}(m.SignIn).(interface {
@@ -5197,6 +5207,10 @@ func (m *Command) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.SignIn)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TakenUser)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -10731,6 +10745,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Body = &Command_SaveDeactivations{SaveDeactivations: v}
 			}
+			iNdEx = postIndex
+		case 122:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenUser", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TakenUser = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -112,7 +112,8 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 		return nil
 	}
 	if !slices.ContainsFunc(entries, func(entry *servicepb.DirectoryEntry) bool { return entry.User == user }) {
-		if err := c.requestReservation(signIn.Binding); err != nil {
+		err := c.requestReservation(&servicepb.Binding{SubjectDigest: signIn.Binding.SubjectDigest, Name: user})
+		if err != nil {
 			return err
 		}
 	}

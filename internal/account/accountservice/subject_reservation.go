@@ -1,6 +1,7 @@
 package accountservice
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -28,9 +29,18 @@ func (c deviceCall) requestReservation(binding *servicepb.Binding) error {
 
 func (s *service) reserveSubject(ctx context.Context, binding *servicepb.Binding) (*servicepb.Binding, error) {
 	body := &accountpb.Command_ReserveSubject{ReserveSubject: binding}
-	_, err := s.proposeCommand(ctx, &accountpb.Command{Body: body})
+	result, err := s.proposeCommand(ctx, &accountpb.Command{Body: body})
+	if result != nil && result.ReservedUser != "" && s.isUserOfOtherSubject(ctx, result.ReservedUser, binding.SubjectDigest) {
+		_, err = s.proposeCommand(ctx, &accountpb.Command{Body: body, TakenUser: result.ReservedUser})
+	}
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_ALREADY_EXISTS { // An error loses its code between nodes.
 		return &servicepb.Binding{}, nil
 	}
 	return binding, err
+}
+
+// isUserOfOtherSubject reports whether no enrolment of the subject can create the account user any more.
+func (s *service) isUserOfOtherSubject(ctx context.Context, user string, subjectDigest []byte) bool {
+	response, err := lookUp.Call(ctx, s.router, servicepb.LocateAccount(s.router.Layout(), user), &servicepb.LookupRequest{User: user})
+	return err == nil && len(response.Entries) > 0 && !bytes.Equal(response.Entries[0].Binding.SubjectDigest, subjectDigest)
 }
