@@ -11,6 +11,6 @@ removed a colleague after the next restore.
 told from a lost one. So the new device asks the service at once, and drops a removal whose user has been a member ever since.
 It keeps one that is dated before an earlier restore, or in a group that its user has left: neither can be checked, and dropping a real one would readmit a removed member (P9).
 
-**Cost.** One request for each transferred group that has removals.
+**Cost.** One request for each transferred group that has removals, or more for many. A link keeps only a group's newest 16,384.
 
 **Test.** `TestRevocationAfterLinkByStolenApprover` and `TestLinkDropsARemovalThatTheLogContradicts`.

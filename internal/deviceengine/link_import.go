@@ -107,6 +107,7 @@ func (g *group) importSecrets(ctx context.Context, transferred *virtualclient.Tr
 // verifyTransferredCursor refuses a position that would hide the user's leaf or later records from the device (P3, P7).
 // It limits the other fields of cursor to the log. groupContext is nil for a state without secrets.
 func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext) error {
+	limitTransferredRemovals(cursor.SeenRemovals)
 	// This precedes the fetch, which then shows any restore that has brought one of these users back.
 	remainingUsers, err := g.listRemainingUsers(ctx, cursor.SeenRemovals)
 	if err != nil {

@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"unicode/utf8"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/backoff"
@@ -18,6 +20,12 @@ import (
 
 // The service repeats lost removals from its ledgers. In case the operator has trusted one that lacks a
 // removal, a device also remembers those that it has seen, and repeats them before it sends (P9).
+
+const (
+	// maxRemovalQueryNameBytes keeps a request below the gateway's limit of 64 KiB.
+	maxRemovalQueryNameBytes = 32 << 10
+	maxTransferredRemovals   = 16384
+)
 
 // formatRemovalKey hides user, because a store does not encrypt its keys.
 func (g *group) formatRemovalKey(user string) string {
@@ -79,20 +87,30 @@ func (g *group) repeatLostRemovals(ctx context.Context, cursor uint64) error {
 }
 
 func buildRemovalQueries(seen map[string]uint64) (requests []*korvelv1.LeaseRepairRequest) {
-	for users := range slices.Chunk(slices.Collect(maps.Keys(seen)), korvelv1.MaxSeenRemovals) {
-		request := &korvelv1.LeaseRepairRequest{SeenRemovals: map[string]uint64{}}
-		for _, user := range users {
-			request.SeenRemovals[user] = seen[user]
+	var batch map[string]uint64
+	nameBytes := 0
+	for user, sequence := range seen {
+		if batch == nil || len(batch) == korvelv1.MaxSeenRemovals || nameBytes > maxRemovalQueryNameBytes {
+			batch, nameBytes = map[string]uint64{}, 0
+			requests = append(requests, &korvelv1.LeaseRepairRequest{SeenRemovals: batch})
 		}
-		requests = append(requests, request)
+		batch[user], nameBytes = sequence, nameBytes+len(user)
 	}
 	return requests
 }
 
-// listRemainingUsers returns the users whose membership has outlasted their removal in seen. It first deletes from seen
-// the names for whose size the service would refuse the request.
+// limitTransferredRemovals keeps the newest removals with a valid name, so that an approver cannot make their check
+// fail or take long (P3).
+func limitTransferredRemovals(seen map[string]uint64) {
+	maps.DeleteFunc(seen, func(user string, _ uint64) bool { return len(user) > korvelv1.MaxNameBytes || !utf8.ValidString(user) })
+	users := slices.SortedFunc(maps.Keys(seen), func(a, b string) int { return cmp.Compare(seen[b], seen[a]) })
+	for _, user := range users[min(len(users), maxTransferredRemovals):] {
+		delete(seen, user)
+	}
+}
+
+// listRemainingUsers returns the users whose membership has outlasted their removal in seen.
 func (g *group) listRemainingUsers(ctx context.Context, seen map[string]uint64) (users []string, err error) {
-	maps.DeleteFunc(seen, func(user string, _ uint64) bool { return len(user) > korvelv1.MaxNameBytes })
 	for _, request := range buildRemovalQueries(seen) {
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
 		if errors.Is(err, ErrNotMember) {

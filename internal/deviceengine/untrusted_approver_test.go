@@ -2,7 +2,9 @@ package deviceengine_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"korvel.example/korvel/internal/deviceengine"
@@ -56,6 +58,10 @@ func TestRevocationAfterLinkByStolenApprover(t *testing.T) {
 		}
 	}
 	const headSequence = 3
+	oversizedRemovals := map[string]uint64{strings.Repeat("x", 1<<17): 1 << 30}
+	for index := range korvelv1.MaxSeenRemovals {
+		oversizedRemovals[fmt.Sprintf("%0255d", index)] = 1 << 30
+	}
 	for name, approve := range map[string]func(*compromisedDevice) *fixture.Device{
 		"another inner group": func(c *compromisedDevice) *fixture.Device {
 			creation, err := virtualclient.CreateInnerGroup(generateSecret()[:korvelv1.GroupIDBytes], c.DeviceKey)
@@ -78,6 +84,7 @@ func TestRevocationAfterLinkByStolenApprover(t *testing.T) {
 		"distant unrepaired epoch":  approveWithCursor(&storepb.TransferredGroup{Sequence: 2, UnrepairedEpoch: 1 << 62}, true),
 		"distant unconfirmed epoch": approveWithCursor(&storepb.TransferredGroup{Sequence: 2, UnconfirmedEpoch: 1 << 62}, true),
 		"invented removal":          approveWithCursor(&storepb.TransferredGroup{Sequence: 2, SeenRemovals: map[string]uint64{"ama": 1 << 30}}, true),
+		"oversized removals":        approveWithCursor(&storepb.TransferredGroup{Sequence: 2, SeenRemovals: oversizedRemovals}, true),
 		"malformed past epochs":     approveWithCursor(&storepb.TransferredGroup{Sequence: 2, PastEpochs: []byte("text")}, true),
 	} {
 		t.Run(name, func(t *testing.T) {
