@@ -10,7 +10,10 @@ import (
 	"korvel.example/korvel/mls/wire"
 )
 
-const replacedLeafLabel = "korvel epoch for a replaced leaf"
+const (
+	replacedLeafLabel = "korvel epoch for a replaced leaf"
+	chainKeyLabel     = "korvel key of a chained epoch"
+)
 
 // ExportLeafKey returns the encryption key pair of the device's leaf.
 func (g *InnerGroup) ExportLeafKey() mls.KeyPair {
@@ -46,6 +49,20 @@ func (t *Transfer) AddSealedEpoch(leafKey mls.KeyPair, sealed []byte, innerEpoch
 		}
 	}
 	return nil
+}
+
+// GenerateChainKey returns a key pair that can stand for several replaced leaves in SealForLeaf.
+func GenerateChainKey() mls.KeyPair { return innerSuite.GenerateKeyPair() }
+
+// SealChainKey encrypts the private key of key to encryptionKey, which is a leaf's or another chain key's.
+func SealChainKey(encryptionKey []byte, key mls.KeyPair) ([]byte, error) {
+	return sealForLeaf(encryptionKey, chainKeyLabel, key.Public, key.Private)
+}
+
+// OpenChainKey reverses SealChainKey for the key pair with publicKey.
+func OpenChainKey(recipient mls.KeyPair, publicKey, sealed []byte) (mls.KeyPair, error) {
+	privateKey, err := openForLeaf(recipient, chainKeyLabel, publicKey, sealed)
+	return mls.KeyPair{Private: privateKey, Public: publicKey}, err
 }
 
 // sealForLeaf returns an encoded HPKECiphertext.

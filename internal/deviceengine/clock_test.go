@@ -11,6 +11,9 @@ func (d *Device) AdvanceEpochAges(ctx context.Context, duration time.Duration) e
 	for id := range d.account.stored.EpochStartUnixMs {
 		d.account.stored.EpochStartUnixMs[id] -= duration.Milliseconds()
 	}
+	for _, element := range d.account.stored.EpochChain {
+		element.RetentionClockMs -= duration.Milliseconds()
+	}
 	d.account.mutex.Unlock()
 	return d.runMaintenance(ctx)
 }

@@ -23,9 +23,11 @@ const (
 
 // sealEpochForBackups precedes the adoption of transition. isCertified reports that identity is its credential.
 func (a *account) sealEpochForBackups(transition *virtualclient.Transition, identity []byte, isCertified bool) {
+	var newlyReplaced []*storepb.ReplacedLeaf
 	if a.inner != nil {
-		a.updateReplacedLeaves(transition)
+		newlyReplaced = a.updateReplacedLeaves(transition)
 	}
+	a.extendEpochChain(transition, newlyReplaced, identity, isCertified)
 	if !isCertified {
 		return
 	}
@@ -38,7 +40,7 @@ func (a *account) sealEpochForBackups(transition *virtualclient.Transition, iden
 }
 
 // updateReplacedLeaves also records the device's own leaf, which it passes to the devices that it links.
-func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) {
+func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (newlyReplaced []*storepb.ReplacedLeaf) {
 	stored, nextTree := a.stored, transition.Inner.Group().Tree()
 	// The inner tree is wholly in memory, so reading it cannot fail.
 	_ = a.inner.Group().Tree().VisitLeaves(func(index mls.LeafIndex, leaf *mls.LeafNode) error {
@@ -47,6 +49,7 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) {
 		case index != a.inner.Group().OwnIndex() || !stored.InnerIsLost:
 			replaced := &storepb.ReplacedLeaf{DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey}
 			stored.ReplacedLeaves = appendBounded(stored.ReplacedLeaves, replaced, maxReplacedLeaves)
+			newlyReplaced = append(newlyReplaced, replaced)
 			if index == a.inner.Group().OwnIndex() {
 				a.deleteLostKey()
 			}
@@ -64,6 +67,7 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) {
 		sealedCount := len(replaced.SealedEpochs)
 		return leaf == nil || sealedCount > maxSealedEpochs || sealedCount == maxSealedEpochs && !stored.OwesEpochs
 	})
+	return newlyReplaced
 }
 
 // appendBounded appends element and keeps the last maxCount elements.
@@ -82,6 +86,7 @@ func (a *account) adoptLinkData(encoded []byte) {
 	defer a.mutex.Unlock()
 	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
 	a.mergeReplacedLeaves(sent.ReplacedLeaves)
+	a.adoptEpochChain(sent.EpochChain)
 }
 
 // mergeReplacedLeaves adopts what a sibling has sealed for the inner commits that this device has missed.
@@ -102,6 +107,7 @@ func (a *account) mergeReplacedLeaves(sent []*storepb.ReplacedLeaf) {
 func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 	transfer := a.device.keyring.BeginTransfer()
 	sent := &storepb.EpochTransfer{ReplacedLeaves: a.stored.ReplacedLeaves, RetiredSigningSeeds: a.stored.RetiredSigningSeeds}
+	sent.EpochChain = a.stored.EpochChain
 	transfer.ApplicationData, _ = sent.MarshalVT() // It cannot fail.
 	return transfer
 }
@@ -114,6 +120,7 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
 	if a.stored.LostPrivateKey != nil && len(transfer.ApplicationData) <= maxLinkDataBytes {
 		a.mergeReplacedLeaves(sent.ReplacedLeaves)
+		a.adoptEpochChain(sent.EpochChain)
 	}
 	for _, lost := range []mls.KeyPair{
 		{Private: a.stored.LostPrivateKey, Public: a.stored.LostPublicKey},
@@ -122,6 +129,7 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 		if lost.Private == nil {
 			continue
 		}
+		a.openEpochChain(sent.EpochChain, lost, transfer)
 		for _, replaced := range sent.ReplacedLeaves[:min(len(sent.ReplacedLeaves), maxReplacedLeaves)] {
 			for _, sealed := range replaced.SealedEpochs {
 				if transfer.AddSealedEpoch(lost, sealed, a.inner.Group().Epoch()) != nil {

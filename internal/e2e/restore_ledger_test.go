@@ -87,6 +87,15 @@ func TestRestoreOnNewMachinesFromAnOlderCopyOfTheLedgers(t *testing.T) {
 
 // The tablet can get the derivation epoch of the phone's inner resync only from the phone, which has used it by then.
 func TestSiblingThatResyncsItsInnerGroupLaterReadsTheNewMessages(t *testing.T) {
+	checkLateInnerResync(t, false)
+}
+
+// A restart, like the end of 24 hours, makes the phone delete each operation secret at its use again.
+func TestSiblingThatResyncsAfterTheRetentionReadsTheNewMessages(t *testing.T) {
+	checkLateInnerResync(t, true)
+}
+
+func checkLateInnerResync(t *testing.T, restartsPhone bool) {
 	s := newRestoreScenario(t)
 	phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")
 	s.createGroups(1)
@@ -102,6 +111,12 @@ func TestSiblingThatResyncsItsInnerGroupLaterReadsTheNewMessages(t *testing.T) {
 	s.resumeShards(restore.Options{Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy})
 
 	later := s.sendMessages(phone, s.groups[0], "later", 1)
+	if restartsPhone {
+		s.requireNoError(phone.Close())
+		phone = s.openDevice("phone", phone.Config.Store)
+		s.updateLeaves(phone, 1)
+		later = s.sendMessages(phone, s.groups[0], "after the restart", 1)
+	}
 	tablet.Connect()
 	s.waitForTexts(later, tablet)
 }

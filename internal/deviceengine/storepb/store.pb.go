@@ -57,6 +57,8 @@ type Account struct {
 	LacksCredential bool `protobuf:"varint,19,opt,name=lacks_credential,json=lacksCredential,proto3" json:"lacks_credential,omitempty"`
 	// The latest replaced inner leaves, oldest first.
 	ReplacedLeaves []*ReplacedLeaf `protobuf:"bytes,70,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
+	// Oldest first.
+	EpochChain []*ChainedEpoch `protobuf:"bytes,100,rep,name=epoch_chain,json=epochChain,proto3" json:"epoch_chain,omitempty"`
 	// The own inner leaf's key pair before a resync, until a sibling has sent the missed epochs.
 	LostPrivateKey []byte `protobuf:"bytes,71,opt,name=lost_private_key,json=lostPrivateKey,proto3" json:"lost_private_key,omitempty"`
 	LostPublicKey  []byte `protobuf:"bytes,73,opt,name=lost_public_key,json=lostPublicKey,proto3" json:"lost_public_key,omitempty"`
@@ -258,6 +260,13 @@ func (x *Account) GetReplacedLeaves() []*ReplacedLeaf {
 	return nil
 }
 
+func (x *Account) GetEpochChain() []*ChainedEpoch {
+	if x != nil {
+		return x.EpochChain
+	}
+	return nil
+}
+
 func (x *Account) GetLostPrivateKey() []byte {
 	if x != nil {
 		return x.LostPrivateKey
@@ -397,20 +406,145 @@ func (x *ReplacedLeaf) GetSealedEpochs() [][]byte {
 	return nil
 }
 
+// ChainedEpoch is a derivation epoch before its first use, encrypted to a key pair that no device keeps.
+type ChainedEpoch struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Empty if the epoch has no credential.
+	SealedEpoch []byte `protobuf:"bytes,2,opt,name=sealed_epoch,json=sealedEpoch,proto3" json:"sealed_epoch,omitempty"`
+	// The private key, encrypted to the previous element's public_key and to each leaf that the inner commit replaced.
+	SealedKeys       []*SealedKey `protobuf:"bytes,3,rep,name=sealed_keys,json=sealedKeys,proto3" json:"sealed_keys,omitempty"`
+	RetentionClockMs int64        `protobuf:"varint,4,opt,name=retention_clock_ms,json=retentionClockMs,proto3" json:"retention_clock_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ChainedEpoch) Reset() {
+	*x = ChainedEpoch{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainedEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainedEpoch) ProtoMessage() {}
+
+func (x *ChainedEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainedEpoch.ProtoReflect.Descriptor instead.
+func (*ChainedEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChainedEpoch) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *ChainedEpoch) GetSealedEpoch() []byte {
+	if x != nil {
+		return x.SealedEpoch
+	}
+	return nil
+}
+
+func (x *ChainedEpoch) GetSealedKeys() []*SealedKey {
+	if x != nil {
+		return x.SealedKeys
+	}
+	return nil
+}
+
+func (x *ChainedEpoch) GetRetentionClockMs() int64 {
+	if x != nil {
+		return x.RetentionClockMs
+	}
+	return 0
+}
+
+type SealedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The owner of the replaced leaf, or empty for the previous element.
+	DeviceKey     []byte `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Ciphertext    []byte `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedKey) Reset() {
+	*x = SealedKey{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedKey) ProtoMessage() {}
+
+func (x *SealedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedKey.ProtoReflect.Descriptor instead.
+func (*SealedKey) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SealedKey) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *SealedKey) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
 // EpochTransfer is the application data of the transfer that follows an inner resync. In a link it follows a varint,
 // the cursor in the account's log.
 type EpochTransfer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedLeaves []*ReplacedLeaf        `protobuf:"bytes,1,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
 	// As in Account.
-	RetiredSigningSeeds []byte `protobuf:"bytes,2,opt,name=retired_signing_seeds,json=retiredSigningSeeds,proto3" json:"retired_signing_seeds,omitempty"`
+	RetiredSigningSeeds []byte          `protobuf:"bytes,2,opt,name=retired_signing_seeds,json=retiredSigningSeeds,proto3" json:"retired_signing_seeds,omitempty"`
+	EpochChain          []*ChainedEpoch `protobuf:"bytes,15,rep,name=epoch_chain,json=epochChain,proto3" json:"epoch_chain,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *EpochTransfer) Reset() {
 	*x = EpochTransfer{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +556,7 @@ func (x *EpochTransfer) String() string {
 func (*EpochTransfer) ProtoMessage() {}
 
 func (x *EpochTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +569,7 @@ func (x *EpochTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochTransfer.ProtoReflect.Descriptor instead.
 func (*EpochTransfer) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochTransfer) GetReplacedLeaves() []*ReplacedLeaf {
@@ -448,6 +582,13 @@ func (x *EpochTransfer) GetReplacedLeaves() []*ReplacedLeaf {
 func (x *EpochTransfer) GetRetiredSigningSeeds() []byte {
 	if x != nil {
 		return x.RetiredSigningSeeds
+	}
+	return nil
+}
+
+func (x *EpochTransfer) GetEpochChain() []*ChainedEpoch {
+	if x != nil {
+		return x.EpochChain
 	}
 	return nil
 }
@@ -481,7 +622,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +634,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +647,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetStatus() uint32 {
@@ -642,7 +783,7 @@ type LastEpochs struct {
 
 func (x *LastEpochs) Reset() {
 	*x = LastEpochs{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +795,7 @@ func (x *LastEpochs) String() string {
 func (*LastEpochs) ProtoMessage() {}
 
 func (x *LastEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +808,7 @@ func (x *LastEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastEpochs.ProtoReflect.Descriptor instead.
 func (*LastEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LastEpochs) GetMessageKeys() map[uint64][]byte {
@@ -708,7 +849,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +861,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +874,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupState) GetMlsState() []byte {
@@ -790,7 +931,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +943,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +956,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -856,7 +997,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1009,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1022,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -957,7 +1098,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1110,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1123,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1018,7 +1159,7 @@ type TransferredGroup struct {
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1171,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1184,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -1112,7 +1253,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1265,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1278,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -1188,7 +1329,7 @@ type LostTree struct {
 
 func (x *LostTree) Reset() {
 	*x = LostTree{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1341,7 @@ func (x *LostTree) String() string {
 func (*LostTree) ProtoMessage() {}
 
 func (x *LostTree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1354,7 @@ func (x *LostTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTree.ProtoReflect.Descriptor instead.
 func (*LostTree) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostTree) GetEpoch() uint64 {
@@ -1241,7 +1382,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xcc\v\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\x90\f\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1270,7 +1411,9 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"owesEpochs\x12a\n" +
 	"\x13epoch_start_unix_ms\x18( \x03(\v22.korvel.device.store.Account.EpochStartUnixMsEntryR\x10epochStartUnixMs\x12)\n" +
 	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x12J\n" +
-	"\x0freplaced_leaves\x18F \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x12(\n" +
+	"\x0freplaced_leaves\x18F \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x12B\n" +
+	"\vepoch_chain\x18d \x03(\v2!.korvel.device.store.ChainedEpochR\n" +
+	"epochChain\x12(\n" +
 	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
 	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x123\n" +
 	"\x16later_lost_private_key\x18P \x01(\fR\x13laterLostPrivateKey\x121\n" +
@@ -1289,10 +1432,25 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12%\n" +
 	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\x12#\n" +
-	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"\x8f\x01\n" +
+	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"\xbf\x01\n" +
+	"\fChainedEpoch\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12!\n" +
+	"\fsealed_epoch\x18\x02 \x01(\fR\vsealedEpoch\x12?\n" +
+	"\vsealed_keys\x18\x03 \x03(\v2\x1e.korvel.device.store.SealedKeyR\n" +
+	"sealedKeys\x12,\n" +
+	"\x12retention_clock_ms\x18\x04 \x01(\x03R\x10retentionClockMs\"J\n" +
+	"\tSealedKey\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x02 \x01(\fR\n" +
+	"ciphertext\"\xd3\x01\n" +
 	"\rEpochTransfer\x12J\n" +
 	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x122\n" +
-	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\"\xfc\x05\n" +
+	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\x12B\n" +
+	"\vepoch_chain\x18\x0f \x03(\v2!.korvel.device.store.ChainedEpochR\n" +
+	"epochChain\"\xfc\x05\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1392,40 +1550,45 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*ReplacedLeaf)(nil),     // 1: korvel.device.store.ReplacedLeaf
-	(*EpochTransfer)(nil),    // 2: korvel.device.store.EpochTransfer
-	(*Progress)(nil),         // 3: korvel.device.store.Progress
-	(*LastEpochs)(nil),       // 4: korvel.device.store.LastEpochs
-	(*GroupState)(nil),       // 5: korvel.device.store.GroupState
-	(*SentMessage)(nil),      // 6: korvel.device.store.SentMessage
-	(*Event)(nil),            // 7: korvel.device.store.Event
-	(*MemberChange)(nil),     // 8: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 9: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 10: korvel.device.store.IdempotentSend
-	(*LostTree)(nil),         // 11: korvel.device.store.LostTree
-	nil,                      // 12: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 13: korvel.device.store.LastEpochs.MessageKeysEntry
-	nil,                      // 14: korvel.device.store.LastEpochs.GroupContextsEntry
-	nil,                      // 15: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*ChainedEpoch)(nil),     // 2: korvel.device.store.ChainedEpoch
+	(*SealedKey)(nil),        // 3: korvel.device.store.SealedKey
+	(*EpochTransfer)(nil),    // 4: korvel.device.store.EpochTransfer
+	(*Progress)(nil),         // 5: korvel.device.store.Progress
+	(*LastEpochs)(nil),       // 6: korvel.device.store.LastEpochs
+	(*GroupState)(nil),       // 7: korvel.device.store.GroupState
+	(*SentMessage)(nil),      // 8: korvel.device.store.SentMessage
+	(*Event)(nil),            // 9: korvel.device.store.Event
+	(*MemberChange)(nil),     // 10: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 11: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 12: korvel.device.store.IdempotentSend
+	(*LostTree)(nil),         // 13: korvel.device.store.LostTree
+	nil,                      // 14: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 15: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 16: korvel.device.store.LastEpochs.GroupContextsEntry
+	nil,                      // 17: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	12, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	14, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	1,  // 2: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	13, // 3: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
-	6,  // 4: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
-	14, // 5: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
-	6,  // 6: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	8,  // 7: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	15, // 8: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	3,  // 3: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
+	1,  // 4: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	2,  // 5: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	15, // 6: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	8,  // 7: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	16, // 8: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
+	8,  // 9: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	10, // 10: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	17, // 11: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -1433,14 +1596,14 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 	if File_internal_deviceengine_storepb_store_proto != nil {
 		return
 	}
-	file_internal_deviceengine_storepb_store_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_deviceengine_storepb_store_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
