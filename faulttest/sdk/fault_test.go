@@ -428,7 +428,7 @@ func TestFaultLinkFromRestoredStoreOmitsEpochs(t *testing.T) {
 // C14: the sealed epochs last for seven inner commits, not the documented eight. The control makes seven.
 func TestFaultRestoredStoreAfterEightInnerCommits(t *testing.T) { checkRestoreAfterInnerCommits(t, 8) }
 
-// B9, P7: siblings delete the sealed epochs at the ninth inner commit. The control makes eight.
+// B9, P7: from the ninth inner commit on, only the epoch chain serves the backup. The control makes eight.
 func TestFaultRestoredStoreAfterNineInnerCommits(t *testing.T) { checkRestoreAfterInnerCommits(t, 9) }
 
 func checkRestoreAfterInnerCommits(t *testing.T, triggerCommitCount int) {
