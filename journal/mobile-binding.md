@@ -22,3 +22,7 @@ every millisecond with `GOMAXPROCS=6` on a loaded machine. Each cell is the rang
 In a profile, the live heap peaked at 14 MB, of which 8 were events that waited for the store. A smaller queue alone was not
 enough, and the limit alone left no slack. The queue now follows the limit, so other devices keep their large batches.
 The run takes 0.35-0.77 s instead of 0.30-0.77 s. Concurrent fetches of many groups do not follow the limit.
+
+A queue of 1 MiB was tried again in `TestFitInNotificationExtension`, with no runtime limit and one run of each. The photos took 19.3 MiB instead of 31.9,
+but 3,000 short messages took 27.1 instead of 23.3. The same work fits in 14 with a limit, so the rest is garbage. A library should not set the
+collector of its host process, so the test stays an expected failure.
