@@ -5,7 +5,6 @@ package storage
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -40,6 +39,7 @@ func runAudit(t *testing.T, storageKeys string) {
 		}
 	}
 	c.startNodes()
+	c.setClientAddresses(1)
 	result := c.runSimulator(workloadPath, c.buildSchedule())
 
 	c.checkRevocationStage(result, "lockout", maxLockoutDuration, func(r report.Revocation) *float64 { return r.AcknowledgedMs })
@@ -148,25 +148,13 @@ func (c auditCluster) cutPower(ids ...int) (start func()) {
 	}
 }
 
-// limitDiskOperations moves the node to a new control group, which limits its reads and its writes of the data volume.
+// limitDiskOperations limits the node's reads, and its writes, of its data volume.
 func (c auditCluster) limitDiskOperations(id, operationsPerSecond int) (heal func()) {
 	var status unix.Stat_t
 	harness.RequireSuccess(c.t, "find the volume's device", unix.Stat(c.volumes[id][0].mountPoint, &status))
 	blockDevice := fmt.Sprintf("%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev))
-	root, limit := "/sys/fs/cgroup/blkio", fmt.Sprint(blockDevice, " ", operationsPerSecond)
-	limits := map[string]string{"blkio.throttle.read_iops_device": limit, "blkio.throttle.write_iops_device": limit}
-	if _, err := os.Stat(root); err != nil { // Version 2 of control groups.
-		root, limits = "/sys/fs/cgroup", map[string]string{"io.max": fmt.Sprintf("%s riops=%d wiops=%[2]d", blockDevice, operationsPerSecond)}
-	}
-	group, err := os.MkdirTemp(root, "korvel-")
-	harness.RequireSuccess(c.t, "create a control group", err)
-	for name, value := range limits {
-		harness.WriteFile(c.t, filepath.Join(group, name), value)
-	}
-	processID := fmt.Sprint(c.nodes[id].command.Process.Pid)
-	harness.WriteFile(c.t, filepath.Join(group, "cgroup.procs"), processID)
-	return func() {
-		harness.WriteFile(c.t, filepath.Join(root, "cgroup.procs"), processID)
-		harness.RequireSuccess(c.t, "delete the control group", os.Remove(group))
-	}
+	limit := fmt.Sprint(blockDevice, " ", operationsPerSecond)
+	return c.joinControlGroup(id, "blkio",
+		map[string]string{"blkio.throttle.read_iops_device": limit, "blkio.throttle.write_iops_device": limit},
+		map[string]string{"io.max": fmt.Sprintf("%s riops=%d wiops=%[2]d", blockDevice, operationsPerSecond)})
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/faulttest/internal/harness"
+	"korvel.example/korvel/internal/profile"
 )
 
 const (
@@ -59,6 +60,18 @@ func createHostCluster(t *testing.T, options clusterOptions, gatewayCount, cores
 		c.applyOptions(id)
 	}
 	return c
+}
+
+// setClientAddresses lists the nodes from firstID on in the clients' profile.
+func (c hostCluster) setClientAddresses(firstID int) {
+	path := c.buildPath("config/profile.json")
+	clientProfile, err := profile.Load(path)
+	harness.RequireSuccess(c.t, "load the profile", err)
+	clientProfile.Addresses = nil
+	for id := firstID; id <= len(c.nodes); id++ {
+		clientProfile.Addresses = append(clientProfile.Addresses, fmt.Sprintf("%s:%d", getHostAddress(id), c.nodes[id].port))
+	}
+	harness.RequireSuccess(c.t, "save the profile", clientProfile.Save(path))
 }
 
 func (c hostCluster) runScript(format string, values ...any) {
@@ -131,5 +144,27 @@ func (c hostCluster) limitBandwidth(mbitPerSecond int) {
 	}
 	for host := range c.nodes {
 		c.runScript("tc qdisc %[2]s dev %[1]s root %[3]s; tc -n %[1]s qdisc %[2]s dev uplink root %[3]s", getNamespace(host), verb, parameters)
+	}
+}
+
+// joinControlGroup moves a running node to a new control group, and writes that group's files. The host uses
+// version 1 of control groups if it has a hierarchy for controller.
+func (c hostCluster) joinControlGroup(id int, controller string, version1Files, version2Files map[string]string) (leave func()) {
+	root, files := "/sys/fs/cgroup/"+controller, version1Files
+	if _, err := os.Stat(root); err != nil {
+		root, files = filepath.Dir(root), version2Files
+	}
+	group, err := os.MkdirTemp(root, "korvel-")
+	harness.RequireSuccess(c.t, "create a control group", err)
+	for name, value := range files {
+		harness.WriteFile(c.t, filepath.Join(group, name), value)
+	}
+	processID := fmt.Sprint(c.nodes[id].command.Process.Pid)
+	harness.WriteFile(c.t, filepath.Join(group, "cgroup.procs"), processID)
+	return func() {
+		if c.nodes[id].isRunning() {
+			harness.WriteFile(c.t, filepath.Join(root, "cgroup.procs"), processID)
+		}
+		harness.RequireSuccess(c.t, "delete the control group", os.Remove(group))
 	}
 }
