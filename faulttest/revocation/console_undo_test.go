@@ -1,0 +1,69 @@
+//go:build faulttest
+
+package revocation
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/faulttest/internal/harness"
+	"korvel.example/korvel/internal/browsertest"
+)
+
+// openConsole returns the console's page of user in Chromium, with an administrator's session.
+func (c *cluster) openConsole(user string) browsertest.Page {
+	port := regexp.MustCompile(`(?m)^\s*web = .*:(\d+)`).FindSubmatch(harness.ReadFile(c.t, c.buildPath("config/node-1/node.toml")))[1]
+	address := fmt.Sprintf("127.0.0.1:%s", port)
+	page := browsertest.OpenChromium(harness.CreateContext(c.t, 2*time.Minute), c.t, c.tls, address)
+	page.NavigateTo("https://" + address + "/console.css")
+	page.EvaluateScript(fmt.Sprintf(`String(sessionStorage.setItem("session", JSON.stringify({user: "admin", idToken: %q})))`,
+		c.provider.SignToken("admin", "")))
+	page.NavigateTo("https://" + address + "/#user=" + user)
+	return page
+}
+
+// P7, H12: the console's "Undo all" also covers a group whose added user is already out, so that a repair follows there.
+// The control runs "korvel admin undo --all" instead.
+func TestFaultConsoleUndoAllOmitsRepair(t *testing.T) {
+	runWithControl(t, func(t *testing.T, usesConsole bool) {
+		c := startCluster(t, "")
+		ama, yaw, mallory, phone := c.enrolUser("ama", "phone"), c.enrolUser("yaw", "phone"), c.enrolUser("mallory", "phone"), c.enrolUser("kofi", "phone")
+		laptop := phone.linkDevice("laptop")
+		group, otherGroup := ama.createGroup("kofi", "yaw"), ama.createGroup("kofi")
+		yaw.syncAndClose(group)
+		_, err := laptop.AddMembers(laptop.createContext(), group, "mallory")
+		harness.RequireSuccess(t, "add mallory", err)
+		_, err = laptop.AddMembers(laptop.createContext(), otherGroup, "mallory")
+		harness.RequireSuccess(t, "add mallory", err)
+		harness.RequireSuccess(t, "sync", mallory.SyncGroup(mallory.createContext(), group))
+		stolen := mallory.copySecrets()
+		laptop.closeDevice()
+		mallory.closeDevice()
+		harness.RequireSuccess(t, "replace yaw's leaf", stolen.commitWithDefect(group, "Welcome", []string{"yaw"}, []string{"yaw"}))
+		_, err = ama.RemoveMembers(ama.createContext(), group, "mallory")
+		harness.RequireSuccess(t, "remove mallory", err)
+
+		c.revokeAsAdministrator(laptop)
+		harness.RequireSuccess(t, "wait for done", c.waitUntilDone(laptop, callTimeout))
+		if usesConsole {
+			page := c.openConsole("kofi")
+			page.WaitForText("#revocations", "Review and undo")
+			page.ClickElement("#revocations a")
+			page.WaitForText("#changes", "Can still read")
+			page.EvaluateScript(`String(document.getElementById("since-date").focus())`)
+			page.PressKeys(time.Now().AddDate(0, 0, -1).Format("01022006"))
+			page.WaitForText("#since-note", fmt.Sprint(time.Now().AddDate(0, 0, -1).Year()))
+			page.ClickElement("#undo-all:enabled")
+			page.ClickElement("#confirm")
+			page.WaitForText("#changes", "Undone")
+		} else {
+			_, err = c.runAdmin("undo", "kofi", "laptop", "--all", "--since", "24h")
+			harness.RequireSuccess(t, "undo", err)
+		}
+		ama.sendMessage(group, "after the undo")
+		yaw.openDevice()
+		yaw.expectMessages(group, "after the undo")
+	})
+}
