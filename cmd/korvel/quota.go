@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"korvel.example/korvel/internal/account/accountservice"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/servicepb"
@@ -21,15 +22,19 @@ func newQuotaCommand() *cobra.Command {
 	bytesPerDay := flags.Uint64("bytes-per-day", 0, "new quota of bytes sent; 0 selects the cluster's default")
 	membershipsPerDay := flags.Uint64("memberships-per-day", 0, "new quota of memberships created; 0 selects the cluster's default")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		request := &servicepb.SetQuotaRequest{User: arguments[0]}
+		request := &servicepb.SetQuotaRequest{}
 		if flags.Changed("bytes-per-day") {
 			request.BytesPerDay = bytesPerDay
 		}
 		if flags.Changed("memberships-per-day") {
 			request.MembershipsPerDay = membershipsPerDay
 		}
-		return node.RunAsOperator(command.Context(), *configPath, func(client *cluster.Node) error {
+		return node.RunAsOperator(command.Context(), *configPath, func(client *cluster.Node) (err error) {
 			router := client.Router()
+			request.User, err = accountservice.ResolveUserID(command.Context(), router, arguments[0])
+			if err != nil {
+				return err
+			}
 			id := servicepb.LocateAccount(router.Layout(), request.User)
 			status, err := servicepb.SetQuota.Call(command.Context(), router, id, request)
 			if err != nil {

@@ -40,6 +40,16 @@ func testUndoIsUnavailableWithPreviousTime(p consolePage) {
 	p.waitUntilHidden("#undo-all:enabled")
 }
 
+func testUndoRefusesIncompleteTime(p consolePage) {
+	p.openReview("typist")
+	p.enterTheftDate("2020-01-01")
+	p.WaitForText("#undo-all:enabled", "")
+	p.EvaluateScript(`document.querySelector("#since-time").focus()`)
+	p.PressKeys("04")
+	p.ClickElement("#undo-all:enabled")
+	p.WaitUntil(`document.activeElement.id === "since-time" && !document.querySelector("#confirmation").open`)
+}
+
 func testReviewIsHiddenForAnotherUser(p consolePage) {
 	p.openReview("reviewed")
 	p.EvaluateScript("location.hash = location.hash.replace('user=reviewed', 'user=reviewed-first')")

@@ -30,6 +30,7 @@ func TestConsole(t *testing.T) {
 		{"click during an update", testUpdateDoesNotCancelClick},
 		{"selection after a failed undo", testUndoAfterFailureFollowsCheckboxes},
 		{"undo with the previous time", testUndoIsUnavailableWithPreviousTime},
+		{"incomplete time", testUndoRefusesIncompleteTime},
 		{"review of another user", testReviewIsHiddenForAnotherUser},
 		{"double tap", testSecondTapCannotConfirm},
 		{"unanswered panel", testUnansweredPanelIsMarked},

@@ -47,6 +47,19 @@ func lookUpInAllShards(
 	return slices.Concat(entries...), err
 }
 
+// ResolveUserID is ResolveUser for an operator, who has no organization and gives a user's ID or unique name.
+func ResolveUserID(ctx context.Context, router shard.Router, id string) (string, error) {
+	for _, user := range []string{id, username.TrimNumber(id)} {
+		exact, err := lookUp.Call(ctx, router, servicepb.LocateAccount(router.Layout(), user), &servicepb.LookupRequest{User: user})
+		if err != nil {
+			return "", err
+		} else if len(exact.Entries) > 0 {
+			return ResolveUser(ctx, router, exact.Entries[0].Organization, id, false)
+		}
+	}
+	return id, nil
+}
+
 // ResolveUser returns the user of organization whose ID is name, or else the one whom name means. It returns
 // name if there is none. Unless prefersID is set, it refuses an ID that has become the name of another user.
 // With prefersID, or while its user signs in under it, an ID needs only the shard of its account.

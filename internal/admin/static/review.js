@@ -79,7 +79,10 @@ function renderChanges({ query, changes }) {
   const createButton = (id, text, disabled, onclick) => createElement("button", { id, className: "danger", disabled, onclick }, text);
   const undoSelected = createButton("undo-selected", "Undo selected", listSelected().length === 0,
     () => confirmUndo(query, listSelected(), false));
-  const undoAll = createButton("undo-all", "Undo all since the theft", !query.sinceUnixMs, () => confirmUndo(query, undoable, true));
+  const undoAll = createButton("undo-all", "Undo all since the theft", !query.sinceUnixMs, () => {
+    // An incomplete time has the value "", like an omitted one, and fires no input event.
+    if (getElement("since-time").reportValidity()) confirmUndo(query, undoable, true);
+  });
   const createCheckbox = (change) => createElement("input", {
     type: "checkbox", id: `change-${change.id}`, ariaLabel: `Undo the ${isAddition(change) ? "addition" : "removal"} of ${change.user}`,
     checked: selectedIds.has(change.id),
