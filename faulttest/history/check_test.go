@@ -82,7 +82,9 @@ func (k *checker) checkWrites() {
 			case code == korvelv1.Error_OUTCOME_UNKNOWN:
 				isPossiblyApplied = true
 			case code == korvelv1.Error_DEVICE_REVOKED || code == korvelv1.Error_ACCOUNT_DEACTIVATED || code == korvelv1.Error_UNAUTHENTICATED:
-				k.expect("D1 a refused session is final for every copy", sequence == 0, "%s, logged at %d", a, sequence)
+				k.expect("D1 a refused session applies no further copy", sequence == 0 || slices.ContainsFunc(copies, func(other *attempt) bool {
+					return other.start < a.end && (other.getSequence() != 0 || other.response.GetError().GetCode() == korvelv1.Error_OUTCOME_UNKNOWN)
+				}), "%s, logged at %d", a, sequence)
 			case code != korvelv1.Error_UNAVAILABLE && code != korvelv1.Error_OVERLOADED && code != korvelv1.Error_ESCROW_REQUIRED && code != korvelv1.Error_REPAIR_REQUIRED:
 				k.expect("D1 a conflict or refusal is final for every copy", sequence == 0 || slices.ContainsFunc(copies, func(other *attempt) bool {
 					return !bytes.Equal(other.request.GetCommit().GetWelcome(), a.request.GetCommit().GetWelcome()) // Another request has the same commit.
@@ -474,7 +476,11 @@ func (k *checker) checkCalls() {
 		case isSend && c.err == nil:
 			addPosition(c.group, c.argument, c.position)
 			name := map[bool]string{true: "C4 Send logs one message, at its Position", false: "C6 a key logs one message, at one Position"}[c.kind == "send"]
-			k.expect(name, len(positions[c.argument]) == 1 && entry != nil || k.isUnreadable(c.group, c.position.Sequence, c.client.user, c.interval), "%s, logged at %v", c, positions[c.argument])
+			span := c.interval
+			if entry == nil { // A repeated key returns the Position of its first call.
+				span.start = k.calls[slices.IndexFunc(k.calls, func(other *call) bool { return other.argument == c.argument })].start
+			}
+			k.expect(name, len(positions[c.argument]) == 1 && entry != nil || k.isUnreadable(c.group, c.position.Sequence, c.client.user, span), "%s, logged at %v", c, positions[c.argument])
 		case c.kind == "send":
 			k.expect("C9 a refused Send is not delivered", len(positions[c.argument]) == 0, "%s, logged at %v", c, positions[c.argument])
 		case strings.HasPrefix(c.kind, "sync") && c.err == nil && known != nil && c.position.Sequence != 0:

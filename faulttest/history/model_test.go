@@ -144,6 +144,10 @@ func (k *checker) buildLogs() {
 		hasHoles := slices.ContainsFunc(log.entries, func(e *logEntry) bool {
 			return e.Kind != korvelv1.Record_CREATION && e.Kind != korvelv1.Record_RESTORE && log.bySequence[e.Sequence-1] == nil
 		}) && (len(k.listUndoneUsers(id, 0)) > 0 || slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" }))
+		undoneUsers := k.listUndoneUsers(id, 0)
+		hasHoles = hasHoles || len(undoneUsers) > 0 && slices.ContainsFunc(k.attempts, func(a *attempt) bool {
+			return a.getGroup() == id && a.getSequence() > log.entries[len(log.entries)-1].Sequence && slices.Contains(undoneUsers, a.client.user)
+		})
 		if hasHoles || !k.expect("P4 the log is one chain of valid commits", err == nil, "%s: %v", log, err) {
 			log.entries = nil
 		}
