@@ -15,7 +15,14 @@ import (
 )
 
 // W3. The webhook does not answer the posts that name one user.
-func TestFaultSlowWakeDelaysOtherUsers(t *testing.T) {
+func TestFaultSlowWakeDelaysOtherUsers(t *testing.T) { testSlowWake(t, 8, 1500*time.Millisecond) }
+
+// W3. With this many users, each post has several.
+func TestFaultSlowWakeDelaysUsersOfTheSamePost(t *testing.T) {
+	testSlowWake(t, 80, 4500*time.Millisecond)
+}
+
+func testSlowWake(t *testing.T, userCount int, maxDelay time.Duration) {
 	runWithControl(t, func(t *testing.T, isSlow bool) {
 		hook := startWebhook(t)
 		var isStalling atomic.Bool
@@ -31,7 +38,7 @@ func TestFaultSlowWakeDelaysOtherUsers(t *testing.T) {
 		ama, slow := c.enrolUser("ama", "desktop"), c.enrolUser("slow", "phone")
 		slowGroup, group := ama.createGroup(slow), ama.createGroup()
 		var phones []*application
-		for index := range 8 {
+		for index := range userCount {
 			phones = append(phones, c.enrolUser(fmt.Sprint("user", index), "phone"))
 			ama.addMember(group, phones[index])
 			ama.addMember(slowGroup, phones[index])
@@ -46,7 +53,7 @@ func TestFaultSlowWakeDelaysOtherUsers(t *testing.T) {
 			for _, phone := range phones {
 				hook.waitForWake(time.Minute, phone, "message", start)
 			}
-			if delay := time.Since(start); delay > 1500*time.Millisecond {
+			if delay := time.Since(start); delay > maxDelay {
 				t.Errorf("another user's wake came after %s, expected 0.5 s (the group has the slow user: %t)", delay, id == slowGroup)
 			}
 			time.Sleep(7 * time.Second)
