@@ -22,7 +22,8 @@ const (
 
 	deviceDigestBytes = 16
 
-	// tracedLedgerRulesVersion is the first rules version that writes preceding_changes and undone_ranges to the ledger.
+	// tracedLedgerRulesVersion is the first rules version that writes preceding_changes and undone_ranges to the ledger,
+	// and leaving_users and undone_actor to the change log.
 	tracedLedgerRulesVersion = 4
 	// maxPrecedingUsers covers an addition and a leave of each member. More need a removal in between.
 	maxPrecedingUsers = 2 * korvelv1.MaxGroupMembers
@@ -97,6 +98,9 @@ func (t *transaction) logCommit(group *groupState, commit *grouppb.Commit) {
 		isFirstLeaf := change.IsNewLeaf && group.LastRemovalSequence == 0 // It spares the read.
 		if change.IsRemovedByMember && hasMembership(t.GetMember(group.id, change.User)) {
 			entry.RemovedUsers = append(entry.RemovedUsers, change.User)
+			if t.rulesVersion >= tracedLedgerRulesVersion && len(t.GetRemoval(group.id, change.User).GetLeavingDevices()) > 0 {
+				entry.LeavingUsers = append(entry.LeavingUsers, change.User)
+			}
 		} else if isWelcomed && (isFirstLeaf || !hasMembership(t.GetMember(group.id, change.User))) {
 			entry.AddedUsers = append(entry.AddedUsers, change.User)
 		}
@@ -181,6 +185,7 @@ func (t *transaction) getLoggedRemovals() (removals []*servicepb.ChangeLogEntry)
 		if len(entry.RemovedUsers) > 0 {
 			removals = append(removals, &servicepb.ChangeLogEntry{
 				Actor: entry.Actor, RemovedUsers: entry.RemovedUsers, FirstUndoneSequences: entry.FirstUndoneSequences,
+				LeavingUsers: entry.LeavingUsers,
 			})
 		}
 	}

@@ -26,7 +26,8 @@ type changeTrace struct {
 	addedUsers map[string]bool
 	// firstAdditions holds the sequence of the first of those users' successive additions through the device.
 	firstAdditions map[string]uint64
-	// reinstatedUsers holds the users whose removal through the device an undo has reversed.
+	// reinstatedUsers holds the users whose removal through the device an undo has reversed. The value is false if
+	// that was the undo of another device.
 	reinstatedUsers map[string]bool
 	changes         map[changeKey]*korvelv1.MembershipChange
 	// changesAtExclusion is nil unless the device's user is out of the group for an unrelated reason.
@@ -162,12 +163,20 @@ func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow)
 	return trace
 }
 
+func (t *changeTrace) isDevice(actor *servicepb.Actor) bool {
+	return actor.GetUser() == t.query.User && bytes.Equal(actor.GetDeviceKey(), t.query.DeviceKey)
+}
+
 func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 	actor := entry.Actor
-	isOfDevice := actor.GetUser() == t.query.User && bytes.Equal(actor.GetDeviceKey(), t.query.DeviceKey)
-	isTraced := isOfDevice || t.addedUsers[actor.GetUser()]
+	isTraced := t.isDevice(actor) || t.addedUsers[actor.GetUser()]
 	for _, user := range entry.RemovedUsers {
 		t.applyRemoval(actor, user, isTraced)
+	}
+	for _, user := range entry.LeavingUsers {
+		if change := t.changes[changeKey{user, korvelv1.MembershipChange_REMOVED}]; isTraced && change != nil {
+			change.State = korvelv1.MembershipChange_SUPERSEDED
+		}
 	}
 	for _, user := range entry.AddedUsers {
 		if isTraced && !t.addedUsers[user] {
@@ -176,13 +185,14 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 		if entry.IsLost && (!isTraced || user == t.query.User) { // It reverses no removal.
 			delete(t.addedUsers, user)
 		} else {
-			t.applyAddition(actor, user, isTraced)
+			t.applyAddition(entry, user, isTraced)
 		}
 	}
 }
 
-// applyAddition takes a nil actor for a reinstatement.
-func (t *changeTrace) applyAddition(actor *servicepb.Actor, user string, isTraced bool) {
+// applyAddition takes an entry without an actor for a reinstatement.
+func (t *changeTrace) applyAddition(entry *servicepb.ChangeLogEntry, user string, isTraced bool) {
+	actor := entry.Actor
 	if user == t.query.User {
 		t.changesAtExclusion = nil
 	} else if isTraced {
@@ -193,7 +203,7 @@ func (t *changeTrace) applyAddition(actor *servicepb.Actor, user string, isTrace
 	if actor == nil { // The membership keeps its origin, or an added user could end the trace by an undo of their own.
 		wasRemoved := t.settleRemovals(user, korvelv1.MembershipChange_UNDONE)
 		if wasRemoved {
-			t.reinstatedUsers[user] = true
+			t.reinstatedUsers[user] = t.isDevice(entry.UndoneActor)
 		}
 		return
 	}
@@ -258,13 +268,16 @@ func (t *changeTrace) findAddedSpan(user string, member *grouppb.Member) *groupp
 }
 
 func (t *changeTrace) isExcluded(v *View) bool {
-	return t.changesAtExclusion != nil && !hasMembership(v.GetMember(t.id, t.query.User))
+	owner := v.GetMember(t.id, t.query.User)
+	spans := owner.GetSpans()
+	isUndone := len(spans) > 0 && spans[len(spans)-1].IsUndone && !t.query.IsAdministrator
+	return (t.changesAtExclusion != nil || isUndone) && !hasMembership(owner)
 }
 
 // compareWithMembers corrects the states by what the log omits, such as a deactivation or a cancelled leave.
 func (t *changeTrace) compareWithMembers(v *View) {
 	isExcluded := t.isExcluded(v)
-	if isExcluded {
+	if isExcluded && t.changesAtExclusion != nil {
 		t.changes = t.changesAtExclusion
 	}
 	isEmptied, isEmpty := t.isEmptied(v), v.GetGroup(t.id).GetMemberCount() == 0
@@ -278,7 +291,7 @@ func (t *changeTrace) compareWithMembers(v *View) {
 		case isUndoable && span != nil && t.hasTheftTime(): // A former member can still download the messages of span.
 		case isUndoable && !isMember, needsAdd && isMember:
 			change.State = korvelv1.MembershipChange_SUPERSEDED
-		case needsAdd && isEmptied && t.hasTheftTime():
+		case needsAdd && isEmptied && t.hasTheftTime() && member != nil: // A restore can lose the whole membership.
 			change.State = korvelv1.MembershipChange_UNDOABLE
 		case needsAdd && isEmpty:
 			change.State = korvelv1.MembershipChange_GROUP_EMPTY
@@ -289,14 +302,17 @@ func (t *changeTrace) compareWithMembers(v *View) {
 	}
 }
 
-// isEmptied reports that each member with a leaf has it through the device or an undo. The latter do not count,
-// because an undo can take several requests, between which the first users rejoin.
+// isEmptied reports that each member with a leaf has it through the device or its undo. The latter do not count,
+// because an undo can take several requests, between which the first users rejoin. A user whom the undo of another
+// device has reinstated counts even before rejoining.
 func (t *changeTrace) isEmptied(v *View) bool {
 	otherCount := v.GetGroup(t.id).GetMemberCount()
 	users := maps.Clone(t.addedUsers)
 	maps.Copy(users, t.reinstatedUsers)
 	for user := range users {
-		if v.HasLeaf(t.id, user) {
+		if !t.addedUsers[user] && !t.reinstatedUsers[user] && hasMembership(v.GetMember(t.id, user)) {
+			return false
+		} else if v.HasLeaf(t.id, user) {
 			otherCount--
 		}
 	}

@@ -42,6 +42,8 @@ func (t *transaction) applyReinstate(id ID, command *grouppb.Reinstate) error {
 	if group == nil || group.Epoch != command.Epoch {
 		return ErrConflict
 	}
+	// A logged command can name a user whose only addition a restore has lost.
+	command.Users = slices.DeleteFunc(command.Users, func(user string) bool { return t.GetMember(id, user) == nil })
 	// Accounts order reports by sequence, so a record must separate a user's reinstatement from the removal.
 	needsRecord := slices.ContainsFunc(command.Users, func(user string) bool {
 		return t.GetMember(id, user).GetSequence() == group.head
@@ -63,8 +65,12 @@ func (t *transaction) applyReinstate(id ID, command *grouppb.Reinstate) error {
 		})
 		reports = append(reports, buildReport(id, user, member))
 	}
-	t.logChange(group, &servicepb.ChangeLogEntry{AddedUsers: command.Users})
-	t.appendToLedger(reports, &servicepb.ChangeLogEntry{AddedUsers: command.Users})
+	entry := &servicepb.ChangeLogEntry{AddedUsers: command.Users}
+	if t.rulesVersion >= tracedLedgerRulesVersion {
+		entry.UndoneActor = &servicepb.Actor{User: t.undoReport.GetUser(), DeviceKey: t.undoReport.GetUndo().GetDeviceKey()}
+	}
+	t.logChange(group, entry.CloneVT())
+	t.appendToLedger(reports, entry)
 	t.queueReports(reports...)
 	t.saveGroup(group)
 	return nil

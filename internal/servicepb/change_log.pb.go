@@ -100,7 +100,11 @@ type ChangeLogEntry struct {
 	// As in korvel.group.Expel, for removed_users.
 	FirstUndoneSequences []uint64 `protobuf:"varint,6,rep,packed,name=first_undone_sequences,json=firstUndoneSequences,proto3" json:"first_undone_sequences,omitempty"`
 	// A restore has lost the command, and has recovered this entry from the ledger.
-	IsLost        bool `protobuf:"varint,7,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsLost bool `protobuf:"varint,7,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// Those of removed_users who had asked to leave before another member removed them.
+	LeavingUsers []string `protobuf:"bytes,8,rep,name=leaving_users,json=leavingUsers,proto3" json:"leaving_users,omitempty"`
+	// For a reinstatement: the device whose changes it undoes.
+	UndoneActor   *Actor `protobuf:"bytes,9,opt,name=undone_actor,json=undoneActor,proto3" json:"undone_actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +186,20 @@ func (x *ChangeLogEntry) GetIsLost() bool {
 		return x.IsLost
 	}
 	return false
+}
+
+func (x *ChangeLogEntry) GetLeavingUsers() []string {
+	if x != nil {
+		return x.LeavingUsers
+	}
+	return nil
+}
+
+func (x *ChangeLogEntry) GetUndoneActor() *Actor {
+	if x != nil {
+		return x.UndoneActor
+	}
+	return nil
 }
 
 // UndoneRange selects the ended memberships of user that start at first_sequence to last_sequence.
@@ -471,7 +489,7 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x84\x02\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xe3\x02\n" +
 	"\x0eChangeLogEntry\x12+\n" +
 	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x1f\n" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
@@ -480,7 +498,9 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\rR\x05clock\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x124\n" +
 	"\x16first_undone_sequences\x18\x06 \x03(\x04R\x14firstUndoneSequences\x12\x17\n" +
-	"\ais_lost\x18\a \x01(\bR\x06isLost\"\x88\x01\n" +
+	"\ais_lost\x18\a \x01(\bR\x06isLost\x12#\n" +
+	"\rleaving_users\x18\b \x03(\tR\fleavingUsers\x128\n" +
+	"\fundone_actor\x18\t \x01(\v2\x15.korvel.service.ActorR\vundoneActor\"\x88\x01\n" +
 	"\vUndoneRange\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -528,12 +548,13 @@ var file_internal_servicepb_change_log_proto_goTypes = []any{
 }
 var file_internal_servicepb_change_log_proto_depIdxs = []int32{
 	0, // 0: korvel.service.ChangeLogEntry.actor:type_name -> korvel.service.Actor
-	6, // 1: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 1: korvel.service.ChangeLogEntry.undone_actor:type_name -> korvel.service.Actor
+	6, // 2: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_change_log_proto_init() }

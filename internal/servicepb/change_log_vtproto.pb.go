@@ -52,6 +52,7 @@ func (m *ChangeLogEntry) CloneVT() *ChangeLogEntry {
 	r.Clock = m.Clock
 	r.Sequence = m.Sequence
 	r.IsLost = m.IsLost
+	r.UndoneActor = m.UndoneActor.CloneVT()
 	if rhs := m.AddedUsers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -66,6 +67,11 @@ func (m *ChangeLogEntry) CloneVT() *ChangeLogEntry {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.FirstUndoneSequences = tmpContainer
+	}
+	if rhs := m.LeavingUsers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LeavingUsers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -275,6 +281,25 @@ func (m *ChangeLogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndoneActor != nil {
+		size, err := m.UndoneActor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.LeavingUsers) > 0 {
+		for iNdEx := len(m.LeavingUsers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LeavingUsers[iNdEx])
+			copy(dAtA[i:], m.LeavingUsers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeavingUsers[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.IsLost {
 		i--
@@ -669,6 +694,16 @@ func (m *ChangeLogEntry) SizeVT() (n int) {
 	}
 	if m.IsLost {
 		n += 2
+	}
+	if len(m.LeavingUsers) > 0 {
+		for _, s := range m.LeavingUsers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UndoneActor != nil {
+		l = m.UndoneActor.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1182,6 +1217,74 @@ func (m *ChangeLogEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLost = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavingUsers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeavingUsers = append(m.LeavingUsers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneActor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UndoneActor == nil {
+				m.UndoneActor = &Actor{}
+			}
+			if err := m.UndoneActor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

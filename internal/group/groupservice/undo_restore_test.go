@@ -3,6 +3,7 @@ package groupservice
 import (
 	"testing"
 
+	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/internal/ledger/ledgerpb"
@@ -148,5 +149,57 @@ func TestUndoneUserGetsNoWelcomeForAReplacedLeaf(t *testing.T) {
 		f.syncMembers(f.members[0])
 		f.commitProposals(f.members[0], added.BuildRemove(), added.BuildAdd())
 		requireNoAccess(f, added, query)
+	})
+}
+
+func TestUndoReinstatesNoUserWhoseAdditionIsLost(t *testing.T) {
+	emptyGroup := func(f *fixture, added *grouptest.Member, _ *servicepb.ChangeQuery) {
+		f.addMembers(f.members[1], added)
+		f.commitProposals(f.members[0], f.members[1].BuildRemove(), f.members[2].BuildRemove(), added.BuildRemove())
+		f.requireSuccess(f.members[0], &korvelv1.LeaveRequest{})
+	}
+	verifyAfterEachRestore(t, []theftStep{emptyGroup}, func(f *fixture, added *grouptest.Member, query *servicepb.ChangeQuery) {
+		undoAllChanges(f, nil, query)
+		f.requireChangeState(query, f.members[1], korvelv1.MembershipChange_UNDONE)
+		if added.Group == nil { // The backup precedes emptyGroup.
+			f.requireChangeState(query, added, korvelv1.MembershipChange_GROUP_EMPTY)
+		}
+	})
+}
+
+func TestLoggedReinstatementOfAnUnknownUserApplies(t *testing.T) {
+	runWithGroup(t, 1, func(f *fixture) {
+		unknown := f.authority.NewMember("unknown")
+		body := &grouppb.Command_Reinstate{Reinstate: &grouppb.Reinstate{Users: []string{unknown.User}}}
+		command := grouptest.Must(group.EncodeCommand(&grouppb.Command{GroupId: f.id[:], Body: body}))
+		grouptest.Must(f.cluster.Replica(groupShard).Propose(f.Context(), command))
+		requireNoAccess(f, unknown, nil)
+	})
+}
+
+func TestAddedUserCannotUndoTheOwnLeaveAfterAnUndo(t *testing.T) {
+	for _, selected := range []string{"accomplice", "user0"} {
+		runWithGroup(t, 1, func(f *fixture) {
+			added, query := f.addAccomplice()
+			f.commitProposals(added, f.members[0].BuildRemove())
+			f.requireSuccess(added, &korvelv1.LeaveRequest{})
+			f.requireUndo(query, 0, selected)
+			query.User, query.DeviceKey = added.User, []byte(added.User)
+			undoAllChanges(f, nil, query)
+			f.requireMembership(added, korvelv1.Membership_REMOVED, 0)
+		})
+	}
+}
+
+func TestUndoReinstatesNoUserWhoHadAskedToLeave(t *testing.T) {
+	emptyGroup := func(f *fixture, _ *grouptest.Member, _ *servicepb.ChangeQuery) {
+		f.requireSuccess(f.members[1], &korvelv1.LeaveRequest{})
+		f.commitProposals(f.members[0], f.members[1].BuildRemove(), f.members[2].BuildRemove())
+		f.requireSuccess(f.members[0], &korvelv1.LeaveRequest{})
+	}
+	verifyAfterEachRestore(t, []theftStep{emptyGroup}, func(f *fixture, _ *grouptest.Member, query *servicepb.ChangeQuery) {
+		undoAllChanges(f, nil, query)
+		f.requireChangeState(query, f.members[1], korvelv1.MembershipChange_SUPERSEDED)
+		f.requireChangeState(query, f.members[2], korvelv1.MembershipChange_UNDONE)
 	})
 }
