@@ -18,13 +18,13 @@ const clientNodeID = rafthost.MaxNodeID + 1
 
 const maxConnectAttempts = 3
 
-// Connect returns a Node that only administers the cluster of seeds. It
+// Connect returns a Node that only administers the cluster of initialMembers and seeds. It
 // neither listens nor appears in the topology.
-func Connect(ctx context.Context, tlsConfig *tls.Config, seeds []Member) (*Node, error) {
-	if len(seeds) == 0 {
+func Connect(ctx context.Context, tlsConfig *tls.Config, initialMembers []Member, seeds ...Member) (*Node, error) {
+	if len(initialMembers) == 0 {
 		return nil, errors.New("no node to connect to")
 	}
-	config := Config{NodeID: clientNodeID, GatewayOnly: true, TLS: tlsConfig, InitialMembers: seeds}
+	config := Config{NodeID: clientNodeID, GatewayOnly: true, TLS: tlsConfig, InitialMembers: initialMembers, SeedMembers: seeds}
 	config.applyDefaults()
 	n, err := discoverAsClient(ctx, config)
 	// The topology's addresses replace those of the seeds. A seed that has just moved has yet to record its new one.

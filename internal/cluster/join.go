@@ -56,7 +56,7 @@ func (n *Node) discoverNodes(
 	for index, node := range nodes {
 		calls.Go(func() {
 			reply, err := rafthost.CallPeer(ctx, n.transport, node, peer.LaneRequest, peer.Message{Method: methodDiscover, Tag: version})
-			if err != nil || json.Unmarshal(reply, &results[index]) != nil {
+			if err != nil || json.Unmarshal(reply, &results[index]) != nil || n.isForeignTopology(results[index].Topology) {
 				results[index] = discovery{}
 			} else if results[index].Topology != nil {
 				time.AfterFunc(discoveryInterval, cancel) // do not wait for paused nodes
@@ -77,9 +77,34 @@ func (n *Node) discoverNodes(
 	return newest, offers
 }
 
+// isForeignTopology reports whether topology, which may be nil, is that of another cluster. A retired machine stays in
+// InitialMembers, and may run a trial restore with the same secrets.
+func (n *Node) isForeignTopology(topology *Topology) bool {
+	switch current, origin := n.topology.Load(), n.getOrigin(); {
+	case topology == nil:
+		return false
+	case current != nil: // A connection from before the join has not compared the IDs.
+		return topology.ClusterID != current.ClusterID
+	case topology.Origin == "", origin != "" && origin != topology.Origin: // checkOrigin reports the latter.
+		return false
+	}
+	isNoFounder := func(member Member) bool {
+		return !slices.ContainsFunc(topology.Founders, func(f founder) bool {
+			return f.ID == member.ID && (f.Address == member.Address || topology.Nodes[f.ID].Address == member.Address)
+		})
+	}
+	if slices.ContainsFunc(n.config.InitialMembers, isNoFounder) {
+		return true
+	}
+	// If all initial members are retired, a trial can have the same founders. It has none of SeedMembers.
+	isListed := func(member Member) bool { _, found := topology.Nodes[member.ID]; return found }
+	seeds := n.config.SeedMembers
+	return len(seeds) > 0 && !isListed(Member{ID: n.config.NodeID}) && !slices.ContainsFunc(seeds, isListed)
+}
+
 func (n *Node) listSeedNodes() []shard.NodeID {
 	var nodes []shard.NodeID
-	for _, member := range slices.Concat(n.config.InitialMembers, n.config.SeedMembers) {
+	for _, member := range slices.Concat(n.config.SeedMembers, n.config.InitialMembers) {
 		nodes = append(nodes, member.ID)
 	}
 	return nodes
@@ -109,7 +134,8 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 		}
 		if attempt%100 == 0 {
 			n.config.Logger.Warn("waiting for a cluster member, or for all initial members to start with empty disks "+
-				"or restored from the same backup", "nodes", seeds)
+				"or restored from the same backup; a restored cluster must have this node's initial_members, "+
+				"and one of its seed_members if there are any", "nodes", seeds)
 		}
 		if !shard.SleepContext(ctx, discoveryInterval*time.Duration(min(1+attempt/10, 10))) {
 			return nil, fmt.Errorf("none of nodes %v supplied the topology: %w", seeds, ctx.Err())

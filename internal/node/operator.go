@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/cluster"
@@ -24,12 +23,12 @@ func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Nod
 	if err != nil {
 		return err
 	}
-	seeds := convertMembers(slices.Concat(config.Cluster.SeedMembers, config.Cluster.InitialMembers))
+	initialMembers, seeds := convertMembers(config.Cluster.InitialMembers), convertMembers(config.Cluster.SeedMembers)
 	// The node's own address is current even if all nodes have moved since the cluster was created.
 	seeds = append(seeds, cluster.Member{ID: config.NodeID, Address: cmp.Or(config.Cluster.AdvertiseAddress, config.Listen.Peer)})
 	ctx, cancel := context.WithTimeout(ctx, operatorConnectTimeout)
 	defer cancel()
-	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), seeds)
+	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), initialMembers, seeds...)
 	if err != nil {
 		return err
 	}
