@@ -57,6 +57,8 @@ type commitPlan struct {
 	// onlyEndsEpoch marks a plan that any member's commit makes obsolete. A message waits for it, unless isMaintenance
 	// is set.
 	onlyEndsEpoch, isMaintenance bool
+	// finishesRebuild marks the plan of finishRebuild.
+	finishesRebuild bool
 }
 
 // planEpochEnd returns a plan that any member's commit in epoch makes obsolete.
@@ -335,7 +337,7 @@ func (t *transaction) buildCommitOptions(
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(keyPackage))
 	}
 	removed = append(removed, t.carryEdits(&options, plan, conflict.GetChanges())...)
-	if !conflict.GetOmitServiceProposals() {
+	if !conflict.GetOmitServiceProposals() && !t.defersEvictions(plan) {
 		held = slices.Concat(t.proposals, held)
 	}
 	options.References, err = t.selectProposals(held, removed)

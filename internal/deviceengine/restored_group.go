@@ -240,9 +240,20 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 	return g.finishRebuild(ctx, lease.RestoreSequence)
 }
 
+// defersEvictions reports whether the commit of plan omits the service's proposals, which the service then repeats.
+// A restored leaf may precede its user's recovery, so that no device has its escrow key. The rebuild must therefore
+// try a Welcome before any eviction (P7). NeedsRebuildCheck is not stored, so removals and replacements do not rely on it.
+func (t *transaction) defersEvictions(plan commitPlan) bool {
+	if !isLaterIncarnation(t.Sequence, 0) || plan.finishesRebuild || plan.onlyEndsEpoch {
+		return false
+	}
+	return len(plan.remove)+len(plan.replace) > 0 || t.group.getView().NeedsRebuildCheck()
+}
+
 // finishRebuild commits the evictions that the service proposes for the members who got no Welcome. They read
 // the next messages from escrow when they rejoin.
 func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error {
+	plan := commitPlan{needsPath: true, finishesRebuild: true}
 	for attemptCount := 0; ; attemptCount++ {
 		_, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence})
 		if !hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
@@ -251,7 +262,7 @@ func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error
 			return err
 		} else if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
 			return err
-		} else if _, err := g.submitUntilAccepted(ctx, commitPlan{needsPath: true}, g.ensureCurrentWithoutRepair); err != nil {
+		} else if _, err := g.submitUntilAccepted(ctx, plan, g.ensureCurrentWithoutRepair); err != nil {
 			return err
 		}
 	}
