@@ -65,6 +65,10 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	if message.Public == nil || message.Public.Epoch < c.inner.Group().Epoch() {
 		// A linked device starts reading before the commit that added it.
 		return nil
+	} else if !bytes.Equal(message.Public.GroupID, c.inner.Group().Context().GroupID) && isLaterIncarnation(record.Sequence, 0) {
+		// A restore repeats the commits of an inner group that a recovery has replaced. Its RESTORE record follows them,
+		// and shows whether the device is in the account's inner group.
+		return nil
 	}
 	transition, err := c.inner.ProcessCommit(message)
 	switch {
