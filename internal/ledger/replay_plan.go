@@ -116,17 +116,14 @@ func (p *ReplayPlan) CheckCompleteness(commonIncarnation uint64) error {
 	if newest == nil {
 		return errors.New("no copy was found")
 	}
-	isTakenOver := func(position uint64) bool {
-		return slices.ContainsFunc(p.related.copies, func(c ledgerCopy) bool { return mayHaveCovered(c.head, position) })
-	}
 	positions := []uint64{newest.Position}
 	for _, extension := range p.extensions {
-		if !isTakenOver(extension.head.LastIndex) {
+		if !p.isTakenOver(extension.head.LastIndex) {
 			positions = append(positions, extension.head.Position)
 		}
 	}
 	// Without IsReplicated, the shard has not served in its incarnation.
-	if p.State.IsReplicated && !isTakenOver(p.State.Position) {
+	if p.State.IsReplicated && !p.isTakenOver(p.State.Position) {
 		positions = append(positions, p.State.Position)
 	}
 	// A restore may have moved the shard, and writes nothing to the copies on its earlier nodes.
@@ -143,6 +140,10 @@ func (p *ReplayPlan) CheckCompleteness(commonIncarnation uint64) error {
 		return errors.New("the nodes' copies are older than the restored data")
 	}
 	return nil
+}
+
+func (p *ReplayPlan) isTakenOver(position uint64) bool {
+	return slices.ContainsFunc(p.related.copies, func(c ledgerCopy) bool { return mayHaveCovered(c.head, position) })
 }
 
 // hasCurrentNode reports whether a node's copy has all that the shard's data knows to be replicated.
@@ -173,9 +174,12 @@ func (p *ReplayPlan) ReplayEntries(ctx context.Context, followsLoss bool) (entry
 // BuildAdvance returns the fields of an Advance that describe the copies.
 func (p *ReplayPlan) BuildAdvance(isVerified bool) *ledgerpb.Advance {
 	advance := &ledgerpb.Advance{
-		CoveredPositions: []uint64{p.State.Position},
 		// An unsafe recovery also applies ticks that were never committed.
 		HasBranched: p.HasBranches || p.RollbackCause == string(shard.CauseUnsafeRecovery),
+	}
+	// If release 0.2.0 has taken over the data's incarnation, a record of it would deny that for the later positions.
+	if !p.isTakenOver(p.State.Position) {
+		advance.CoveredPositions = []uint64{p.State.Position}
 	}
 	for _, head := range p.related.VisitHeads {
 		advance.CoveredPositions = mergeCoveredPositions(advance.CoveredPositions, head.CoveredPositions, []uint64{head.Position})
