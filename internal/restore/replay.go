@@ -64,7 +64,7 @@ func (r *resumption) findDoubt(plan *ledger.ReplayPlan) error {
 	case r.Policy == TrustNewestCopy:
 		return nil
 	case r.hasLostHistory:
-		return errors.New("the ledgers were rolled back with the data; " +
+		return errors.New("the ledgers were rolled back with the data, or a device has connected to a trial restore; " +
 			"if the right volumes still exist, start the nodes on them instead")
 	case plan.State.Position == 0: // The entries may not start where such data ends.
 		return errors.New("the restored data is from before the shard had a ledger")

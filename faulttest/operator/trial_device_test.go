@@ -1,0 +1,40 @@
+//go:build faulttest
+
+package operator
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"korvel.example/korvel/faulttest/internal/harness"
+)
+
+// The operator checks a trial restore, on a separate machine, with one device. That device then connects to production (O1).
+func TestFaultDeviceOfATrialRestoreFencesProduction(t *testing.T) {
+	runWithControl(t, func(t *testing.T, connectsToTrial bool) {
+		c := startCluster(t, clusterOptions{})
+		s, tester := c.prepareTheft("kofi"), c.enrolUser("tester", "phone")
+		tester.closeDevice()
+		trial := c.addNode()
+		c.addNode() // Its configuration serves the operator's commands.
+		c.retireNodes(nil, []int{1, 2, 3})
+		c.startTrialRestore(trial)
+		if connectsToTrial {
+			tester.transport.Addresses = c.addresses[trial-1 : trial]
+			harness.RequireSuccess(t, "sync with the trial", tester.openDevice().Sync(tester.createContext()))
+			tester.closeDevice()
+		}
+		c.signalNodes(syscall.SIGTERM, trial)
+		tester.transport.Addresses = c.addresses[:3]
+		tester.openDevice()
+		harness.RequireSuccess(t, "sync with production", retryCall(callTimeout, func() error {
+			err := tester.Sync(harness.CreateContext(t, callTimeout/10))
+			if output, _ := c.runOperator("membership", "status"); strings.Contains(output, "fenced") {
+				t.Fatalf("production is fenced:\n%s", output)
+			}
+			return err
+		}))
+		s.revokeLaptop()
+	})
+}
