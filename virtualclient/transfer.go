@@ -71,6 +71,11 @@ func (t *Transfer) AddGroupID(groupID, applicationData []byte) {
 // CountBytes returns the size of the encoding.
 func (t *Transfer) CountBytes() int { return len(t.marshal()) }
 
+// HasSigningKey reports whether publicKey is the signing key of one of the epochs.
+func (t *Transfer) HasSigningKey(publicKey []byte) bool {
+	return slices.ContainsFunc(t.epochs, func(epoch *Epoch) bool { return slices.Equal(epoch.SigningPublicKey(), publicKey) })
+}
+
 // DeleteEpochs removes the epochs for which isRejected returns true.
 func (t *Transfer) DeleteEpochs(isRejected func(*Epoch) bool) {
 	t.epochs = slices.DeleteFunc(t.epochs, isRejected)

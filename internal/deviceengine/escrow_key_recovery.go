@@ -1,10 +1,13 @@
 package deviceengine
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -41,5 +44,20 @@ func (a *account) lacksEscrowKey() bool {
 	return slices.ContainsFunc(a.device.keyring.Epochs(), func(epoch *virtualclient.Epoch) bool {
 		issued, err := credential.Parse(epoch.Credential())
 		return err == nil && !a.holdsEscrowKey(issued)
+	})
+}
+
+// holdsOmittedEscrowKey reports that the sender of transfer lacks an escrow key which a leaf of the user may have and
+// this device holds. The caller holds the mutex.
+func (a *account) holdsOmittedEscrowKey(transfer *virtualclient.Transfer) bool {
+	sent := &storepb.EpochTransfer{}
+	_ = sent.UnmarshalVT(transfer.ApplicationData) // Invalid data has no seeds.
+	keys := a.listSigningKeys()
+	return slices.ContainsFunc(a.device.keyring.Epochs(), func(epoch *virtualclient.Epoch) bool {
+		issued, err := credential.Parse(epoch.Credential())
+		return err == nil && !isOwnEscrowKey(issued) && slices.ContainsFunc(keys, func(key mls.KeyPair) bool {
+			return bytes.Equal(key.Public, issued.EscrowKey) && !transfer.HasSigningKey(key.Public) &&
+				!bytes.Contains(sent.RetiredSigningSeeds, key.Private[:ed25519.SeedSize])
+		})
 	})
 }

@@ -26,7 +26,7 @@ func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
 
 // sendOwedEpochs sends the derivation epochs to a sibling, or a copy of this device, that resynced.
 func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
-	// The first transfer answers for all siblings, so one that has the escrow key must be able to precede this device.
+	// The first transfer ends the resynced device's wait, so a sibling that has the escrow key should precede this device.
 	if readLocked(a, func() bool { return a.stored.OwesEpochs && a.lacksEscrowKey() }) {
 		err = backoff.Sleep(ctx, missedEpochsTimeout/2)
 		if err != nil {

@@ -158,6 +158,9 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	for err = errEvictable; errors.Is(err, errEvictable); {
 		err = d.transferGroups(ctx, keyPackage)
 	}
+	if err == nil {
+		err = d.endUnreportedEvictions(ctx)
+	}
 	if err != nil {
 		return ID{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/deviceengine/groupstate"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -36,7 +37,7 @@ func (g *group) isEvictable() bool {
 
 // endEvictions gives the user a current leaf in each evictable group, and reads every group up to its latest join.
 func (d *Device) endEvictions(ctx context.Context) error {
-	if err := d.account.sync(ctx); err != nil {
+	if err := d.endUnreportedEvictions(ctx); err != nil {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
@@ -66,4 +67,38 @@ func (g *group) preventEviction(ctx context.Context) error {
 		_, err = g.commit(ctx, commitPlan{isObsolete: isCurrent})
 	}
 	return err
+}
+
+// endUnreportedEvictions reads the account and the groups, and resyncs each group whose log has an eviction, or its
+// proposal, that the account's index lacks. A repair evicts a current leaf with the devices that it has read after
+// the proposal, so a call after a link finds every eviction that may omit the new device.
+func (d *Device) endUnreportedEvictions(ctx context.Context) error {
+	err := d.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	groups := d.getGroups()
+	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		isUnreported, err := groups[index].hasUnreportedRemoval()
+		if isUnreported {
+			err = d.ResyncGroup(ctx, groups[index].id)
+		}
+		if errors.Is(err, ErrNotMember) { // The removal is no eviction.
+			return nil
+		}
+		return err
+	})
+}
+
+func (g *group) hasUnreportedRemoval() (isUnreported bool, err error) {
+	err = g.update(func(t *transaction) error {
+		indexed := g.getView().Membership
+		isUnreported = t.IsRemoved() && indexed.GetState() != korvelv1.Membership_REMOVED && indexed.GetJoinSequence() < t.Sequence ||
+			t.IsActive() && slices.ContainsFunc(t.proposals, func(body []byte) bool {
+				message, err := parseProposal(body, mls.SenderExternal, mls.ProposalRemove)
+				return err == nil && message.Public.Proposal.Removed == t.mls.OwnIndex()
+			})
+		return nil
+	})
+	return isUnreported, err
 }

@@ -23,14 +23,21 @@ func (h *harness) requireOfflineDelivery(group deviceengine.GroupID, sender *fix
 	h.requireNoError(err)
 	for _, receiver := range receivers {
 		receiver.Connect()
-		var event deviceengine.Event
-		for max(event.Sequence, event.LastSequence) < position.Sequence {
-			event, err = receiver.Receive(h.ctx)
-			h.requireNoError(err)
-		}
-		if event.Kind != deviceengine.EventMessage || event.Sequence != position.Sequence {
-			h.Fatalf("got event %+v, expected message %d", event, position.Sequence)
-		}
+		h.requireMessageAt(receiver, position)
+	}
+}
+
+// requireMessageAt skips the events before position.
+func (h *harness) requireMessageAt(receiver *fixture.Device, position deviceengine.Position) {
+	h.Helper()
+	var event deviceengine.Event
+	for max(event.Sequence, event.LastSequence) < position.Sequence {
+		var err error
+		event, err = receiver.Receive(h.ctx)
+		h.requireNoError(err)
+	}
+	if event.Kind != deviceengine.EventMessage || event.Sequence != position.Sequence {
+		h.Fatalf("got event %+v, expected message %d", event, position.Sequence)
 	}
 }
 

@@ -1,6 +1,8 @@
 package deviceengine_test
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -214,4 +216,29 @@ func (h *harness) deleteRetiredSigningSeeds(d *fixture.Device, formatVersion uin
 	h.requireNoError(err)
 	h.requireNoError(d.Config.Store.Write([]store.Change{{Key: "account", Value: encoded}}))
 	return seeds
+}
+
+func TestHolderOfTheEscrowKeyAnswersAfterASiblingThatLacksIt(t *testing.T) {
+	h := newHarness(t)
+	laptop := h.enrolUser()
+	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
+	h.requireSuccess(laptop.DropEarlierEpochs())
+	phone := h.linkWithoutEscrowKey(laptop)
+	expectedSeeds := h.deleteRetiredSigningSeeds(phone, 3)
+	h.requireNoError(laptop.Close())
+	p := h.startProxy()
+	var hasAnswered atomic.Bool
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		for _, update := range listAccountUpdates(frame) {
+			for _, record := range update.Records {
+				hasAnswered.CompareAndSwap(false, record.Kind == korvelv1.AccountRecord_INNER_MESSAGE)
+			}
+		}
+	})
+	tablet := h.linkDevice(h.startDevice(openDevice, phone.User(), withStore(phone.Config.Store), p.configureDevice))
+	h.waitUntil("the approver has answered the resync", hasAnswered.Load)
+	h.reopenDevice(laptop, laptop.Config.Store)
+	h.waitUntil("the store has the escrow key", func() bool {
+		return strings.Contains(string(h.readStoredAccount(tablet.Config.Store).RetiredSigningSeeds), expectedSeeds)
+	})
 }

@@ -1,6 +1,7 @@
 package deviceengine
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -29,8 +30,14 @@ func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
 	if transfer == nil { // One that was sealed in an earlier inner epoch is sent again.
 		return nil
 	}
+	a.stored.OwesEpochs = a.stored.OwesEpochs && !bytes.Equal(record.DeviceKey, a.device.getPublicKey()) &&
+		a.holdsOmittedEscrowKey(transfer)
+	if a.stored.OwesEpochs {
+		// Every sibling deletes this inner epoch's transfer key, so the next transfer needs an inner commit.
+		a.stored.LacksCredential = true
+	}
 	a.applyEpochTransfer(transfer)
-	a.stored.OwesEpochs, a.stored.MayLackPoolSeeds, a.epochsDeadline = false, false, time.Time{}
+	a.stored.MayLackPoolSeeds, a.epochsDeadline = false, time.Time{}
 	if a.transferOpener != nil {
 		return nil
 	}
