@@ -1972,8 +1972,10 @@ type DepositEscrow struct {
 	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RecipientsVersion uint64                 `protobuf:"varint,2,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
 	Escrow            *Escrow                `protobuf:"bytes,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An encoded Depositor. Without it, only an epoch's first deposit is stored.
+	Depositor     []byte `protobuf:"bytes,4,opt,name=depositor,proto3" json:"depositor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepositEscrow) Reset() {
@@ -2023,6 +2025,13 @@ func (x *DepositEscrow) GetRecipientsVersion() uint64 {
 func (x *DepositEscrow) GetEscrow() *Escrow {
 	if x != nil {
 		return x.Escrow
+	}
+	return nil
+}
+
+func (x *DepositEscrow) GetDepositor() []byte {
+	if x != nil {
+		return x.Depositor
 	}
 	return nil
 }
@@ -3065,11 +3074,12 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
-	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\x82\x01\n" +
+	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\xa0\x01\n" +
 	"\rDepositEscrow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12,\n" +
-	"\x06escrow\x18\x03 \x01(\v2\x14.korvel.group.EscrowR\x06escrow\"J\n" +
+	"\x06escrow\x18\x03 \x01(\v2\x14.korvel.group.EscrowR\x06escrow\x12\x1c\n" +
+	"\tdepositor\x18\x04 \x01(\fR\tdepositor\"J\n" +
 	"\x10StoreAttestation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\"B\n" +

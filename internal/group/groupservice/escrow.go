@@ -53,9 +53,9 @@ func (l *depositLeases) releaseLease(key depositKey) {
 
 // findRequiredRecipients spares the caller's next message the round trip for ESCROW_REQUIRED. Like that refusal, its
 // result is confirmed by a read barrier. After an error it returns nil, and the message gets the refusal.
-func (c *call) findRequiredRecipients() (recipients *korvelv1.EscrowRecipients) {
+func (c *call) findRequiredRecipients(sender group.Depositor) (recipients *korvelv1.EscrowRecipients) {
 	var list *grouppb.PendingDeposit
-	err := c.readSnapshot(func(view *group.View) error { list = view.FindRequiredDeposit(c.id, c.caller.User); return nil })
+	err := c.readSnapshot(func(view *group.View) error { list = view.FindRequiredDeposit(c.id, sender); return nil })
 	if err == nil && list != nil && c.replica.ReadBarrier(c.ctx) == nil {
 		_ = c.runRead(func() error { recipients = group.BuildRecipients(list, c.recipients); return nil })
 	}
@@ -117,6 +117,7 @@ func (c *call) depositEscrow(request *korvelv1.DepositEscrowRequest) error {
 	if err != nil || body.DepositEscrow == nil {
 		return err
 	}
+	body.DepositEscrow.Depositor = group.NewDepositor(c.caller.User, c.caller.DeviceKey).Encode()
 	defer c.depositLeases.releaseLease(depositKey{c.id, request.Epoch})
 	_, err = c.proposeWrite(&grouppb.Command{Body: body})
 	return err
@@ -125,7 +126,7 @@ func (c *call) depositEscrow(request *korvelv1.DepositEscrowRequest) error {
 func (c *call) getEscrow(request *korvelv1.GetEscrowRequest) (response *korvelv1.GetEscrowResponse, err error) {
 	err = c.runRead(func() error {
 		return c.readSnapshot(func(view *group.View) (err error) {
-			response, err = view.GetEscrow(c.id, c.caller.User, c.caller.DeviceKey, request.Epoch)
+			response, err = view.GetEscrow(c.id, c.caller.User, c.caller.DeviceKey, request)
 			if korvelv1.GetErrorCode(err) != korvelv1.Error_NOT_FOUND {
 				return err
 			}

@@ -71,8 +71,8 @@ func TestDepositIsReleasedAfterTheRejoinAndExpires(t *testing.T) {
 		sender, owner := f.evictSecondMember(phone)
 		deposit := f.sendWithDeposit(sender)
 		f.syncMembers(f.members[2])
-		second := f.members[2].BuildMessage("needs no deposit of its own")
-		f.requireSuccess(f.members[2], second)
+		f.requireSuccess(sender, sender.BuildMessage("needs no second deposit"))
+		otherDeposit := f.sendWithDeposit(f.members[2])
 		f.requireRelease(owner, phone, deposit.Epoch, korvelv1.Error_NOT_MEMBER)
 
 		time.Sleep(2 * testRetention) // The epoch still accepts messages.
@@ -80,8 +80,10 @@ func TestDepositIsReleasedAfterTheRejoinAndExpires(t *testing.T) {
 		f.requireRelease(owner, phone, deposit.Epoch, 0)
 		f.requireRelease(owner, generateDeviceKey(), deposit.Epoch, korvelv1.Error_NOT_FOUND)
 		time.Sleep(2 * testRetention)
-		if slices.ContainsFunc(f.listRows(), func(row []byte) bool { return bytes.Contains(row, deposit.MessageKeys) }) {
-			f.Fatal("the deposit outlived its messages")
+		for _, keys := range [][]byte{deposit.MessageKeys, otherDeposit.MessageKeys} {
+			if slices.ContainsFunc(f.listRows(), func(row []byte) bool { return bytes.Contains(row, keys) }) {
+				f.Fatal("a deposit outlived its messages")
+			}
 		}
 	})
 }
