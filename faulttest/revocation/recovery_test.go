@@ -82,3 +82,25 @@ func TestFaultRecoveredDeviceSkipsReplacement(t *testing.T) {
 		}
 	})
 }
+
+// TestFaultRecoveredUserLosesTheEvictedPeriod covers P7. In the control the recovery precedes the message.
+func TestFaultRecoveredUserLosesTheEvictedPeriod(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isEvicted bool) {
+		c := startCluster(t, "")
+		ama, lost := c.enrolUser("ama", "phone"), c.enrolUser("kofi", "lost")
+		group := ama.createGroup("kofi")
+		lost.syncAndClose(group)
+		c.revokeAsAdministrator(lost)
+		if isEvicted {
+			ama.sendMessage(group, "without a device")
+		}
+		phone := c.createApplication("kofi", "phone")
+		phone.runApprovedRecovery()
+		phone.openDevice()
+		if !isEvicted {
+			harness.RequireSuccess(t, "SyncGroup", phone.SyncGroup(phone.createContext(), group))
+			ama.sendMessage(group, "without a device")
+		}
+		phone.expectMessages(group, "without a device")
+	})
+}

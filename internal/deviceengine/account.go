@@ -68,6 +68,9 @@ type account struct {
 	indexIncarnation uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
+	// hasCheckedEscrowKey is set once this process needs no escrowKeyTask. The mutex guards it.
+	hasCheckedEscrowKey bool
+	escrowKeyTask       task
 }
 
 func (a *account) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -237,6 +240,8 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	if isComplete && a.stored.NeedsEscrowKey {
 		a.stored.NeedsEscrowKey, a.stored.InnerIsLost = false, true
 	}
+	needsLeafUpdates := isComplete && !a.hasCheckedEscrowKey && a.lacksEscrowKey()
+	a.hasCheckedEscrowKey = a.hasCheckedEscrowKey || isComplete && !needsLeafUpdates
 	needsInnerWork := a.needsInnerWork()
 	change.event.UrgentGroups = parseGroupIDs(update.UrgentGroupIds)
 	change.event.UnattendedGroups = parseGroupIDs(update.UnattendedGroupIds)
@@ -252,6 +257,9 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	}
 	if needsInnerWork {
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
+	}
+	if needsLeafUpdates {
+		d.scheduleTask(&a.escrowKeyTask, a.updateLeavesWithoutEscrowKey)
 	}
 	hasLastResort := update.HasLastResort && !update.IsLastResortShortLived
 	isPoolLow := d.isPoolLow(update.KeyPackageCount, hasLastResort)

@@ -2,6 +2,7 @@ package deviceengine
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"slices"
 
@@ -40,11 +41,44 @@ func (a *account) adoptEscrowKeyEndorsement(listed *korvelv1.Device) {
 }
 
 // lacksEscrowKey reports that a leaf of the user may have an escrow key that the device does not hold.
-func (a *account) lacksEscrowKey() bool {
-	return slices.ContainsFunc(a.device.keyring.Epochs(), func(epoch *virtualclient.Epoch) bool {
+func (a *account) lacksEscrowKey() bool { return len(a.listEpochsWithoutEscrowKey()) > 0 }
+
+func (a *account) listEpochsWithoutEscrowKey() (credentialEpochs []uint64) {
+	for _, epoch := range a.device.keyring.Epochs() {
 		issued, err := credential.Parse(epoch.Credential())
-		return err == nil && !a.holdsEscrowKey(issued)
+		if err == nil && !a.holdsEscrowKey(issued) {
+			credentialEpochs = append(credentialEpochs, issued.Epoch)
+		}
+	}
+	return credentialEpochs
+}
+
+// updateLeavesWithoutEscrowKey makes the update of each leaf due whose escrow key the device lacks, since the key's
+// holders may never connect again (P7). That helps only if the device holds the key of the current credential.
+func (a *account) updateLeavesWithoutEscrowKey(ctx context.Context) error {
+	a.mutex.Lock()
+	epochs, holdsCurrentKey := a.listEpochsWithoutEscrowKey(), a.holdsEscrowKey(a.credential)
+	a.mutex.Unlock()
+	groups := a.device.getGroups()
+	err := runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		g := groups[index]
+		err := g.logMutex.lock(ctx) // A link holds it until the group is imported.
+		if err != nil {
+			return err
+		}
+		defer g.schedule()
+		defer g.logMutex.unlock()
+		return g.update(func(t *transaction) error {
+			if holdsCurrentKey && t.IsActive() && slices.Contains(epochs, t.CredentialEpoch) {
+				t.UpdateTime = t.computeDueTime(0)
+			}
+			return nil
+		})
 	})
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.hasCheckedEscrowKey = err == nil
+	return err
 }
 
 // holdsOmittedEscrowKey reports that the sender of transfer lacks an escrow key which a leaf of the user may have and

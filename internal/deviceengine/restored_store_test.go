@@ -242,3 +242,21 @@ func TestHolderOfTheEscrowKeyAnswersAfterASiblingThatLacksIt(t *testing.T) {
 		return strings.Contains(string(h.readStoredAccount(tablet.Config.Store).RetiredSigningSeeds), expectedSeeds)
 	})
 }
+
+func TestLinkedDeviceReadsAnEvictedPeriodAlthoughNoHolderOfTheEscrowKeyConnects(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
+	h.requireSuccess(laptop.DropEarlierEpochs())
+	group := h.createGroup(laptop, colleague)
+	phone := h.linkWithoutEscrowKey(laptop)
+	h.deleteRetiredSigningSeeds(phone, 3)
+	h.requireNoError(laptop.Close())
+	getEpoch := func() uint64 { return h.exportSecrets(colleague).Groups[group].Group.Epoch() }
+	initialEpoch := getEpoch()
+	phone = h.reopenDevice(phone, phone.Config.Store)
+	tablet := h.linkDevice(phone)
+	h.waitUntil("the leaf is updated", func() bool { return getEpoch() > initialEpoch })
+	h.evictUser(group, colleague, phone, tablet)
+	h.requireOfflineDelivery(group, colleague, tablet)
+}
