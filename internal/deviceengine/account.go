@@ -68,6 +68,8 @@ type account struct {
 	indexIncarnation uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
+	// approvalCount is the number of running calls of ApproveLink.
+	approvalCount atomic.Int32
 	// hasCheckedEscrowKey is set once this process needs no escrowKeyTask. The mutex guards it.
 	hasCheckedEscrowKey bool
 	escrowKeyTask       task
@@ -238,7 +240,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence &&
 		a.stored.MembershipVersion >= update.MembershipVersion
 	if isComplete && a.stored.NeedsEscrowKey {
-		a.stored.NeedsEscrowKey, a.stored.InnerIsLost = false, true
+		a.stored.InnerIsLost = true
 	}
 	needsLeafUpdates := isComplete && !a.hasCheckedEscrowKey && a.lacksEscrowKey()
 	a.hasCheckedEscrowKey = a.hasCheckedEscrowKey || isComplete && !needsLeafUpdates
@@ -307,6 +309,7 @@ func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 	}
 	for _, record := range update.Records {
 		if c.isNextRecord(record) {
+			c.updateEscrowKeyRequest(record)
 			if err := c.applyRecord(record); err != nil {
 				return fmt.Errorf("applying account record %d: %w", record.Sequence, err)
 			}

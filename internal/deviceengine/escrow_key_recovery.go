@@ -95,3 +95,16 @@ func (a *account) holdsOmittedEscrowKey(transfer *virtualclient.Transfer) bool {
 		})
 	})
 }
+
+// updateEscrowKeyRequest precedes the application of record. A device that resyncs only to obtain the escrow key still
+// follows its siblings' commits until its own is accepted. The caller holds the mutex.
+func (a *account) updateEscrowKeyRequest(record *korvelv1.AccountRecord) {
+	if !a.stored.NeedsEscrowKey || !a.stored.InnerIsLost || record.Kind != korvelv1.AccountRecord_INNER_COMMIT {
+		return
+	}
+	if a.pending[formatPendingKey(record.Body)] != nil {
+		a.stored.NeedsEscrowKey = false
+	} else if !a.mayRollBackInnerGroup() {
+		a.stored.InnerIsLost = false
+	}
+}

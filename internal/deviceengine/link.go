@@ -155,6 +155,8 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	if err != nil {
 		return ID{}, err
 	}
+	d.account.approvalCount.Add(1)
+	defer d.account.approvalCount.Add(-1)
 	for err = errEvictable; errors.Is(err, errEvictable); {
 		err = d.transferGroups(ctx, keyPackage)
 	}

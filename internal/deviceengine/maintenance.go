@@ -62,6 +62,12 @@ func (d *Device) runMaintenance(ctx context.Context) error {
 // finishAccountWork does the background work that a device would miss if it closed now. Only the end of ctx is an
 // error, because the background repeats that work.
 func (d *Device) finishAccountWork(ctx context.Context) error {
+	if readLocked(d.account, d.account.needsInnerWork) {
+		err := d.account.maintainInnerGroup(ctx)
+		if err != nil {
+			d.config.Logger.Warn("maintaining the inner group failed", "error", err)
+		}
+	}
 	if err := d.maintainKeyring(ctx); err != nil {
 		d.config.Logger.Warn("maintaining the keyring failed", "error", err)
 	}
