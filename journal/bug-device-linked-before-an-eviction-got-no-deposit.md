@@ -8,6 +8,6 @@ Found by an independent model tester of revocation.
 
 **Fix.** The leader reads the list again for the commit. A seal after the eviction's report would lose the race against the committer's first message.
 
-**Cost.** That commit needs the account shards of the users whom it evicts. A link between that read and the report is still missed until the rejoin.
+**Cost.** That commit needs the account shards of the users whom it evicts. A link between that read and the report needed [another fix](bug-link-missed-an-unreported-eviction.md).
 
 **Test.** `TestDeviceLinkedAfterTheProposalOfAnEvictionGetsTheDeposit`.

@@ -1,7 +1,16 @@
-# A sibling without the escrow key answered a resync first
+# A device depended on a sibling's prompt answer for the escrow key
 
-- **Found by** repeated runs of `TestLinkedDeviceObtainsTheEscrowKeyThatItsApproverLacks`, which is its test.
-- **Symptom.** The linked device never got the escrow key, although a sibling that had it was online.
-- **Cause.** The first transfer after a resync ends every sibling's duty to send one.
-- **Fix.** A device that lacks the key waits 2.5 s before it answers. If the key's holders are slower or offline, the device still gets none.
-- **Cost.** That delay, on such devices only.
+**Found by** repeated runs of `TestLinkedDeviceObtainsTheEscrowKeyThatItsApproverLacks`.
+
+**Symptom.** A device whose approver lacked the escrow key never got it unless a holder answered within 2.5 s. An evicted period was then a gap.
+
+**Cause.** The first transfer after a resync ended every sibling's duty to send one. Delaying the answer of a sibling without the key, the first fix, only narrowed that race.
+
+**Fix.** A holder answers even after such a transfer, in a new inner epoch. Since the holder may be offline until it is revoked, the device also updates every leaf
+whose escrow key it lacks. The new leaf has the key of the current credential.
+
+**Cost.** One inner commit of the holder, and one commit in each group, only in accounts with such a device.
+
+**Still open.** An eviction that precedes both the update and a holder's answer. Senders can verify no key but the leaf's, and waiting for a holder could block the group for ever.
+
+**Test.** `TestHolderOfTheEscrowKeyAnswersAfterASiblingThatLacksIt`, `TestLinkedDeviceReadsAnEvictedPeriodAlthoughNoHolderOfTheEscrowKeyConnects`.

@@ -1,0 +1,24 @@
+# A hijacked leaf costs its owner the messages until the report
+
+**Open.** Found by the simulator's checker, which counts these gaps as `hijacked_leaf`.
+
+**Symptom.** A thief commits a random leaf key. The owner's other devices cannot read what colleagues send until the seal or a resync.
+
+**Cause.** Only a sibling can tell a derived key from a random one. While all are offline, senders and the service see the same as after an honest commit.
+So whatever they do for a hijack, they must do after every commit that no sibling has verified.
+
+| Option | Result |
+|---|---|
+| The sender first replaces the unverified leaf from a KeyPackage | Tried, by calling `ReplaceMembers` before `Send`. The owner read the message after a plain hijack. After a hijack with a credential of the thief's own inner commit, the claim failed with `NO_KEY_PACKAGE`, because a leaf's credential epoch never falls (I3). The replacing commit is itself unverified, so alternating senders would commit for every message |
+| Hold messages until a sibling has verified the commit | Not built. One sleeping tablet would stop each group in which its user commits |
+| Deposit for each user with an unverified leaf | Not built. Before the report the stolen device is a recipient. The service and any former device open a deposit, so a revoked device would read the epochs of a user who is a current member, against P3 |
+| Members keep the keys, and deposit after the report | Not built. No bound on that time is known, so no message would have forward secrecy |
+| A commit proves that siblings can derive its keys | Not built. The thief can also start the derivation epoch, and other implementations give no proof |
+
+Encrypting each epoch to short-lived keys of each device might deliver these messages, but it gives up one leaf for each user.
+
+The `malformed_commit` gaps are messages that a thief sends without the SDK. It can as well send random bytes, which the service cannot tell from a ciphertext.
+
+**Checker.** `hijacked_leaf` no longer excuses a message after the seal, nor `malformed_commit` one that the SDK sent on a stolen device.
+
+**Test.** `TestFaultHijackedLeafCostsItsOwnerMessages`, an expected failure.

@@ -1,0 +1,17 @@
+# A link missed an eviction that the account had not heard of
+
+**Found by** a model review of [an earlier fix](bug-device-linked-before-an-eviction-got-no-deposit.md).
+
+**Symptom.** A device that was linked between the commit of a repair's eviction and its report got no deposit until the rejoin.
+
+**Cause.** The approver looked for evictions in the account's index, and the account announces a device only to the groups that it knows to have evicted the user.
+
+**Fix.** The approver reads every group's log before and after the inner commit, and resyncs where it finds the user's removal or its proposal. A later proposal
+is followed by a read of the devices that has the new one.
+
+**Cost.** `ApproveLink` reads all backlogs, and needs every group's shard.
+
+**Still open.** If the eviction is both proposed and committed during the call, the messages until that resync are a gap for the new device, not for its siblings.
+Closing that needs an intent in the account for each eviction, which is not built.
+
+**Test.** `TestDeviceLinkedBeforeTheReportOfAnEvictionReadsTheLaterMessages`. Its proxy hides the report from the approver only, so it checks that the user has a leaf.
