@@ -95,8 +95,11 @@ func TestFaultRecoveredUserLosesTheEvictedPeriod(t *testing.T) {
 			ama.sendMessage(group, "without a device")
 		}
 		phone := c.createApplication("kofi", "phone")
-		phone.runApprovedRecovery()
-		phone.openDevice()
+		phone.config.ShowRecoveryCode = func(code string) {
+			_, err := c.runAdmin("approve-recovery", "kofi", code)
+			harness.ExpectSuccess(t, "approve the recovery", err)
+		}
+		harness.RequireSuccess(t, "Recover", phone.startDevice(device.Recover))
 		if !isEvicted {
 			harness.RequireSuccess(t, "SyncGroup", phone.SyncGroup(phone.createContext(), group))
 			ama.sendMessage(group, "without a device")
