@@ -12,3 +12,5 @@
 - **Cost.** A node or command whose configuration was not updated for a restore waits instead of joining.
 - **Limit.** A trial on all initial members' addresses, with their IDs, is the same as a real restore to a node whose seeds still name one of them.
 - **Tests.** `TestFaultRestartedGatewayJoinsATrialRestore`, `TestFaultEmptyNodeJoinsATrialRestore`, `TestDiscoveryIgnoresATrialRestore`.
+- **Failed attempt.** The commands counted their own node as the only seed, so a lost node's configuration did not reach a real restore
+  (`TestFaultCommandsOfALostNodeIgnoreARestore`).

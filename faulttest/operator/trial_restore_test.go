@@ -131,3 +131,13 @@ func TestFaultRestartedGatewayJoinsATrialRestore(t *testing.T) {
 		c.requireOperator("membership", "status")
 	})
 }
+
+// The commands use the configuration of node 4, which has no seed_members and is not in the restored cluster.
+func TestFaultCommandsOfALostNodeIgnoreARestore(t *testing.T) {
+	c := startCluster(t, clusterOptions{nodeCount: 4})
+	backupDirectory := c.createBackup("backup")
+	c.stopAllNodes()
+	c.setInitialMembers(1, 2, 3)
+	c.restoreNodes(backupDirectory, 1, 2, 3)
+	c.requireOperator("backup", "resume", "--trust-ledger")
+}

@@ -24,6 +24,9 @@ func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Nod
 		return err
 	}
 	initialMembers, seeds := convertMembers(config.Cluster.InitialMembers), convertMembers(config.Cluster.SeedMembers)
+	if len(seeds) == 0 { // A restored cluster must contain a seed, and need not contain this node.
+		seeds = convertMembers(config.Cluster.InitialMembers)
+	}
 	// The node's own address is current even if all nodes have moved since the cluster was created.
 	seeds = append(seeds, cluster.Member{ID: config.NodeID, Address: cmp.Or(config.Cluster.AdvertiseAddress, config.Listen.Peer)})
 	ctx, cancel := context.WithTimeout(ctx, operatorConnectTimeout)
