@@ -41,7 +41,7 @@ func testUndoIsUnavailableWithPreviousTime(p consolePage) {
 }
 
 func testUndoRefusesIncompleteTime(p consolePage) {
-	p.openReview("typist")
+	p.openReview("incomplete")
 	p.enterTheftDate("2020-01-01")
 	p.WaitForText("#undo-all:enabled", "")
 	p.EvaluateScript(`document.querySelector("#since-time").focus()`)
