@@ -161,3 +161,28 @@ func TestFaultAccompliceRejoinsAfterTheUndo(t *testing.T) {
 		mallory.expectNoRejoin(id)
 	})
 }
+
+// D1. The undo has ended the membership, and only the leaf remains.
+func TestFaultUndoneUserIsAlreadyAMember(t *testing.T) {
+	runWithControl(t, defaultCluster, func(t *testing.T, c *cluster, hasTrigger bool) {
+		phone, bob, carol := c.enrolUser("alice"), c.enrolUser("bob"), c.enrolUser("carol")
+		laptop := phone.linkDevice("laptop")
+		id := bob.createGroup(laptop)
+		phone.stopInstance(false)
+		since := time.Now()
+		laptop.addMember(id, carol.user)
+		laptop.revokeAsAdministrator()
+		phone.openDevice()
+		bob.sendMessage(id, "refreshed")
+		for _, member := range []*client{phone, bob, carol} {
+			member.stopInstance(false)
+		}
+		laptop.undoAllChanges(id, since)
+		bob.openDevice()
+		if !hasTrigger {
+			bob.sendMessage(id, "commits the removal")
+		}
+		bob.addMember(id, carol.user)
+	})
+}
+

@@ -160,10 +160,12 @@ func (g *group) submitUntilAccepted(
 				return *position, nil
 			}
 		}
-		updateCallCount := plan.leafUpdates.getCallCount()
+		updateCallCount, epoch := plan.leafUpdates.getCallCount(), g.getView().Epoch
 		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
 			result.proposal.updateCallCount = updateCallCount
 			proposals = append(proposals, result.proposal)
+		} else if errors.Is(err, errRemovalProposed) {
+			_, err = g.submitUntilAccepted(ctx, planEpochEnd(epoch), prepareState)
 		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
 			err = g.syncLeaves(ctx, err)
@@ -332,6 +334,9 @@ func (t *transaction) buildCommitOptions(
 		if index, _, err := t.mls.Tree().FindLeaf(user); err != nil {
 			return options, err
 		} else if index != mls.NoLeaf && !slices.Contains(removed, index) {
+			if t.hasRemoveProposal(index) {
+				return options, errRemovalProposed
+			}
 			return options, fmt.Errorf("%w: user %q, group %s", ErrAlreadyMember, user, t.group.id)
 		}
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(keyPackage))
@@ -342,6 +347,17 @@ func (t *transaction) buildCommitOptions(
 	}
 	options.References, err = t.selectProposals(held, removed)
 	return options, err
+}
+
+// errRemovalProposed reports that an added user's leaf must be removed first. Its membership may already have ended.
+var errRemovalProposed = fmt.Errorf("%w: the service has proposed the user's removal", ErrAlreadyMember)
+
+// hasRemoveProposal reports whether this member can commit a proposal of the service that removes index.
+func (t *transaction) hasRemoveProposal(index mls.LeafIndex) bool {
+	messages, _ := t.selectProposals(t.proposals, nil)
+	return slices.ContainsFunc(messages, func(message *mls.Message) bool {
+		return message.Public.Proposal.Type == mls.ProposalRemove && message.Public.Proposal.Removed == index
+	})
 }
 
 // selectProposals returns the proposals that this member can commit: one per leaf, and none for the
