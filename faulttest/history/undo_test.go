@@ -186,3 +186,23 @@ func TestFaultUndoneUserIsAlreadyAMember(t *testing.T) {
 	})
 }
 
+// O17, P7. The restore dates every entry of the account's index anew, also that of a removal which the device has applied.
+func TestFaultRestoreGivesAFormerMemberAGap(t *testing.T) {
+	runWithControl(t, defaultCluster, func(t *testing.T, c *cluster, hasTrigger bool) {
+		alice, bob := c.enrolUser("alice"), c.enrolUser("bob")
+		id := alice.createGroup(bob)
+		alice.removeMember(id, bob.user)
+		harness.RequireSuccess(t, "read the removal", bob.waitForEvent(matchKind(device.EventRemoved)))
+		eventCount := len(bob.listEvents())
+		directory, err := c.createBackup()
+		harness.RequireSuccess(t, "create a backup", err)
+		if hasTrigger {
+			harness.RequireSuccess(t, "restore", c.restoreBackup(directory))
+		}
+		harness.RequireSuccess(t, "Sync", bob.instance.Load().Sync(c.createContext()))
+		time.Sleep(2 * time.Second)
+		if events := bob.listEvents()[eventCount:]; len(events) > 0 {
+			t.Errorf("events after EventRemoved:%s", formatEvents(events))
+		}
+	})
+}

@@ -32,9 +32,7 @@ func (g *group) followLog(ctx context.Context) (err error) {
 		case groupstate.StepJoin:
 			err = g.device.runDeferred(ctx, g.join)
 		case groupstate.StepApplyRemoval:
-			if err = g.readLateMessages(ctx, g.getView().GetLatestRemoval()); err == nil {
-				err = g.update((*transaction).applyIndexedRemoval)
-			}
+			err = g.followRemoval(ctx)
 		default:
 			g.schedule()
 			return nil
@@ -70,6 +68,31 @@ func (d *Device) waitForOutputCapacity(ctx context.Context) error {
 		return err
 	}
 	return d.writer.WaitForCapacity(ctx)
+}
+
+// followRemoval applies the removal in the account's index. A former member's entry also advances with a restore, or
+// with the removal of a leftover leaf. Only the group can tell those from the end of an eviction, which is a gap.
+func (g *group) followRemoval(ctx context.Context) error {
+	view := g.getView()
+	err := g.readLateMessages(ctx, view.GetLatestRemoval())
+	if err != nil {
+		return err
+	} else if !view.IsRemoved() {
+		return g.update((*transaction).applyIndexedRemoval)
+	}
+	request := &korvelv1.FetchRequest{AfterSequence: view.Sequence, MaxBytes: 1}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	if err != nil && !errors.Is(err, ErrNotMember) {
+		return err
+	}
+	fetched := response.GetFetch()
+	return g.update(func(t *transaction) error {
+		if !t.IsRemoved() || !fetched.GetIsRemoved() || max(fetched.HeadSequence, fetched.EvictionEndSequence) > t.Sequence {
+			return t.applyIndexedRemoval()
+		}
+		t.Sequence, t.isOutsideMembership = max(t.Sequence, view.GetLatestRemoval()), true
+		return nil
+	})
 }
 
 func (t *transaction) applyIndexedRemoval() error {

@@ -50,7 +50,7 @@ func (v *View) FetchRecords(
 	response := &korvelv1.FetchResponse{HeadSequence: position.Head, Epoch: position.Epoch}
 	if latest := spans[len(spans)-1]; latest.LastSequence != 0 {
 		response.HeadSequence, response.Epoch = latest.LastSequence, min(latest.LastEpoch+1, position.Epoch)
-		response.IsRemoved = isRemoved
+		response.IsRemoved, response.EvictionEndSequence = isRemoved, latest.EvictionEndSequence
 	}
 	limit := fetchLimit{maxBytes: int(min(cmp.Or(request.MaxBytes, defaultFetchBytes), maxFetchBytes)), minCount: 1}
 	if request.UseReplayLimit {
