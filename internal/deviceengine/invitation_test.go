@@ -28,7 +28,8 @@ func TestInvitedMemberFetchesACommitThatTheInvitationOvertook(t *testing.T) {
 		})
 	})
 	h.requireSuccess(laptop.UpdateLeaf(h.ctx, group))
-	phone := h.linkDevice(laptop, withoutTakeover)
+	// The service reports the group of a slow member as unattended, and the phone's commit would then end the invitation.
+	phone := h.linkDevice(laptop, withoutTakeover, func(config *deviceengine.Config) { config.Hooks.IgnoreUnattendedGroups = true })
 	h.requireSuccess(phone.Revoke(h.ctx, laptop.ID()))
 	h.waitUntil("the invited member has sent a commit", hasCommitted.Load)
 }
