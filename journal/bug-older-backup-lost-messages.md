@@ -7,7 +7,7 @@
 **Cause.** Siblings encrypt each epoch to each [replaced leaf](store-copies.md). That is quadratic, so they stopped after eight.
 
 **Fix.** They also keep a chain. Each inner commit adds its unused epoch, encrypted to a fresh key pair. The private key is stored only encrypted, to the leaves
-that the commit replaced and to the previous element. A backup opens one element with its leaf, and each element opens the next.
+that the commit replaced and to the previous element, [except at a removal](bug-epoch-chain-crossed-a-revocation.md). A backup opens one element with its leaf, and each element opens the next.
 
 | Option | Decision |
 |---|---|
@@ -18,8 +18,8 @@ that the commit replaced and to the previous element. A backup opens one element
 **The same mistake elsewhere.** After a restore of the service had lost inner commits, the first device to resync kept its used secrets for 24 hours or
 until its restart. A sibling that returned later lost new messages. That resync now counts the siblings' leaves as replaced.
 
-**Cost.** About 0.7 KB and three HPKE operations for each inner commit. An earlier copy of a store together with a current one reads what was sent between them,
-now for as long as the chain reaches. It ends at 128 KiB, which held 183 commits, and each commit deletes the elements older than 90 days.
+**Cost.** About 1 KB and three HPKE operations for each inner commit. An earlier copy of a store together with a current one reads what was sent between them,
+now for as long as the chain reaches. It ends at 128 KiB, which held 122 commits, and each commit deletes the elements older than 90 days.
 Some bound is necessary, since secrets that are kept for every possible backup are never deleted.
 
 **Tests.** `TestFaultRestoredStoreAfterNineInnerCommits`, `TestRestoredStoreOpensTheEpochChain`, `TestEpochChainIsBoundedAndOmitsARevokedDevice`,

@@ -115,6 +115,11 @@ func (l *LeafNode) marshalTBS(groupID []byte, index LeafIndex) []byte {
 	return wire.AppendUint32(wire.AppendVector(content, groupID), index)
 }
 
+// MarshalSignedContent returns the LeafNodeTBS that Signature covers, for the leaf at index in the group with groupID.
+func (l *LeafNode) MarshalSignedContent(groupID []byte, index LeafIndex) []byte {
+	return l.marshalTBS(groupID, index)
+}
+
 // LeafOptions describes a new leaf. A zero field selects the value of the own
 // leaf in Group.Commit and Group.ProposeUpdate, and otherwise the stated default.
 type LeafOptions struct {

@@ -51,6 +51,25 @@ func (t *Transfer) AddSealedEpoch(leafKey mls.KeyPair, sealed []byte, innerEpoch
 	return nil
 }
 
+// MarshalEpochs returns the epochs of t in plaintext, for a device's store.
+func (t *Transfer) MarshalEpochs() []byte { return (&Transfer{epochs: t.epochs}).marshal() }
+
+// ParseTransferEpochs reverses Transfer.MarshalEpochs. It refuses an epoch after innerEpoch.
+func ParseTransferEpochs(data []byte, innerEpoch uint64) (*Transfer, error) {
+	return parseTransfer(data, innerEpoch)
+}
+
+// HasUnknownEpoch reports whether t has an epoch that keyring lacks.
+func (t *Transfer) HasUnknownEpoch(keyring *Keyring) bool {
+	return slices.ContainsFunc(t.epochs, func(epoch *Epoch) bool { return keyring.FindEpoch(epoch.id) == nil })
+}
+
+// IsLeafKeySigned reports whether signedContent is a LeafNodeTBS with encryptionKey that deviceKey has signed.
+func IsLeafKeySigned(deviceKey, encryptionKey, signedContent, signature []byte) bool {
+	return bytes.HasPrefix(signedContent, wire.AppendVector(nil, encryptionKey)) &&
+		innerSuite.VerifyWithLabel(deviceKey, "LeafNodeTBS", signedContent, signature) == nil
+}
+
 // GenerateChainKey returns a key pair that can stand for several replaced leaves in SealForLeaf.
 func GenerateChainKey() mls.KeyPair { return innerSuite.GenerateKeyPair() }
 

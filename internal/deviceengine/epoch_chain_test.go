@@ -3,9 +3,16 @@ package deviceengine_test
 import (
 	"bytes"
 	"errors"
+	"math"
+	"slices"
 	"testing"
 
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/virtualclient"
 )
 
 func TestRestoredStoreOpensTheEpochChain(t *testing.T) {
@@ -64,5 +71,128 @@ func TestEpochChainIsBoundedAndOmitsARevokedDevice(t *testing.T) {
 	t.Logf("the chain has %d elements", len(stored.EpochChain))
 	if byteCount == 0 || byteCount > maxBytes {
 		t.Errorf("the chain has %d bytes, expected 1 to %d", byteCount, maxBytes)
+	}
+}
+
+// reopenWithAccount restarts d with the changes that modify makes to its stored account.
+func (h *harness) reopenWithAccount(d *fixture.Device, modify func(*storepb.Account)) *fixture.Device {
+	h.Helper()
+	copied := h.createStoreBackup(d)
+	stored := h.readStoredAccount(copied)
+	modify(stored)
+	encoded, err := stored.MarshalVT()
+	h.requireNoError(errors.Join(err, copied.Write([]store.Change{{Key: "account", Value: encoded}})))
+	return h.reopenDevice(d, copied)
+}
+
+// A stolen laptop links the tablet, and supplies its own key as a chain key and as a leaf of the phone.
+func TestNoEpochIsSealedToAKeyFromARevokedDevice(t *testing.T) {
+	h := newHarness(t)
+	phone := h.enrolUser()
+	laptop, thiefKey := h.linkDevice(phone), virtualclient.GenerateChainKey()
+	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+	laptop = h.reopenWithAccount(laptop, func(stored *storepb.Account) {
+		element := stored.EpochChain[len(stored.EpochChain)-1]
+		element.PublicKey, element.RetentionClockMs = thiefKey.Public, math.MaxInt64/2
+		encoded, err := stored.MarshalVT()
+		h.requireNoError(err)
+		var forged storepb.Account
+		leafKey := stored.ReplacedLeaves[len(stored.ReplacedLeaves)-1].EncryptionKey
+		h.requireNoError(forged.UnmarshalVT(bytes.ReplaceAll(encoded, leafKey, thiefKey.Public)))
+		stored.EpochChain, stored.ReplacedLeaves = forged.EpochChain, forged.ReplacedLeaves
+	})
+	tablet := h.linkDevice(laptop)
+	before := h.readStoredAccount(h.createStoreBackup(tablet))
+	h.revokeDevice(phone, laptop)
+	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+	after := h.readStoredAccount(h.createStoreBackup(tablet))
+
+	for _, leaf := range after.ReplacedLeaves {
+		if bytes.Equal(leaf.EncryptionKey, thiefKey.Public) {
+			t.Errorf("%d epochs are sealed to the forged leaf", len(leaf.SealedEpochs))
+		}
+	}
+	if len(after.EpochChain) < len(before.EpochChain)+2 {
+		t.Fatalf("the chain grew from %d to %d elements, expected two more", len(before.EpochChain), len(after.EpochChain))
+	}
+	keys := []mls.KeyPair{thiefKey}
+	for index, element := range after.EpochChain {
+		if element.RetentionClockMs == math.MaxInt64/2 {
+			t.Errorf("element %d never expires", index)
+		}
+		if key, isOpened := openChainElement(element, keys); isOpened {
+			if keys = append(keys, key); index >= len(before.EpochChain) {
+				t.Errorf("the revoked device's key opens element %d", index)
+			}
+		}
+	}
+}
+
+func openChainElement(element *storepb.ChainedEpoch, keys []mls.KeyPair) (mls.KeyPair, bool) {
+	for _, sealed := range element.SealedKeys {
+		for _, ciphertext := range sealed.Ciphertexts {
+			for _, key := range keys {
+				if next, err := virtualclient.OpenChainKey(key, element.PublicKey, ciphertext); err == nil {
+					return next, true
+				}
+			}
+		}
+	}
+	return mls.KeyPair{}, false
+}
+
+func TestLeafOfARevokedDeviceOpensNoLaterEpoch(t *testing.T) {
+	h := newHarness(t)
+	phone := h.enrolUser()
+	laptop := h.linkDevice(phone)
+	secrets, err := deviceengine.ReadSecrets(h.createStoreBackup(laptop))
+	h.requireNoError(errors.Join(err, laptop.StartDerivationEpoch(h.ctx)))
+	earlier := h.readStoredAccount(h.createStoreBackup(phone)).EpochChain
+	h.revokeDevice(phone, laptop)
+	keys := []mls.KeyPair{secrets.Inner.ExportLeafKey()}
+	for index, element := range slices.Concat(earlier, h.readStoredAccount(h.createStoreBackup(phone)).EpochChain[len(earlier):]) {
+		if key, isOpened := openChainElement(element, keys); isOpened {
+			if keys = append(keys, key); index >= len(earlier) {
+				t.Errorf("the revoked device's leaf opens element %d", index)
+			}
+		}
+	}
+	if len(keys) == 1 {
+		t.Error("the leaf opens no element from before the revocation")
+	}
+}
+
+// The first sibling to answer has nothing for the backup, like one of 0.2.0 after nine inner commits.
+func TestRestoredStoreWaitsForASiblingWithAChain(t *testing.T) {
+	for name, hasSecondAnswer := range map[string]bool{"second answer": true, "timeout": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			phone, member := h.enrolUser(), h.enrolUser()
+			group, older, newer := h.createGroup(phone, member), h.linkDevice(phone), h.linkDevice(phone)
+			backup := h.createStoreBackup(phone)
+			h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+			h.requireSuccess(phone.UpdateLeaf(h.ctx, group))
+			h.requireDelivery(group, member, older, newer)
+			secrets, err := deviceengine.ReadSecrets(h.createStoreBackup(phone))
+			newerStore := h.createStoreBackup(newer)
+			h.requireNoError(errors.Join(err, newer.Close()))
+			h.reopenWithAccount(older, func(stored *storepb.Account) { stored.EpochChain, stored.ReplacedLeaves = nil, nil })
+
+			phone = h.reopenDevice(phone, backup)
+			h.waitUntil("the first transfer", func() bool {
+				return phone.CountReplacedLeaves() > 0
+			})
+			if hasSecondAnswer {
+				h.startDevice(openDevice, newer.User(), withStore(newerStore))
+				if texts := h.readMessages(phone, group); len(texts) != 1 {
+					t.Errorf("the restored device read %d messages, expected 1", len(texts))
+				}
+				return
+			}
+			epochs := secrets.Keyring.Epochs()
+			h.waitUntil("the missed epoch's signing key", func() bool {
+				return phone.HasSigningKey(epochs[len(epochs)-1].ExportSigningKey().Public)
+			})
+		})
 	}
 }

@@ -82,7 +82,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		c.skipInnerCommit(record, err)
 		return nil
 	case message.Public.Sender.Type == mls.SenderNewMemberCommit:
-		c.stored.OwesEpochs = true
+		c.stored.OwesEpochs, c.stored.ResyncedDeviceKey = true, record.DeviceKey
 	}
 	return c.adoptTransition(transition, record)
 }

@@ -142,6 +142,15 @@ func (a *account) restartEpochsDeadline() {
 	}
 }
 
+func (a *account) applyDeferredTransfers() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.stored.DeferredTransfers) > 0 && !time.Now().Before(a.epochsDeadline) {
+		a.finishEpochTransfer()
+		a.save(nil)
+	}
+}
+
 // waitForEpochs waits for a sibling's transfer, if one is expected.
 func (a *account) waitForEpochs(ctx context.Context) error {
 	for {
@@ -149,6 +158,7 @@ func (a *account) waitForEpochs(ctx context.Context) error {
 		select {
 		case <-changed:
 		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):
+			a.applyDeferredTransfers()
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -91,6 +91,7 @@ func (d *Device) maintainKeyring(ctx context.Context) error {
 		return nil
 	}
 	d.account.dropUsedReplacements()
+	d.account.applyDeferredTransfers()
 	if err := d.account.dropUnusedEpochs(ctx); err != nil {
 		return err
 	}

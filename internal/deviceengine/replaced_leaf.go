@@ -3,6 +3,7 @@ package deviceengine
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
@@ -16,9 +17,10 @@ const (
 	// maxReplacedLeaves includes the leaf that the restored device's resync replaces.
 	maxReplacedLeaves = maxSealedEpochs + 1
 	// maxSealedEpochs is the number of inner commits after which a replaced leaf is deleted, unless the next is a resync.
-	maxSealedEpochs   = 8
-	maxSkippedUploads = 64
-	maxLinkDataBytes  = 256 << 10
+	maxSealedEpochs      = 8
+	maxSkippedUploads    = 1024
+	maxDeferredTransfers = 4
+	maxLinkDataBytes     = 256 << 10
 )
 
 // sealEpochForBackups precedes the adoption of transition. isCertified reports that identity is its credential.
@@ -26,6 +28,9 @@ func (a *account) sealEpochForBackups(transition *virtualclient.Transition, iden
 	var newlyReplaced []*storepb.ReplacedLeaf
 	if a.inner != nil {
 		newlyReplaced = a.updateReplacedLeaves(transition)
+	}
+	if a.mayRemoveDevice(transition) {
+		a.deleteUntrustedRecipients(transition.Inner.Group().Tree())
 	}
 	a.extendEpochChain(transition, newlyReplaced, identity, isCertified)
 	if !isCertified {
@@ -47,9 +52,9 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (ne
 		switch _, next, _ := nextTree.FindLeaf(leaf.SignatureKey); {
 		case next == nil || bytes.Equal(next.EncryptionKey, leaf.EncryptionKey):
 		case index != a.inner.Group().OwnIndex() || !stored.InnerIsLost:
-			replaced := &storepb.ReplacedLeaf{DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey}
+			replaced := a.buildReplacedLeaf(index, leaf)
 			stored.ReplacedLeaves = appendBounded(stored.ReplacedLeaves, replaced, maxReplacedLeaves)
-			newlyReplaced = append(newlyReplaced, replaced)
+			newlyReplaced = append(newlyReplaced, a.buildReplacedLeaf(index, leaf)) // This copy gets no SealedEpochs.
 			if index == a.inner.Group().OwnIndex() {
 				a.deleteLostKey()
 			}
@@ -63,11 +68,23 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (ne
 		return nil
 	})
 	stored.ReplacedLeaves = slices.DeleteFunc(stored.ReplacedLeaves, func(replaced *storepb.ReplacedLeaf) bool {
-		_, leaf, _ := nextTree.FindLeaf(replaced.DeviceKey)
 		sealedCount := len(replaced.SealedEpochs)
-		return leaf == nil || sealedCount > maxSealedEpochs || sealedCount == maxSealedEpochs && !stored.OwesEpochs
+		return sealedCount > maxSealedEpochs || sealedCount == maxSealedEpochs && !stored.OwesEpochs
 	})
 	return newlyReplaced
+}
+
+// buildReplacedLeaf describes the leaf at index in the current inner tree.
+func (a *account) buildReplacedLeaf(index mls.LeafIndex, leaf *mls.LeafNode) *storepb.ReplacedLeaf {
+	return &storepb.ReplacedLeaf{
+		DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey, Signature: leaf.Signature,
+		SignedContent: leaf.MarshalSignedContent(a.inner.Group().Context().GroupID, index),
+	}
+}
+
+// lacksValidSignature detects a sibling that passes its own key off as a leaf of another device.
+func lacksValidSignature(leaf *storepb.ReplacedLeaf) bool {
+	return !virtualclient.IsLeafKeySigned(leaf.DeviceKey, leaf.EncryptionKey, leaf.SignedContent, leaf.Signature)
 }
 
 // appendBounded appends element and keeps the last maxCount elements.
@@ -92,6 +109,9 @@ func (a *account) adoptLinkData(encoded []byte) {
 // mergeReplacedLeaves adopts what a sibling has sealed for the inner commits that this device has missed.
 func (a *account) mergeReplacedLeaves(sent []*storepb.ReplacedLeaf) {
 	for _, replaced := range sent[:min(len(sent), maxReplacedLeaves)] {
+		if lacksValidSignature(replaced) {
+			continue
+		}
 		others := slices.DeleteFunc(a.stored.ReplacedLeaves, func(known *storepb.ReplacedLeaf) bool {
 			isSameLeaf := bytes.Equal(known.EncryptionKey, replaced.EncryptionKey)
 			if isSameLeaf && len(known.SealedEpochs) > len(replaced.SealedEpochs) {
@@ -112,6 +132,7 @@ func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 	return transfer
 }
 
+// applyEpochTransfer defers the epochs of a transfer that has nothing for the lost leaf, which another sibling may still serve.
 func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 	keyring, sent := a.device.keyring, &storepb.EpochTransfer{}
 	if sent.UnmarshalVT(transfer.ApplicationData) != nil {
@@ -122,6 +143,7 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 		a.mergeReplacedLeaves(sent.ReplacedLeaves)
 		a.adoptEpochChain(sent.EpochChain)
 	}
+	isComplete := a.stored.LostPrivateKey == nil || !transfer.HasUnknownEpoch(keyring)
 	for _, lost := range []mls.KeyPair{
 		{Private: a.stored.LostPrivateKey, Public: a.stored.LostPublicKey},
 		{Private: a.stored.LaterLostPrivateKey, Public: a.stored.LaterLostPublicKey},
@@ -129,20 +151,40 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 		if lost.Private == nil {
 			continue
 		}
-		a.openEpochChain(sent.EpochChain, lost, transfer)
+		isServed := a.openEpochChain(sent.EpochChain, lost, transfer)
 		for _, replaced := range sent.ReplacedLeaves[:min(len(sent.ReplacedLeaves), maxReplacedLeaves)] {
 			for _, sealed := range replaced.SealedEpochs {
 				if transfer.AddSealedEpoch(lost, sealed, a.inner.Group().Epoch()) != nil {
 					break // The epochs are for another leaf.
 				}
+				isServed = true
 			}
 		}
+		isComplete = isComplete || isServed
+	}
+	if !isComplete && time.Now().Before(a.epochsDeadline) {
+		// The keyring keeps the first version of an epoch, and this one lacks the used operation secrets.
+		a.stored.DeferredTransfers = appendBounded(a.stored.DeferredTransfers, transfer.MarshalEpochs(), maxDeferredTransfers)
+		d := a.device
+		time.AfterFunc(time.Until(a.epochsDeadline), func() { d.scheduleTask(&d.maintenanceTask, d.runMaintenance) })
+		return
 	}
 	a.device.addTransferredEpochs(transfer)
+	a.finishEpochTransfer()
+}
+
+// finishEpochTransfer ends the wait for siblings, of which at least one has answered. The caller holds the mutex.
+func (a *account) finishEpochTransfer() {
+	for _, encoded := range a.stored.DeferredTransfers {
+		if transfer, err := virtualclient.ParseTransferEpochs(encoded, a.inner.Group().Epoch()); err == nil {
+			a.device.addTransferredEpochs(transfer)
+		}
+	}
 	for _, upload := range a.stored.SkippedUploads {
-		_ = keyring.ProcessKeyPackageUpload(upload) // Its first failure was logged.
+		_ = a.device.keyring.ProcessKeyPackageUpload(upload) // Its first failure was logged.
 	}
 	a.deleteLostKey()
+	a.stored.DeferredTransfers, a.stored.MayLackPoolSeeds, a.epochsDeadline = nil, false, time.Time{}
 }
 
 func (a *account) deleteLostKey() {

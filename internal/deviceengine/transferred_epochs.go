@@ -31,13 +31,12 @@ func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
 		return nil
 	}
 	a.stored.OwesEpochs = a.stored.OwesEpochs && !bytes.Equal(record.DeviceKey, a.device.getPublicKey()) &&
-		a.holdsOmittedEscrowKey(transfer)
+		(a.holdsOmittedEscrowKey(transfer) || a.holdsOmittedLeaf(transfer))
 	if a.stored.OwesEpochs {
 		// Every sibling deletes this inner epoch's transfer key, so the next transfer needs an inner commit.
 		a.stored.LacksCredential = true
 	}
 	a.applyEpochTransfer(transfer)
-	a.stored.MayLackPoolSeeds, a.epochsDeadline = false, time.Time{}
 	if a.transferOpener != nil {
 		return nil
 	}

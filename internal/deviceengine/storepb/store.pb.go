@@ -59,6 +59,12 @@ type Account struct {
 	ReplacedLeaves []*ReplacedLeaf `protobuf:"bytes,70,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
 	// Oldest first.
 	EpochChain []*ChainedEpoch `protobuf:"bytes,100,rep,name=epoch_chain,json=epochChain,proto3" json:"epoch_chain,omitempty"`
+	// The public key of the last element, if this device generated it and has adopted no chain since.
+	EpochChainKey []byte `protobuf:"bytes,110,opt,name=epoch_chain_key,json=epochChainKey,proto3" json:"epoch_chain_key,omitempty"`
+	// The sender of the latest inner resync that the device has followed.
+	ResyncedDeviceKey []byte `protobuf:"bytes,111,opt,name=resynced_device_key,json=resyncedDeviceKey,proto3" json:"resynced_device_key,omitempty"`
+	// Transfers that had nothing for lost_private_key, until the wait for another sibling's transfer ends.
+	DeferredTransfers [][]byte `protobuf:"bytes,112,rep,name=deferred_transfers,json=deferredTransfers,proto3" json:"deferred_transfers,omitempty"`
 	// The own inner leaf's key pair before a resync, until a sibling has sent the missed epochs.
 	LostPrivateKey []byte `protobuf:"bytes,71,opt,name=lost_private_key,json=lostPrivateKey,proto3" json:"lost_private_key,omitempty"`
 	LostPublicKey  []byte `protobuf:"bytes,73,opt,name=lost_public_key,json=lostPublicKey,proto3" json:"lost_public_key,omitempty"`
@@ -267,6 +273,27 @@ func (x *Account) GetEpochChain() []*ChainedEpoch {
 	return nil
 }
 
+func (x *Account) GetEpochChainKey() []byte {
+	if x != nil {
+		return x.EpochChainKey
+	}
+	return nil
+}
+
+func (x *Account) GetResyncedDeviceKey() []byte {
+	if x != nil {
+		return x.ResyncedDeviceKey
+	}
+	return nil
+}
+
+func (x *Account) GetDeferredTransfers() [][]byte {
+	if x != nil {
+		return x.DeferredTransfers
+	}
+	return nil
+}
+
 func (x *Account) GetLostPrivateKey() []byte {
 	if x != nil {
 		return x.LostPrivateKey
@@ -350,7 +377,10 @@ type ReplacedLeaf struct {
 	DeviceKey     []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	EncryptionKey []byte                 `protobuf:"bytes,2,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	// Each later derivation epoch before its first use, encrypted to encryption_key.
-	SealedEpochs  [][]byte `protobuf:"bytes,3,rep,name=sealed_epochs,json=sealedEpochs,proto3" json:"sealed_epochs,omitempty"`
+	SealedEpochs [][]byte `protobuf:"bytes,3,rep,name=sealed_epochs,json=sealedEpochs,proto3" json:"sealed_epochs,omitempty"`
+	// The LeafNodeTBS and its signature, which prove that device_key chose encryption_key. 0.2.0 has neither.
+	SignedContent []byte `protobuf:"bytes,4,opt,name=signed_content,json=signedContent,proto3" json:"signed_content,omitempty"`
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,17 +436,34 @@ func (x *ReplacedLeaf) GetSealedEpochs() [][]byte {
 	return nil
 }
 
+func (x *ReplacedLeaf) GetSignedContent() []byte {
+	if x != nil {
+		return x.SignedContent
+	}
+	return nil
+}
+
+func (x *ReplacedLeaf) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // ChainedEpoch is a derivation epoch before its first use, encrypted to a key pair that no device keeps.
 type ChainedEpoch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Empty if the epoch has no credential.
 	SealedEpoch []byte `protobuf:"bytes,2,opt,name=sealed_epoch,json=sealedEpoch,proto3" json:"sealed_epoch,omitempty"`
-	// The private key, encrypted to the previous element's public_key and to each leaf that the inner commit replaced.
+	// The private key, encrypted to replaced_leaves and to previous_key, or without that to all earlier elements' leaves.
 	SealedKeys       []*SealedKey `protobuf:"bytes,3,rep,name=sealed_keys,json=sealedKeys,proto3" json:"sealed_keys,omitempty"`
 	RetentionClockMs int64        `protobuf:"varint,4,opt,name=retention_clock_ms,json=retentionClockMs,proto3" json:"retention_clock_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	PreviousKey      []byte       `protobuf:"bytes,5,opt,name=previous_key,json=previousKey,proto3" json:"previous_key,omitempty"`
+	// The leaves that the inner commit replaced, without sealed_epochs.
+	ReplacedLeaves []*ReplacedLeaf `protobuf:"bytes,6,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChainedEpoch) Reset() {
@@ -477,11 +524,25 @@ func (x *ChainedEpoch) GetRetentionClockMs() int64 {
 	return 0
 }
 
+func (x *ChainedEpoch) GetPreviousKey() []byte {
+	if x != nil {
+		return x.PreviousKey
+	}
+	return nil
+}
+
+func (x *ChainedEpoch) GetReplacedLeaves() []*ReplacedLeaf {
+	if x != nil {
+		return x.ReplacedLeaves
+	}
+	return nil
+}
+
 type SealedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner of the replaced leaf, or empty for the previous element.
-	DeviceKey     []byte `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	Ciphertext    []byte `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	// The owner of the replaced leaves, or empty for previous_key.
+	DeviceKey     []byte   `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Ciphertexts   [][]byte `protobuf:"bytes,2,rep,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,9 +584,9 @@ func (x *SealedKey) GetDeviceKey() []byte {
 	return nil
 }
 
-func (x *SealedKey) GetCiphertext() []byte {
+func (x *SealedKey) GetCiphertexts() [][]byte {
 	if x != nil {
-		return x.Ciphertext
+		return x.Ciphertexts
 	}
 	return nil
 }
@@ -1382,7 +1443,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\x90\f\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\x97\r\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1413,7 +1474,10 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x10lacks_credential\x18\x13 \x01(\bR\x0flacksCredential\x12J\n" +
 	"\x0freplaced_leaves\x18F \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x12B\n" +
 	"\vepoch_chain\x18d \x03(\v2!.korvel.device.store.ChainedEpochR\n" +
-	"epochChain\x12(\n" +
+	"epochChain\x12&\n" +
+	"\x0fepoch_chain_key\x18n \x01(\fR\repochChainKey\x12.\n" +
+	"\x13resynced_device_key\x18o \x01(\fR\x11resyncedDeviceKey\x12-\n" +
+	"\x12deferred_transfers\x18p \x03(\fR\x11deferredTransfers\x12(\n" +
 	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
 	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x123\n" +
 	"\x16later_lost_private_key\x18P \x01(\fR\x13laterLostPrivateKey\x121\n" +
@@ -1427,25 +1491,27 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x17is_enrolment_incomplete\x18O \x01(\bR\x15isEnrolmentIncomplete\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"y\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xbe\x01\n" +
 	"\fReplacedLeaf\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12%\n" +
 	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\x12#\n" +
-	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\"\xbf\x01\n" +
+	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\x12%\n" +
+	"\x0esigned_content\x18\x04 \x01(\fR\rsignedContent\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xae\x02\n" +
 	"\fChainedEpoch\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\fR\vsealedEpoch\x12?\n" +
 	"\vsealed_keys\x18\x03 \x03(\v2\x1e.korvel.device.store.SealedKeyR\n" +
 	"sealedKeys\x12,\n" +
-	"\x12retention_clock_ms\x18\x04 \x01(\x03R\x10retentionClockMs\"J\n" +
+	"\x12retention_clock_ms\x18\x04 \x01(\x03R\x10retentionClockMs\x12!\n" +
+	"\fprevious_key\x18\x05 \x01(\fR\vpreviousKey\x12J\n" +
+	"\x0freplaced_leaves\x18\x06 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"L\n" +
 	"\tSealedKey\x12\x1d\n" +
 	"\n" +
-	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x1e\n" +
-	"\n" +
-	"ciphertext\x18\x02 \x01(\fR\n" +
-	"ciphertext\"\xd3\x01\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12 \n" +
+	"\vciphertexts\x18\x02 \x03(\fR\vciphertexts\"\xd3\x01\n" +
 	"\rEpochTransfer\x12J\n" +
 	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x122\n" +
 	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\x12B\n" +
@@ -1576,19 +1642,20 @@ var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
 	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	2,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
 	3,  // 3: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
-	1,  // 4: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	2,  // 5: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
-	15, // 6: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
-	8,  // 7: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
-	16, // 8: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
-	8,  // 9: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	10, // 10: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	17, // 11: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 4: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	1,  // 5: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	2,  // 6: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	15, // 7: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	8,  // 8: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	16, // 9: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
+	8,  // 10: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	10, // 11: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	17, // 12: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }

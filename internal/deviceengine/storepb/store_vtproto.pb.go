@@ -107,6 +107,25 @@ func (m *Account) CloneVT() *Account {
 		}
 		r.EpochChain = tmpContainer
 	}
+	if rhs := m.EpochChainKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EpochChainKey = tmpBytes
+	}
+	if rhs := m.ResyncedDeviceKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ResyncedDeviceKey = tmpBytes
+	}
+	if rhs := m.DeferredTransfers; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.DeferredTransfers = tmpContainer
+	}
 	if rhs := m.LostPrivateKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -186,6 +205,16 @@ func (m *ReplacedLeaf) CloneVT() *ReplacedLeaf {
 		}
 		r.SealedEpochs = tmpContainer
 	}
+	if rhs := m.SignedContent; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SignedContent = tmpBytes
+	}
+	if rhs := m.Signature; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Signature = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -220,6 +249,18 @@ func (m *ChainedEpoch) CloneVT() *ChainedEpoch {
 		}
 		r.SealedKeys = tmpContainer
 	}
+	if rhs := m.PreviousKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PreviousKey = tmpBytes
+	}
+	if rhs := m.ReplacedLeaves; rhs != nil {
+		tmpContainer := make([]*ReplacedLeaf, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReplacedLeaves = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -241,10 +282,14 @@ func (m *SealedKey) CloneVT() *SealedKey {
 		copy(tmpBytes, rhs)
 		r.DeviceKey = tmpBytes
 	}
-	if rhs := m.Ciphertext; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Ciphertext = tmpBytes
+	if rhs := m.Ciphertexts; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Ciphertexts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -630,6 +675,35 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeferredTransfers) > 0 {
+		for iNdEx := len(m.DeferredTransfers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DeferredTransfers[iNdEx])
+			copy(dAtA[i:], m.DeferredTransfers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeferredTransfers[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if len(m.ResyncedDeviceKey) > 0 {
+		i -= len(m.ResyncedDeviceKey)
+		copy(dAtA[i:], m.ResyncedDeviceKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResyncedDeviceKey)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.EpochChainKey) > 0 {
+		i -= len(m.EpochChainKey)
+		copy(dAtA[i:], m.EpochChainKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EpochChainKey)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.EpochChain) > 0 {
 		for iNdEx := len(m.EpochChain) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EpochChain[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -964,6 +1038,20 @@ func (m *ReplacedLeaf) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Signature) > 0 {
+		i -= len(m.Signature)
+		copy(dAtA[i:], m.Signature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Signature)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.SignedContent) > 0 {
+		i -= len(m.SignedContent)
+		copy(dAtA[i:], m.SignedContent)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignedContent)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.SealedEpochs) > 0 {
 		for iNdEx := len(m.SealedEpochs) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SealedEpochs[iNdEx])
@@ -1019,6 +1107,25 @@ func (m *ChainedEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReplacedLeaves) > 0 {
+		for iNdEx := len(m.ReplacedLeaves) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReplacedLeaves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.PreviousKey) > 0 {
+		i -= len(m.PreviousKey)
+		copy(dAtA[i:], m.PreviousKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousKey)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.RetentionClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionClockMs))
@@ -1084,12 +1191,14 @@ func (m *SealedKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Ciphertext) > 0 {
-		i -= len(m.Ciphertext)
-		copy(dAtA[i:], m.Ciphertext)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ciphertext)))
-		i--
-		dAtA[i] = 0x12
+	if len(m.Ciphertexts) > 0 {
+		for iNdEx := len(m.Ciphertexts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Ciphertexts[iNdEx])
+			copy(dAtA[i:], m.Ciphertexts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ciphertexts[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
 	}
 	if len(m.DeviceKey) > 0 {
 		i -= len(m.DeviceKey)
@@ -1997,6 +2106,20 @@ func (m *Account) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.EpochChainKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ResyncedDeviceKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.DeferredTransfers) > 0 {
+		for _, b := range m.DeferredTransfers {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2020,6 +2143,14 @@ func (m *ReplacedLeaf) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SignedContent)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Signature)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2048,6 +2179,16 @@ func (m *ChainedEpoch) SizeVT() (n int) {
 	if m.RetentionClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionClockMs))
 	}
+	l = len(m.PreviousKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReplacedLeaves) > 0 {
+		for _, e := range m.ReplacedLeaves {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2062,9 +2203,11 @@ func (m *SealedKey) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Ciphertext)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Ciphertexts) > 0 {
+		for _, b := range m.Ciphertexts {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3455,6 +3598,106 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochChainKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EpochChainKey = append(m.EpochChainKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EpochChainKey == nil {
+				m.EpochChainKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResyncedDeviceKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResyncedDeviceKey = append(m.ResyncedDeviceKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.ResyncedDeviceKey == nil {
+				m.ResyncedDeviceKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 112:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredTransfers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeferredTransfers = append(m.DeferredTransfers, make([]byte, postIndex-iNdEx))
+			copy(m.DeferredTransfers[len(m.DeferredTransfers)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3605,6 +3848,74 @@ func (m *ReplacedLeaf) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SealedEpochs = append(m.SealedEpochs, make([]byte, postIndex-iNdEx))
 			copy(m.SealedEpochs[len(m.SealedEpochs)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedContent", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignedContent = append(m.SignedContent[:0], dAtA[iNdEx:postIndex]...)
+			if m.SignedContent == nil {
+				m.SignedContent = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signature = append(m.Signature[:0], dAtA[iNdEx:postIndex]...)
+			if m.Signature == nil {
+				m.Signature = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3778,6 +4089,74 @@ func (m *ChainedEpoch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousKey = append(m.PreviousKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousKey == nil {
+				m.PreviousKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedLeaves", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedLeaves = append(m.ReplacedLeaves, &ReplacedLeaf{})
+			if err := m.ReplacedLeaves[len(m.ReplacedLeaves)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3865,7 +4244,7 @@ func (m *SealedKey) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ciphertext", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ciphertexts", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3892,10 +4271,8 @@ func (m *SealedKey) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ciphertext = append(m.Ciphertext[:0], dAtA[iNdEx:postIndex]...)
-			if m.Ciphertext == nil {
-				m.Ciphertext = []byte{}
-			}
+			m.Ciphertexts = append(m.Ciphertexts, make([]byte, postIndex-iNdEx))
+			copy(m.Ciphertexts[len(m.Ciphertexts)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
