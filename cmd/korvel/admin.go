@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -89,6 +90,11 @@ func checkAdminArguments(check cobra.PositionalArgs) cobra.PositionalArgs {
 	return func(command *cobra.Command, arguments []string) error {
 		if err := check(command, arguments); err != nil {
 			return newAdminError(adminExitInvalid, "%w; usage: %s", err, command.UseLine())
+		}
+		for _, argument := range arguments {
+			if !utf8.ValidString(argument) {
+				return newAdminError(adminExitInvalid, "argument %q is not valid UTF-8", argument)
+			}
 		}
 		return nil
 	}

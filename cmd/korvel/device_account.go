@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/deviceengine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -101,6 +102,9 @@ func (s *deviceSession) approveRecovery(ctx context.Context, arguments []string)
 // eraseStore refuses an active device, which would stay in the account without its keys.
 func (s *deviceSession) eraseStore(ctx context.Context, _ []string) error {
 	err := s.withDevice(func(ctx context.Context, _ []string) error { return s.device.SyncAccount(ctx) })(ctx, nil)
+	if errors.Is(err, device.ErrNotEnrolled) {
+		err = deviceengine.CheckUnfinishedLink(ctx, deviceengine.Config{Client: s.config.Client, Store: s.config.Store})
+	}
 	switch {
 	case err == nil:
 		id := s.device.ID()

@@ -180,7 +180,7 @@ func (s *deviceSession) printEvent(event device.Event) error {
 	switch event.Kind {
 	case device.EventMessage:
 		fields = append(fields, "text", string(event.Plaintext))
-	case device.EventGap:
+	case device.EventGap, device.EventRestored:
 		fields = append(fields, "last_sequence", event.LastSequence)
 	case device.EventMembersChanged:
 		fields = append(fields, "changes", event.Changes)
