@@ -1,8 +1,10 @@
 package deviceengine
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -20,6 +22,8 @@ type pendingEdit struct {
 	nonce [pendingchange.NonceBytes]byte
 	// position is set when the device applies a commit that carries the edit.
 	position atomic.Pointer[Position]
+	// baseSequence is the cursor at the first signature, or zero before it.
+	baseSequence atomic.Uint64
 }
 
 // isEdit reports that another member's commit can have the effect of p, a plan of Device.Commit.
@@ -56,8 +60,47 @@ func (g *group) commitEdit(ctx context.Context, plan commitPlan) (Position, erro
 	position, err := g.submitUntilAccepted(ctx, plan, g.ensureCurrent)
 	if carried := edit.position.Load(); carried != nil { // A later commit may have caused err.
 		return *carried, nil
+	} else if edit.baseSequence.Load() == 0 || !isAnyError(err, ErrNotMember, ErrAlreadyMember, ErrKeyPackageRejected) {
+		return position, err
 	}
-	return position, err
+	position, searchErr := g.findCarryingCommit(ctx, edit)
+	if searchErr != nil {
+		return Position{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, searchErr)
+	} else if position.Sequence != 0 {
+		return position, nil
+	}
+	return Position{}, err
+}
+
+// findCarryingCommit searches the log for a commit that lists edit, because a resync or a Welcome skips commits, which
+// completeEdit then never sees. The Position is zero if there is none.
+func (g *group) findCarryingCommit(ctx context.Context, edit *pendingEdit) (Position, error) {
+	request := &korvelv1.FetchRequest{AfterSequence: edit.baseSequence.Load()}
+	for records, err := range g.fetchPages(ctx, request, g.getView().Head+1) {
+		if isUnusable(err) { // The user's log has ended.
+			break
+		} else if err != nil {
+			return Position{}, err
+		}
+		for _, record := range records {
+			if record.Kind == korvelv1.Record_COMMIT && edit.isListedIn(record.Body, g.device.User()) {
+				return Position{record.Sequence, record.Epoch}, nil
+			}
+		}
+	}
+	return Position{}, nil
+}
+
+// isListedIn relies on the service's validation of commit, as the reply to an own commit does.
+func (e *pendingEdit) isListedIn(commit []byte, author string) bool {
+	message, err := mls.ParseMessage(commit)
+	if err != nil || message.Public == nil || message.Public.Sender.Type != mls.SenderMember {
+		return false
+	}
+	return slices.ContainsFunc(pendingchange.ParseCarried(message.Public.AuthenticatedData), func(listed *korvelv1.PendingChange) bool {
+		change, err := pendingchange.Parse(listed)
+		return err == nil && change.Author == author && bytes.Equal(change.GetEdit().GetNonce(), e.nonce[:])
+	})
 }
 
 // completeEdit takes an edit of this user that the commit in record has carried.
@@ -77,6 +120,7 @@ func (t *transaction) signEdit(plan commitPlan) (*korvelv1.PendingChange, error)
 	if plan.edit == nil {
 		return nil, nil
 	}
+	plan.edit.baseSequence.CompareAndSwap(0, t.Sequence)
 	edit := &korvelv1.MembershipEdit{
 		Nonce: plan.edit.nonce[:], GroupId: t.group.id[:], Incarnation: korvelv1.GetIncarnation(t.Sequence),
 		BaseEpoch: t.Epoch, RemovedUsers: plan.remove,
