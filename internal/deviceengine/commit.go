@@ -438,8 +438,12 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	response, err := g.call(ctx, prepared.request)
 	if err != nil {
 		d.consumeIfRefused(prepared.operation, err)
-		if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) && g.wasRestoredAfter(ctx, prepared.baseSequence) {
-			return attemptResult{}, nil
+		if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
+			// Only the head distinguishes an invalid request from one whose epoch a restore has lost.
+			fetchErr := g.fetchRecords(ctx, 1)
+			if fetchErr != nil || isLaterIncarnation(g.getView().Head, prepared.baseSequence) {
+				return attemptResult{}, fetchErr
+			}
 		}
 		return attemptResult{}, err
 	}
