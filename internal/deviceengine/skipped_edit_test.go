@@ -93,7 +93,7 @@ func (h *harness) runSkippedEdit(kind deviceengine.MemberChangeKind) bool {
 	h.requireNoError(<-committerErrors)
 	h.requireNoError(<-committerErrors)
 	for carryingSequence := uint64(0); ; {
-		event, err := committer.Device.Receive(h.ctx)
+		event, err := committer.Receive(h.ctx)
 		h.requireNoError(err)
 		if slices.Contains(event.Changes, deviceengine.MemberChange{User: bystander.User(), Kind: deviceengine.MemberRemoved}) {
 			carryingSequence = event.Sequence
