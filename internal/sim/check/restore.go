@@ -169,3 +169,14 @@ func (r *revocationChecker) hasLostControls() bool {
 		return e.ControlSequence != 0
 	})
 }
+
+// hasDecryptedControl reports whether the stolen state decrypted a control probe. If restores have lost them all, any
+// message that they kept replaces them. The probe from before the traffic is one, since it precedes every backup.
+func (r *revocationChecker) hasDecryptedControl() bool {
+	hasLostControls := r.hasLostControls()
+	return slices.ContainsFunc(r.Exposures, func(e *history.Exposure) bool {
+		return slices.ContainsFunc(e.DecryptedSequences, func(sequence uint64) bool {
+			return sequence != 0 && (hasLostControls || sequence == e.ControlSequence)
+		})
+	})
+}

@@ -90,3 +90,17 @@ func TestEachCheckOfARestoreCanFail(t *testing.T) {
 		}
 	}
 }
+
+func TestLostControlProbeNeedsAnotherDecryptedMessage(t *testing.T) {
+	const keptSequence, lostSequence = 3, 5
+	for _, decrypted := range [][]uint64{nil, {lostSequence}, {keptSequence}} {
+		h := buildRestoredHistory()
+		exposure := h.Revocations[0].Exposures[0]
+		exposure.ControlSequence, exposure.DecryptedSequences = lostSequence, slices.Clone(decrypted)
+		violations := checkHistory(t, h).Violations
+		isVoid := slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Detail, "no control probe") })
+		if expected := !slices.Contains(decrypted, keptSequence); isVoid != expected {
+			t.Errorf("decrypted sequences %v: violations = %v, expected a void test: %t", decrypted, violations, expected)
+		}
+	}
+}

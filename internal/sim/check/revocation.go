@@ -168,8 +168,7 @@ func (r *revocationChecker) checkOutcome() {
 		return
 	}
 	r.require("P3", r.FinallyDone, "user %d: the status was done and later was not", r.User)
-	hasControl := slices.ContainsFunc(r.Exposures, func(e *history.Exposure) bool { return slices.Contains(e.DecryptedSequences, e.ControlSequence) })
-	r.require("P3", hasControl || r.hasLostControls(), "user %d: the stolen state decrypted no control probe, so the verification is void", r.User)
+	r.require("P3", r.hasDecryptedControl(), "user %d: the stolen state decrypted no control probe, so the verification is void", r.User)
 }
 
 // requireAll returns a function that checks conditions of P3 in g until one fails, and their conjunction.
