@@ -27,8 +27,8 @@ type EventKind = deviceengine.EventKind
 
 // The values of EventKind.
 const (
-	// EventMessage is an application message of another member or of a sibling. A device does not
-	// receive its own messages.
+	// EventMessage is an application message of another member or of a sibling. A device receives
+	// its own messages only with Config.DeliverOwnMessages.
 	EventMessage = deviceengine.EventMessage
 	// EventGap reports that the records from Sequence to LastSequence cannot be read.
 	EventGap = deviceengine.EventGap
@@ -83,8 +83,9 @@ func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Positi
 }
 
 // SendWithKey is Send with an idempotency key, and is safe to repeat, also after a restart. For 7 days,
-// this device's calls with the same group and key log one message and return its Position. A call
-// with another plaintext returns ErrInvalidArgument. key has 1 to 255 bytes, and should be random.
+// or the service's retention period if that is shorter, this device's calls with the same group and key
+// log one message and return its Position. A call with another plaintext returns ErrInvalidArgument.
+// key has 1 to 255 bytes, and should be random.
 func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, key string) (Position, error) {
 	return d.engine.SendWithKey(ctx, id, plaintext, key)
 }

@@ -41,6 +41,7 @@ const (
 	Error_NOT_MEMBER          Error_Code = 12
 	Error_INTERNAL            Error_Code = 13
 	// The caller has created too many memberships or linked too many devices. The quota refills over a day.
+	// It also means that the device has used its hourly share of a full disk's reserve.
 	Error_QUOTA_EXCEEDED Error_Code = 40
 	// A theft was reported. Recover again once GetLink returns is_recovery_approved.
 	Error_APPROVAL_REQUIRED Error_Code = 80

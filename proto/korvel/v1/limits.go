@@ -2,7 +2,8 @@ package korvelv1
 
 import "time"
 
-// Size limits of the API. Larger input is refused with Error_TOO_LARGE.
+// Size limits of the API. Larger input is refused with Error_TOO_LARGE, except that a frame above
+// MaxFrameBytes or MaxDecompressedBytes ends the connection.
 const (
 	// GroupIDBytes is the exact length of a group ID.
 	GroupIDBytes = 16
