@@ -233,7 +233,7 @@ func TestRandomFaults(t *testing.T) {
 			c := startTestCluster(t, nodeCount, func(config *Config) { config.DeadNodeTimeout = time.Second })
 			random, w := rand.New(rand.NewPCG(uint64(seed), 0)), c.startWorkload()
 			for range 3 {
-				// A round loses one disk or reboots other nodes. I8 needs an operator for both at once.
+				// A round loses one disk or reboots other nodes. Both at once can need an operator (I8), and come last.
 				losesDisk, lossy := random.IntN(2) == 0, shard.NodeID(1+random.IntN(nodeCount))
 				replacement := []*vfs.MemFS{c.copyDisk(lossy), vfs.NewCrashableMem()}[random.IntN(2)]
 				for step := range 8 {
@@ -251,7 +251,13 @@ func TestRandomFaults(t *testing.T) {
 				c.waitUntilHealthy()
 				w.waitForProgress()
 			}
-			w.stopAndVerify()
+			c.injectFaultsBesideACutLink(random, w)
+			c.injectRebootBesideALostDisk(random, w)
+			// An unsafe recovery may lose the writes that race it, but none from before it while a majority is intact.
+			w.cancel()
+			w.clients.Wait()
+			c.recoverUnavailableShards()
+			w.verifyHistories()
 		})
 	}
 }

@@ -3,6 +3,8 @@ package cluster
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,10 +23,7 @@ func TestRandomRebootBesideALostDisk(t *testing.T) {
 			c := startTestCluster(t, 5, func(config *Config) { config.ReplicationFactor = 5 })
 			random, w := rand.New(rand.NewPCG(uint64(seed), 1)), c.startWorkload()
 			for range 2 {
-				var nodes []shard.NodeID
-				for _, index := range random.Perm(5) {
-					nodes = append(nodes, shard.NodeID(index+1))
-				}
+				nodes := c.shuffleMembers(random)
 				replacement := []*vfs.MemFS{c.copyDisk(nodes[0]), vfs.NewCrashableMem()}[random.IntN(2)]
 				w.waitForProgress()
 				c.cutPower(nodes[1])
@@ -45,4 +44,98 @@ func TestRandomRebootBesideALostDisk(t *testing.T) {
 			requireNoError(t, c.gateway.CompareReplicas(t.Context()))
 		})
 	}
+}
+
+func (c *testCluster) shuffleMembers(random *rand.Rand) (nodes []shard.NodeID) {
+	for _, index := range random.Perm(len(c.template.InitialMembers)) {
+		nodes = append(nodes, c.template.InitialMembers[index].ID)
+	}
+	return nodes
+}
+
+// injectFaultsBesideACutLink requires progress while one link stays cut and each of its ends restarts.
+func (c *testCluster) injectFaultsBesideACutLink(random *rand.Rand, w *workload) {
+	ends := c.shuffleMembers(random)[:2]
+	forward, backward := c.getProxy(ends[0], ends[1]), c.getProxy(ends[1], ends[0])
+	forward.IsBlocked.Store(true)
+	backward.IsBlocked.Store(true)
+	for _, id := range ends {
+		w.waitForProgress()
+		c.killNode(id)
+		c.startNode(id)
+	}
+	w.waitForProgress()
+	forward.IsBlocked.Store(false)
+	backward.IsBlocked.Store(false)
+	c.waitUntilHealthy()
+}
+
+// injectRebootBesideALostDisk leaves a rebooted node with the only copy of acknowledged writes. A lagging node and one
+// with an old or empty disk start before it, and must not serve without it (I8). Shards may stay unavailable.
+func (c *testCluster) injectRebootBesideALostDisk(random *rand.Rand, w *workload) {
+	nodes := c.shuffleMembers(random)
+	lossy, lagging, rebooted := nodes[0], nodes[1], nodes[2]
+	replacement := []*vfs.MemFS{c.copyDisk(lossy), vfs.NewCrashableMem()}[random.IntN(2)]
+	c.killNode(lagging)
+	time.Sleep(time.Duration(200+random.IntN(1000)) * time.Millisecond)
+	c.cutPower(rebooted)
+	c.stopAtRandom(random, lossy, true)
+	c.machines[lossy].disk = replacement
+	for _, id := range nodes[:3] {
+		c.startNode(id)
+		time.Sleep(time.Duration(500+random.IntN(1000)) * time.Millisecond)
+	}
+}
+
+// recoverUnavailableShards waits for a healthy cluster, and meanwhile recovers each shard that has no quorum.
+func (c *testCluster) recoverUnavailableShards() {
+	c.t.Helper()
+	c.waitUntilStatus("the recovery of all shards", func(status Status) bool {
+		for _, shardStatus := range status.Shards {
+			if shardStatus.Leader == 0 && strings.Contains(shardStatus.WaitReason, "waiting for intact replicas") {
+				err := c.gateway.RecoverShardUnsafely(c.t.Context(), shardStatus.ID)
+				c.t.Logf("the recovery of shard %s (%s) returned %v", shardStatus.ID, shardStatus.WaitReason, err)
+			}
+		}
+		return status.Healthy
+	})
+}
+
+// Each replica of a shard is replaced in turn, in random order, faster than its segments are copied.
+func TestRandomSuccessiveReplacements(t *testing.T) {
+	t.Parallel()
+	for seed := range (*faultSeedCount + 1) / 2 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := startClusterWithSegments(t, 4, func(config *Config) { config.DeadNodeTimeout = 2 * time.Second })
+			random, w := rand.New(rand.NewPCG(uint64(seed), 2)), c.startWorkload()
+			restartNodes := func() {
+				for _, id := range c.shuffleMembers(random) {
+					c.killNode(id)
+					c.startNode(id)
+				}
+			}
+			replicas := c.getShardStatus(accountShard).Replicas
+			c.template.Tuning.SnapshotBytesPerSecond = 64 << 10
+			restartNodes()
+			for _, index := range random.Perm(len(replicas)) {
+				c.waitUntilStatus("three voters of each shard", func(status Status) bool { return hasVotersWithout(status, 0) })
+				w.waitForProgress()
+				c.killNode(replicas[index])
+				c.waitUntilStatus("the replacement", func(status Status) bool { return hasVotersWithout(status, replicas[index]) })
+				c.startNode(replicas[index])
+			}
+			w.waitForTruncation()
+			c.template.Tuning.SnapshotBytesPerSecond = 0
+			restartNodes()
+			w.stopAndVerify()
+			c.requireSegments(c.findLeader(accountShard))
+		})
+	}
+}
+
+// hasVotersWithout reports whether each shard has a leader and three voters, none of them on the node excluded.
+func hasVotersWithout(status Status, excluded shard.NodeID) bool {
+	return len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, func(s ShardStatus) bool {
+		return s.Leader == 0 || len(s.Replicas) != 3 || slices.Contains(s.Replicas, excluded)
+	})
 }

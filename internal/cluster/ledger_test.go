@@ -226,12 +226,18 @@ func (s lazyStatus) String() string {
 
 // stopAndVerify checks the history against every replica of a healthy cluster.
 func (w *workload) stopAndVerify() {
-	t := w.cluster.t
-	t.Helper()
+	w.cluster.t.Helper()
 	w.cluster.waitUntilHealthy()
 	w.waitForProgress()
 	w.cancel()
 	w.clients.Wait()
+	w.verifyHistories()
+}
+
+// verifyHistories requires stopped clients and a healthy cluster.
+func (w *workload) verifyHistories() {
+	t := w.cluster.t
+	t.Helper()
 	for id, h := range w.histories {
 		ledger := w.cluster.readConvergedLedger(id)
 		for requestID, sequence := range h.acknowledged {

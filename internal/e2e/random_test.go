@@ -34,6 +34,10 @@ type lifecycle struct {
 	allowsGaps bool
 	// copiedDevices run beside a copy of their store.
 	copiedDevices []deviceengine.ID
+	// endedMemberships holds the groups with a successful removal or leave of the user, and no addition since.
+	endedMemberships map[deviceengine.GroupID]bool
+	// siblingMessages holds the acknowledged messages of the user.
+	siblingMessages []deviceengine.Event
 }
 
 type trackedSibling struct {
@@ -52,23 +56,23 @@ var lifecycleOperations = map[string]func(*lifecycle){
 	"evict_and_rejoin": (*lifecycle).evictAndRejoin,
 	"change_member":    (*lifecycle).changeMembership,
 	"disconnect":       func(l *lifecycle) { l.selectSibling().Disconnect() },
-	"leave":            func(l *lifecycle) { l.checkOutcome(nil, l.selectSibling().LeaveGroup(l.ctx, l.selectGroup())) },
+	"leave":            (*lifecycle).leaveGroup,
 	"resync":           func(l *lifecycle) { l.checkOutcome(nil, l.selectSibling().ResyncGroup(l.ctx, l.selectGroup())) },
-	"sibling_commit":   func(l *lifecycle) { l.checkOutcome(l.selectSibling().UpdateLeaf(l.ctx, l.selectGroup())) },
-	"sibling_send":     func(l *lifecycle) { l.checkOutcome(l.selectSibling().Send(l.ctx, l.selectGroup(), nil)) },
+	"sibling_commit":   (*lifecycle).updateSiblingLeaf,
+	"sibling_send":     (*lifecycle).sendSiblingMessage,
 	"colleague_commit": func(l *lifecycle) { l.updateLeaves(l.colleague, 1+l.random.IntN(6)) },
 }
 
 // Whatever happens, each revocation ends (P3), the siblings agree (P4), and each of them gets every
 // message once (P7). Odd seeds add lockouts and copied stores, and only a copied device may report a gap. The seed fixes
-// the operations, but not the background work's timing.
+// the operations, but not the background work's timing. Each successful send, update and membership change must take effect.
 func TestRandomDeviceLifecycles(t *testing.T) {
 	const operationCount = 40
 	names := slices.Sorted(maps.Keys(lifecycleOperations))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			l := &lifecycle{scenario: newScenario(t, withEvictionDelay(time.Second)), random: rand.New(rand.NewPCG(seed, 0))}
-			l.allowsGaps = seed%2 == 1
+			l.allowsGaps, l.endedMemberships = seed%2 == 1, map[deviceengine.GroupID]bool{}
 			l.createGroups(3)
 			l.siblings = []*trackedSibling{{Device: l.laptop, generationCheck: l.withGenerationCheck()}}
 			for range operationCount {
@@ -200,13 +204,73 @@ func (l *lifecycle) changeMembership() {
 	group := l.selectGroup()
 	switch l.random.IntN(3) {
 	case 0:
-		l.checkOutcome(l.colleague.RemoveMembers(l.ctx, group, l.user))
+		_, err := l.colleague.RemoveMembers(l.ctx, group, l.user)
+		l.recordRemoval(group, err)
 	case 1:
-		l.checkOutcome(l.colleague.ReplaceMembers(l.ctx, group, l.user))
+		position, err := l.colleague.ReplaceMembers(l.ctx, group, l.user)
+		l.verifyNewLeaf(group, position, err)
 	default:
 		for _, group := range l.groups {
-			l.checkOutcome(l.colleague.AddMembers(l.ctx, group, l.user))
+			l.addUser(group)
 		}
+	}
+}
+
+func (l *lifecycle) leaveGroup() {
+	sibling, group := l.selectSibling(), l.selectGroup()
+	l.recordRemoval(group, sibling.LeaveGroup(l.ctx, group))
+	// The colleague commits the leaves that it has read before it sends.
+	l.requireNoError(l.colleague.SyncGroup(l.ctx, group))
+}
+
+// recordRemoval makes sendMessages require the user's absence from group, if err is nil.
+func (l *lifecycle) recordRemoval(group deviceengine.GroupID, err error) {
+	l.t.Helper()
+	l.checkOutcome(nil, err)
+	if err == nil {
+		l.endedMemberships[group] = true
+	}
+}
+
+func (l *lifecycle) addUser(group deviceengine.GroupID) {
+	position, err := l.colleague.AddMembers(l.ctx, group, l.user)
+	l.verifyNewLeaf(group, position, err)
+	if err == nil {
+		delete(l.endedMemberships, group)
+	}
+}
+
+// verifyNewLeaf requires a leaf of the user after the colleague's commit at position, unless a later record follows.
+func (l *lifecycle) verifyNewLeaf(group deviceengine.GroupID, position deviceengine.Position, err error) {
+	l.t.Helper()
+	l.checkOutcome(nil, err)
+	if err == nil && !l.hasUser(group) && l.getColleagueState(group).Sequence <= position.Sequence {
+		l.t.Fatalf("the commit at %+v succeeded, but the user has no leaf in group %s", position, group)
+	}
+}
+
+func (l *lifecycle) getColleagueState(group deviceengine.GroupID) deviceengine.GroupState {
+	state, err := l.colleague.GetGroup(group)
+	l.requireNoError(err)
+	return state
+}
+
+func (l *lifecycle) updateSiblingLeaf() {
+	sibling, group := l.selectSibling(), l.selectGroup()
+	previous := l.getColleagueState(group)
+	position, err := sibling.UpdateLeaf(l.ctx, group)
+	l.checkOutcome(nil, err)
+	if err == nil && position.Sequence <= previous.Sequence {
+		l.t.Fatalf("UpdateLeaf returned %+v, expected a sequence after %d", position, previous.Sequence)
+	}
+}
+
+func (l *lifecycle) sendSiblingMessage() {
+	sibling, group := l.selectSibling(), l.selectGroup()
+	position, err := sibling.Send(l.ctx, group, nil)
+	l.checkOutcome(nil, err)
+	if err == nil {
+		l.siblingMessages = append(l.siblingMessages, deviceengine.Event{Group: group, Sequence: position.Sequence})
 	}
 }
 
@@ -215,6 +279,9 @@ func (l *lifecycle) sendMessages() {
 		position, err := l.colleague.Send(l.ctx, group, nil)
 		l.requireNoError(errors.Join(err, l.colleague.SyncGroup(l.ctx, group)))
 		isMember := l.hasUser(group)
+		if isMember && l.endedMemberships[group] {
+			l.t.Fatalf("the user has a leaf in group %s at %+v, after a successful removal or leave", group, position)
+		}
 		if state, err := l.colleague.GetGroup(group); err == nil && isMember && state.Epoch == position.Epoch {
 			l.messages = append(l.messages, deviceengine.Event{Group: group, Sequence: position.Sequence})
 		}
@@ -233,7 +300,7 @@ func (l *lifecycle) verifyPromises() {
 	l.verifyDelivery(l.colleague)
 	for _, group := range l.groups {
 		l.waitUntil("the user is a member", func() bool {
-			l.checkOutcome(l.colleague.AddMembers(l.ctx, group, l.user))
+			l.addUser(group)
 			return l.hasUser(group)
 		})
 	}
@@ -241,11 +308,13 @@ func (l *lifecycle) verifyPromises() {
 	l.sendMessages()
 	l.waitForAgreement(devices...)
 	for _, sibling := range l.siblings {
-		l.verifyInbox(sibling)
+		l.verifyInbox(sibling.Device, l.messages[sibling.firstMessageIndex:])
 	}
+	l.requireNoError(l.colleague.Sync(l.ctx))
+	l.verifyInbox(l.colleague, l.siblingMessages)
 }
 
-func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
+func (l *lifecycle) verifyInbox(sibling *fixture.Device, expected []deviceengine.Event) {
 	cancelled, cancel := context.WithCancel(l.ctx)
 	cancel()
 	var events []deviceengine.Event
@@ -253,7 +322,7 @@ func (l *lifecycle) verifyInbox(sibling *trackedSibling) {
 		events = append(events, event)
 	}
 	isCopied := slices.Contains(l.copiedDevices, sibling.ID())
-	for _, message := range l.messages[sibling.firstMessageIndex:] {
+	for _, message := range expected {
 		matches := slices.DeleteFunc(slices.Clone(events), func(event deviceengine.Event) bool {
 			isDelivery := event.Kind == deviceengine.EventMessage && event.Sequence == message.Sequence
 			isGap := event.Kind == deviceengine.EventGap && event.Sequence <= message.Sequence &&
