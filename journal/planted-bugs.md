@@ -108,6 +108,24 @@ One run each. "Hedged" is `smoke.toml` with one sibling at 120 ms and 8 Mbit/s, 
 | The service trusts `deposit_version`, and the SDK omits the deposit | The same | 285 of P7 |
 | A sender deposits for an earlier epoch's recipients without asking | The same | 39 of P8 |
 
+## Which check of CI catches what
+
+Each row is one run, built with `go build -overlay`, on a heavily loaded machine. The model that planted these also extended the random tests,
+so they are regression cases. Only the named checks were run.
+
+| Planted bug | Caught by | Missed by |
+|---|---|---|
+| A second theft leaves a deposited epoch open | P8 in `second-theft.toml`; `TestSecondRevocationEndsADepositedEpoch` | The tests of package `group` |
+| A gateway never releases held commits | P7 in `smoke.toml` | The tests of package `fanout` |
+| A seal skips a quarter of the groups | P8 in `TestLateCommitsOfAVoidReplacementAreRefused` and in `second-theft.toml` | The tests of package `group` |
+| `RemoveMembers` commits and removes nobody | P1 in `random.toml`; `TestRandomDeviceLifecycles` | |
+| It does so only when the service asks for an Update proposal | `TestRemovalIsNotReplacedByARequestedUpdateProposal` | |
+| `LeaveGroup` succeeds and sends no leave | `TestRandomDeviceLifecycles` | |
+| A revoked device's write applies after the seal | `TestSealStopsACommitOfTheRevokedDeviceOnly`, `TestSealStopsACarriedEditOfTheRevokedDevice` | The tests of package `group` |
+| No node relays around a cut link | `TestRandomFaults` | Its first extension, which cut only a link between replicas. Raft needs no relay for that, but a gateway does |
+| A restarted replica trusts its disk (I8) | `TestRandomFaults` | Its first extension, which drew more empty disks, did not wait for writes that the lagging node lacks, and restarted the intact node within 1.5 s |
+| A replaced node deletes segments that its successors lack | `TestRandomSuccessiveReplacements` | Its first versions, which copied at 64 KiB/s instead of 1 |
+
 ## Still missed by the simulator
 
 | Planted bug | Runs | Caught by |

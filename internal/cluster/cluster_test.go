@@ -251,7 +251,8 @@ func TestRandomFaults(t *testing.T) {
 				c.waitUntilHealthy()
 				w.waitForProgress()
 			}
-			c.injectFaultsBesideACutLink(random, w)
+			c.injectFaultsBesideACutLink(w, c.shuffleMembers(random)[:2]...)
+			c.injectFaultsBesideACutLink(w, gatewayID, c.findLeader(accountShard))
 			c.injectRebootBesideALostDisk(random, w)
 			// An unsafe recovery may lose the writes that race it, but none from before it while a majority is intact.
 			w.cancel()

@@ -53,16 +53,17 @@ func (c *testCluster) shuffleMembers(random *rand.Rand) (nodes []shard.NodeID) {
 	return nodes
 }
 
-// injectFaultsBesideACutLink requires progress while one link stays cut and each of its ends restarts.
-func (c *testCluster) injectFaultsBesideACutLink(random *rand.Rand, w *workload) {
-	ends := c.shuffleMembers(random)[:2]
+// injectFaultsBesideACutLink requires progress while one link stays cut and each of its ends restarts, except the gateway.
+func (c *testCluster) injectFaultsBesideACutLink(w *workload, ends ...shard.NodeID) {
 	forward, backward := c.getProxy(ends[0], ends[1]), c.getProxy(ends[1], ends[0])
 	forward.IsBlocked.Store(true)
 	backward.IsBlocked.Store(true)
 	for _, id := range ends {
-		w.waitForProgress()
-		c.killNode(id)
-		c.startNode(id)
+		if id != gatewayID {
+			w.waitForProgress()
+			c.killNode(id)
+			c.startNode(id)
+		}
 	}
 	w.waitForProgress()
 	forward.IsBlocked.Store(false)
@@ -75,15 +76,18 @@ func (c *testCluster) injectFaultsBesideACutLink(random *rand.Rand, w *workload)
 func (c *testCluster) injectRebootBesideALostDisk(random *rand.Rand, w *workload) {
 	nodes := c.shuffleMembers(random)
 	lossy, lagging, rebooted := nodes[0], nodes[1], nodes[2]
-	replacement := []*vfs.MemFS{c.copyDisk(lossy), vfs.NewCrashableMem()}[random.IntN(2)]
+	replacement := c.copyDisk(lossy)
+	if random.IntN(4) == 0 { // An old disk is the harder case, because it looks like a voter's.
+		replacement = vfs.NewCrashableMem()
+	}
 	c.killNode(lagging)
-	time.Sleep(time.Duration(200+random.IntN(1000)) * time.Millisecond)
+	w.waitForProgress()
 	c.cutPower(rebooted)
 	c.stopAtRandom(random, lossy, true)
 	c.machines[lossy].disk = replacement
 	for _, id := range nodes[:3] {
 		c.startNode(id)
-		time.Sleep(time.Duration(500+random.IntN(1000)) * time.Millisecond)
+		time.Sleep(time.Duration(1500+random.IntN(1500)) * time.Millisecond)
 	}
 }
 
@@ -106,7 +110,7 @@ func TestRandomSuccessiveReplacements(t *testing.T) {
 	t.Parallel()
 	for seed := range (*faultSeedCount + 1) / 2 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c := startClusterWithSegments(t, 4, func(config *Config) { config.DeadNodeTimeout = 2 * time.Second })
+			c := startClusterWithSegments(t, 4)
 			random, w := rand.New(rand.NewPCG(uint64(seed), 2)), c.startWorkload()
 			restartNodes := func() {
 				for _, id := range c.shuffleMembers(random) {
@@ -115,22 +119,39 @@ func TestRandomSuccessiveReplacements(t *testing.T) {
 				}
 			}
 			replicas := c.getShardStatus(accountShard).Replicas
-			c.template.Tuning.SnapshotBytesPerSecond = 64 << 10
+			c.template.Tuning.SnapshotBytesPerSecond = 1 << 10
 			restartNodes()
 			for _, index := range random.Perm(len(replicas)) {
 				c.waitUntilStatus("three voters of each shard", func(status Status) bool { return hasVotersWithout(status, 0) })
 				w.waitForProgress()
 				c.killNode(replicas[index])
+				c.setDraining(replicas[index], true)
 				c.waitUntilStatus("the replacement", func(status Status) bool { return hasVotersWithout(status, replicas[index]) })
-				c.startNode(replicas[index])
+				c.startWithoutReplicas(replicas[index])
 			}
-			w.waitForTruncation()
 			c.template.Tuning.SnapshotBytesPerSecond = 0
 			restartNodes()
 			w.stopAndVerify()
 			c.requireSegments(c.findLeader(accountShard))
 		})
 	}
+}
+
+// startWithoutReplicas starts a replaced node, and keeps shards off it until it has had time to reclaim their files.
+func (c *testCluster) startWithoutReplicas(id shard.NodeID) {
+	host := c.startNode(id).host
+	waitUntil(c.t, "the deletion of the removed replicas", func() (bool, any) {
+		return host.GetStatistics().ReplicaCount == 0, lazyStatus{c}
+	})
+	time.Sleep(time.Duration(reclaimPassTicks) * c.template.Tuning.TickInterval)
+	c.setDraining(id, false)
+}
+
+func (c *testCluster) setDraining(id shard.NodeID, isDraining bool) {
+	waitUntil(c.t, "the edit of the node", func() (bool, any) {
+		err := c.gateway.callPlacement(c.t.Context(), placementEditNode, nodeEdit{ID: id, Draining: isDraining}, new(int))
+		return err == nil, err
+	})
 }
 
 // hasVotersWithout reports whether each shard has a leader and three voters, none of them on the node excluded.
