@@ -1,4 +1,4 @@
-# A leader whose clock was ahead refused theft reports
+# A leader with a wrong clock refuses theft reports (open)
 
 **Found by** a model, in reading the fix for deletions by a wrong clock.
 
@@ -6,9 +6,10 @@
 
 **Cause.** The provider's clock sets a token's times, and the leader compared them with its own.
 
-**Fix.** Before it refuses a token as too old, the verifier reads the provider's time from the header `Date`. It sends a POST, because a cached key set could
-have an old date, which would admit old tokens. The retention clock would not do: it falls behind in every outage. Nor would the gateway's, which may be the same node's.
+**Failed attempt.** Before it refused a token as too old, the verifier read the provider's time from the header `Date`. An independent model tester of that change then
+made only the header 2 hours late, as a proxy with a wrong clock would. An administrator's expired token deactivated an account. That is worse than a refusal, so the
+change is reverted. A node cannot tell which of two clocks is wrong. The retention clock would not do either: it falls behind in every outage.
 
-**Cost.** Expired tokens cause one refused request a minute from each node to the provider. A node whose clock is behind still refuses fresh sign-ins.
+**Not tried.** The median of the other nodes' wall clocks, which their protocol does not carry.
 
-**Test.** `TestTokenAgeFollowsTheProvidersClock` and `TestRevokeDeviceWhileTheLeadersClockIsAhead`.
+**Test.** `TestRevokeDeviceWhileTheLeadersClockIsAhead` is expected to fail. `TestLateDateHeaderAdmitsNoExpiredToken` fails with the reverted change.

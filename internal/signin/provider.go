@@ -3,7 +3,6 @@ package signin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -142,10 +141,6 @@ func (v *Verifier) verifySignedToken(ctx context.Context, rawToken string) (*oid
 		}
 		config := &oidc.Config{ClientID: v.config.ClientID, SupportedSigningAlgs: p.Metadata.Algorithms}
 		token, err := oidc.NewVerifier(v.config.IssuerURL, keySet, config).Verify(ctx, rawToken)
-		if _, isExpired := errors.AsType[*oidc.TokenExpiredError](err); isExpired {
-			config.Now = v.getCorrectedTime
-			token, err = oidc.NewVerifier(v.config.IssuerURL, keySet, config).Verify(ctx, rawToken)
-		}
 		if err == nil {
 			return token, nil
 		}

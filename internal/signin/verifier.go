@@ -93,7 +93,6 @@ type Verifier struct {
 	discovery singleflight.Group
 	provider  atomic.Pointer[provider]
 	archive   providerArchive
-	clock     atomic.Pointer[clockSample]
 	// Separate limits keep the redemption of codes from delaying the download of keys.
 	keyClient, tokenClient *http.Client
 	// administrators is indexed by token. A help desk polls each revocation's status with the same one.
@@ -157,11 +156,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity,
 	if !found {
 		return nil, fmt.Errorf("%w: claim auth_time is missing", ErrInvalidToken)
 	}
-	age := time.Since(time.Unix(int64(authTime), 0))
-	if age > v.config.MaxAge {
-		age = v.getCorrectedTime().Sub(time.Unix(int64(authTime), 0))
-	}
-	if age > v.config.MaxAge || age < -maxClockSkew {
+	if age := time.Since(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
 		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s",
 			ErrInvalidToken, age.Round(time.Second), v.config.MaxAge)
 	}
