@@ -79,7 +79,7 @@ func requireEqual[T comparable](tb testing.TB, name string, actual, expected T) 
 
 func runWithFixture(t *testing.T, test func(*fixture)) { runWithAccountShards(t, 1, test) }
 
-func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture)) {
+func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture), wrappers ...func(testing.TB, shard.ServiceFactory) shard.ServiceFactory) {
 	bubble.RunTest(t, func(t *testing.T) {
 		f := &fixture{T: t, metrics: NewMetrics(), verifier: plainTokenVerifier{testOrganization}}
 		issuer := mustSucceed(credential.NewIssuer(newTestDevice().privateKey))
@@ -88,6 +88,9 @@ func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture)) {
 			IsOnline: func(shard.ID, string) bool { return !f.isOffline.Load() }, GetPresence: f.getPresence,
 			PublishUpdate: func(_ shard.ID, _ string, update *korvelv1.AccountUpdate) { f.updates.recordValue(update) },
 		})
+		for _, wrapFactory := range wrappers {
+			factory = wrapFactory(t, factory)
+		}
 		layout := shard.Layout{AccountShardCount: shardCount, GroupShardCount: 1}
 		f.cluster = shardtest.NewCluster(t, layout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: factory,

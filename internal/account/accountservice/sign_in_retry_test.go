@@ -1,8 +1,13 @@
 package accountservice
 
 import (
+	"context"
 	"testing"
+	"time"
 
+	"korvel.example/korvel/internal/ledger/ledgertest"
+	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -58,4 +63,32 @@ func TestRetryOfAnAppliedApprovalNeedsNoValidToken(t *testing.T) {
 		f.requireRetrySuccess(f.phone, request, approval.SignIn)
 		f.callService(f.laptop, request, korvelv1.Error_PERMISSION_DENIED)
 	})
+}
+
+func TestRetryWithAnExpiredTokenWaitsForTheLedger(t *testing.T) {
+	runWithAccountShards(t, 1, func(f *fixture) {
+		f.cluster.Router(1).RegisterNodeHandler(servicepb.NodeMethodAppendLedger, func(request shard.Request) {
+			request.Reply(nil, shard.ErrNotApplied)
+		})
+		fingerprint := korvelv1.ComputeKeyFingerprint(testUser, newTestDevice().key)
+		approval := &korvelv1.ApproveRecoveryRequest{
+			SignIn: buildSignIn(testUser, korvelv1.SignIn_APPROVE_RECOVERY, &testDevice{key: fingerprint}), KeyFingerprint: fingerprint,
+		}
+		report := &korvelv1.RevokeRequest{SignIn: buildSignIn(testUser, korvelv1.SignIn_REVOKE, f.laptop), DeviceKey: f.laptop.key}
+		requireTimeouts := func(request *korvelv1.Request, signIn *korvelv1.SignIn) {
+			for _, token := range []string{signIn.IdToken, "expired"} {
+				signIn.IdToken = token
+				ctx, cancel := context.WithTimeout(f.Context(), 3*time.Second)
+				call := &servicepb.DeviceRequest{Caller: &servicepb.Caller{User: testUser, DeviceKey: f.phone.key}, Request: request}
+				router := f.cluster.Router(2)
+				response, err := servicepb.ServeDevice.Call(ctx, router, servicepb.LocateAccount(router.Layout(), testUser), call)
+				cancel()
+				if err == nil {
+					f.Errorf("%T with the token %q has the response %v, expected a timeout", request.Body, token, response)
+				}
+			}
+		}
+		requireTimeouts(&korvelv1.Request{Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: approval}}, approval.SignIn)
+		requireTimeouts(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: report}}, report.SignIn)
+	}, ledgertest.WrapFactory)
 }

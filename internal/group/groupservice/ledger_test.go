@@ -2,40 +2,20 @@ package groupservice
 
 import (
 	"context"
-	"log/slog"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"korvel.example/korvel/internal/ledger"
+	"korvel.example/korvel/internal/ledger/ledgertest"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-type soleVoterReplica struct{ shard.Replica }
-
-func (soleVoterReplica) GetMembers() shard.Members {
-	return shard.Members{Version: 1, Voters: []shard.Member{{NodeID: 1, ReplicaID: 1}}}
-}
-
 func wrapWithLedger(f *fixture, factory shard.ServiceFactory) shard.ServiceFactory {
-	logger := slog.New(slog.DiscardHandler)
-	store, err := ledger.OpenStore(vfs.NewMem(), "/ledgers", 1, logger)
-	if err != nil {
-		f.Fatal(err)
-	}
-	f.Cleanup(func() { _ = store.Close() })
-	var once sync.Once
-	guarded := ledger.NewGuards(nil).WrapFactory(factory, logger)
-	return func(replica shard.Replica, router shard.Router) shard.Service {
-		once.Do(func() { store.Serve(router) })
-		return guarded(soleVoterReplica{replica}, router)
-	}
+	return ledgertest.WrapFactory(f, factory)
 }
 
 func TestRepeatedRemovalWaitsForTheLedger(t *testing.T) {
