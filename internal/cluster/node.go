@@ -93,7 +93,7 @@ func newNode(config Config) *Node {
 	n.transport = peer.NewTransport(peer.Config{
 		NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS,
 		ListAddresses: n.listAddresses, Logger: config.Logger, Environment: config.Environment,
-		HandleSuccessor: n.handleSuccessor,
+		HandleSuccessor: n.handleSuccessor, GetRegisteredAddress: n.getRegisteredAddress,
 	})
 	n.router, n.speed = newRouter(n), newSpeedMonitor(n)
 	n.goroutines.Go(n.router.monitorCalls)
@@ -140,6 +140,13 @@ func (n *Node) registerHandlers() {
 		n.transport.RegisterHandler(methodFindLeader, n.router.handleFindLeader)
 		n.transport.RegisterHandler(methodRecoverUnsafely, n.handleRecoverUnsafely)
 	}
+}
+
+func (n *Node) getRegisteredAddress(id shard.NodeID) string {
+	if topology := n.topology.Load(); topology != nil {
+		return topology.Nodes[id].Address
+	}
+	return ""
 }
 
 // listAddresses includes the configured addresses, because the topology is outdated after all nodes have moved.

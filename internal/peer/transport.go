@@ -86,6 +86,8 @@ type Config struct {
 	// ListAddresses returns the addresses at which this node dials a peer. Each failure moves on to the next.
 	// announced is the peer's AdvertiseAddress if it is known and has not failed.
 	ListAddresses func(node NodeID, announced string) []string
+	// GetRegisteredAddress, if set, returns a node's address in the topology, or "". It must not block.
+	GetRegisteredAddress func(node NodeID) string
 	// HandleSuccessor, if set, is called when a dial reaches a cluster with a later restore time than this node's.
 	HandleSuccessor func(address string, restoreUnixMs int64)
 	Logger          *slog.Logger
@@ -140,6 +142,7 @@ func NewTransport(config Config) *Transport {
 		config.TLS.ClientAuth = tls.RequireAndVerifyClientCert
 	}
 	t := &Transport{config: config, outbound: map[destination]*connection{}, connections: map[*connection]struct{}{}}
+	t.machines.getRegisteredAddress = config.GetRegisteredAddress
 	t.refusalLog.Interval = 10 * time.Second
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.paths, t.link = map[NodeID]*path{}, traffic.NewLink(traffic.KindNodeLink, t.probeOwnLink)
