@@ -40,6 +40,8 @@ type replicaRecord struct {
 	Compacted EntryID `json:"compacted"`
 	// AppliedIndex keeps an applied membership change committed across a restart.
 	AppliedIndex uint64 `json:"applied_index"`
+	// Epochs includes the replica's own.
+	Epochs verificationEpochs `json:"epochs,omitempty"`
 }
 
 func appendJSONRecord(batch *wal.Batch, recordType byte, id shard.ID, value any) {

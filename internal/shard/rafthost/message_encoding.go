@@ -14,7 +14,8 @@ import (
 // A methodRaft payload is a sequence of messages, each of which is these varints: shard, type, to,
 // from, term, log term, index, commit, reject, reject hint and entry count. The entries follow, and
 // then the context. An entry is its type, term, index and data. Data and context follow their
-// length. The other fields of raftpb.Message never leave a node.
+// length. Reject is the lowest bit of its varint. The bits above it are the recipient's verification
+// epoch, which the sender puts in Vote. The other fields of raftpb.Message never leave a node.
 //
 // Protobuf would copy each entry's data and allocate each integer separately.
 
@@ -28,6 +29,7 @@ type shardMessage struct {
 	message                                            raftpb.Message
 	messageType                                        raftpb.MessageType
 	to, from, term, logTerm, index, commit, rejectHint uint64
+	epoch                                              uint64
 	isRejection                                        bool
 }
 
@@ -40,7 +42,7 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 
 func appendRaftMessage(buffer []byte, id shard.ID, m *raftpb.Message) []byte {
 	buffer = appendVarints(buffer, uint64(id), uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(),
-		m.GetIndex(), m.GetCommit(), protowire.EncodeBool(m.GetReject()), m.GetRejectHint(), uint64(len(m.Entries)))
+		m.GetIndex(), m.GetCommit(), m.GetVote()<<1|protowire.EncodeBool(m.GetReject()), m.GetRejectHint(), uint64(len(m.Entries)))
 	for _, entry := range m.Entries {
 		buffer = appendVarints(buffer, uint64(entry.GetType()), entry.GetTerm(), entry.GetIndex())
 		buffer = protowire.AppendBytes(buffer, entry.Data)
@@ -68,8 +70,9 @@ func (d *messageDecoder) readMessage() *shardMessage {
 	m := &shardMessage{
 		id: shard.ID(d.readVarint()), messageType: raftpb.MessageType(d.readVarint()), to: d.readVarint(), from: d.readVarint(),
 		term: d.readVarint(), logTerm: d.readVarint(), index: d.readVarint(), commit: d.readVarint(),
-		isRejection: protowire.DecodeBool(d.readVarint()), rejectHint: d.readVarint(),
 	}
+	epochAndReject := d.readVarint()
+	m.epoch, m.isRejection, m.rejectHint = epochAndReject>>1, epochAndReject&1 != 0, d.readVarint()
 	m.message = raftpb.Message{
 		Type: &m.messageType, To: &m.to, From: &m.from, Term: &m.term, LogTerm: &m.logTerm,
 		Index: &m.index, Commit: &m.commit, Reject: &m.isRejection, RejectHint: &m.rejectHint,

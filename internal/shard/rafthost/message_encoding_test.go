@@ -43,7 +43,7 @@ func TestRaftMessageEncoding(t *testing.T) {
 // A new version of the Raft library may add a field that the encoding must carry.
 func TestRaftMessageEncodingKnowsEveryField(t *testing.T) {
 	message := buildTestMessage(1)
-	message.Vote, message.Snapshot, message.Responses = new(uint64(1)), &raftpb.Snapshot{}, []*raftpb.Message{{}} // never sent
+	message.Vote, message.Snapshot, message.Responses = new(uint64(1)), &raftpb.Snapshot{}, []*raftpb.Message{{}} // never decoded
 	for _, value := range []proto.Message{message, message.Entries[0]} {
 		fields := value.ProtoReflect().Descriptor().Fields()
 		for index := range fields.Len() {

@@ -25,6 +25,9 @@ func (h *Host) handleRaftFrame(from shard.NodeID, frame peer.Message, reply peer
 	}
 	h.events.push(func() {
 		for _, m := range messages {
+			if r := h.getReplicas()[m.id]; r != nil && uint64(r.record.ID) == m.to {
+				r.checkEpoch(m.epoch)
+			}
 			h.deliverMessage(m.id, &m.message)
 		}
 	})
@@ -51,6 +54,9 @@ func (h *Host) deliverMessage(id shard.ID, message *raftpb.Message) {
 // sendMessage queues a Raft message for the end of the loop iteration.
 func (r *replica) sendMessage(message *raftpb.Message) {
 	to := ReplicaID(message.GetTo())
+	if epoch := r.record.Epochs[to]; epoch != 0 {
+		message.Vote = new(epoch)
+	}
 	switch messageType := message.GetType(); {
 	case to == 0: // the response to learnCommit
 	case messageType == raftpb.MsgApp && len(message.Entries) == 0:

@@ -159,6 +159,12 @@ func (r *replica) proposeChange(changeType raftpb.ConfChangeType, member Replica
 	return r.raft.ProposeConfChange(r.membership.buildChange(changeType, member)) == nil
 }
 
+// creationRequest is the payload of methodCreateReplica.
+type creationRequest struct {
+	Membership
+	Epochs verificationEpochs `json:"epochs,omitempty"`
+}
+
 // createLearner has node create an empty replica with a new ID (I8), and adds it.
 func (r *replica) createLearner(l *leadership, node shard.NodeID) {
 	h, membership := r.host, r.membership
@@ -166,7 +172,8 @@ func (r *replica) createLearner(l *leadership, node shard.NodeID) {
 		return
 	}
 	l.isCreating, l.nextCreationTick = true, h.loop.tickCount+creationRetryTicks
-	request := peer.Message{Method: methodCreateReplica, Tag: uint64(r.id), Payload: mustMarshalJSON(membership)}
+	payload := mustMarshalJSON(creationRequest{membership, r.record.Epochs.selectMembers(membership)})
+	request := peer.Message{Method: methodCreateReplica, Tag: uint64(r.id), Payload: payload}
 	h.config.Transport.Call(node, peer.LaneControl, request, func(reply []byte, err error) {
 		h.events.push(func() {
 			l.isCreating = false
@@ -180,13 +187,16 @@ func (r *replica) createLearner(l *leadership, node shard.NodeID) {
 }
 
 func (h *Host) handleCreateReplica(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
-	var membership Membership
-	if err := json.Unmarshal(message.Payload, &membership); err != nil {
+	var request creationRequest
+	if err := json.Unmarshal(message.Payload, &request); err != nil {
 		reply(nil, err)
 		return
 	}
 	h.events.push(func() {
-		created, err := h.createEmptyReplica(shard.ID(message.Tag), membership)
+		created, err := h.createEmptyReplica(shard.ID(message.Tag), request.Membership)
+		if err == nil {
+			h.getReplicas()[shard.ID(message.Tag)].storeEpochs(request.Epochs)
+		}
 		reply(mustMarshalJSON(created), err)
 	})
 }

@@ -28,6 +28,8 @@ type ReplicaStatus struct {
 	Membership Membership `json:"membership"`
 	// CommitMark is an entry that the replica had applied when its node started. The data directory may lack it.
 	CommitMark EntryID `json:"commit_mark,omitzero"`
+	// Epochs are the verification epochs that the replica has stored.
+	Epochs map[ReplicaID]uint64 `json:"epochs,omitempty"`
 	// PendingMemberships are in the log but not applied.
 	PendingMemberships []Membership `json:"pending_memberships,omitempty"`
 	IsLeader           bool         `json:"is_leader"`
@@ -51,6 +53,15 @@ func FindNewestMembership(statuses []ReplicaStatus) (newest Membership) {
 func InspectReplicas(
 	ctx context.Context, transport *peer.Transport, id shard.ID, nodes []shard.NodeID, timeout time.Duration,
 ) []ReplicaStatus {
+	return inspectWithEpochs(ctx, transport, id, nodes, timeout, nil)
+}
+
+// inspectWithEpochs makes each replica first store encodedEpochs, which is nil or verificationEpochs in JSON.
+func inspectWithEpochs(
+	ctx context.Context, transport *peer.Transport, id shard.ID, nodes []shard.NodeID, timeout time.Duration,
+	encodedEpochs []byte,
+) []ReplicaStatus {
+	request := peer.Message{Method: methodInspect, Tag: uint64(id), Payload: encodedEpochs}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
@@ -58,7 +69,7 @@ func InspectReplicas(
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			reply, err := CallPeer(ctx, transport, node, peer.LaneControl, peer.Message{Method: methodInspect, Tag: uint64(id)})
+			reply, err := CallPeer(ctx, transport, node, peer.LaneControl, request)
 			if err != nil || json.Unmarshal(reply, &statuses[index]) != nil {
 				statuses[index].ID = 0
 			}
@@ -76,6 +87,14 @@ func CallPeer(
 }
 
 func (h *Host) handleInspect(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	var epochs verificationEpochs
+	if len(message.Payload) > 0 {
+		err := json.Unmarshal(message.Payload, &epochs)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+	}
 	h.events.push(func() {
 		r, err := h.findReplica(shard.ID(message.Tag))
 		if err != nil {
@@ -83,6 +102,7 @@ func (h *Host) handleInspect(_ shard.NodeID, message peer.Message, reply peer.Re
 			return
 		}
 		r.processReady()
+		r.storeEpochs(epochs)
 		status, err := r.buildStatus()
 		h.loop.runAfterSync(func() { reply(mustMarshalJSON(status), err) })
 	})
@@ -101,7 +121,7 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 	status := ReplicaStatus{
 		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
 		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil,
-		WaitReason: cmp.Or(r.explainWait(), r.explainPeerFault()), CommitMark: r.commitMark,
+		WaitReason: cmp.Or(r.explainWait(), r.explainPeerFault()), CommitMark: r.commitMark, Epochs: r.record.Epochs,
 		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "",
 	}
 	for _, entry := range r.log.listCachedAfter(r.applied.Index) {

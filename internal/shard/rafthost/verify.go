@@ -72,6 +72,8 @@ type peerPoll struct {
 	absent []ReplicaID
 	// hasLaggingVoter means that some voter has not applied membership.
 	hasLaggingVoter bool
+	epochs          verificationEpochs // the highest that any replica has stored
+	hasNewEpoch     bool
 }
 
 func (r *replica) pollPeersIfDue() {
@@ -85,7 +87,12 @@ func (r *replica) pollPeersIfDue() {
 	nodes := append(ListNodes(r.getKnownMembership().Voters), r.host.loop.targets[r.id]...)
 	isUnverified, ownID := r.record.Trust == TrustUnverified, r.record.ID
 	r.host.goroutines.Go(func() {
-		poll := r.host.pollPeers(r.id, append(nodes, r.host.nodeID))
+		var poll peerPoll
+		if isUnverified {
+			poll = r.host.pollForVerification(r.id, ownID, append(nodes, r.host.nodeID))
+		} else {
+			poll = r.host.pollPeers(r.id, append(nodes, r.host.nodeID), nil)
+		}
 		if isUnverified && r.recordLostEntries(poll) != nil {
 			poll.absent = []ReplicaID{ownID}
 		}
@@ -103,12 +110,12 @@ func (r *replica) getKnownMembership() Membership {
 // pollPeers inspects nodes, and then the nodes of any voters that they name. An
 // old disk may have an old membership, but each change to a membership is in
 // the log of a quorum of its voters, so this reaches the current one.
-func (h *Host) pollPeers(id shard.ID, nodes []shard.NodeID) peerPoll {
+func (h *Host) pollPeers(id shard.ID, nodes []shard.NodeID, encodedEpochs []byte) peerPoll {
 	var poll peerPoll
 	var statuses []ReplicaStatus
 	var inspected []shard.NodeID
 	for len(nodes) > 0 {
-		statuses = append(statuses, InspectReplicas(h.ctx, h.config.Transport, id, nodes, pollTimeout)...)
+		statuses = append(statuses, inspectWithEpochs(h.ctx, h.config.Transport, id, nodes, pollTimeout, encodedEpochs)...)
 		inspected = append(inspected, nodes...)
 		poll = summarizePoll(statuses)
 		nodes = slices.DeleteFunc(ListNodes(poll.absent), func(node shard.NodeID) bool { return slices.Contains(inspected, node) })
@@ -120,6 +127,7 @@ func summarizePoll(statuses []ReplicaStatus) peerPoll {
 	poll := peerPoll{membership: FindNewestMembership(statuses)}
 	voters := slices.Clone(poll.membership.Voters)
 	for _, status := range statuses {
+		poll.epochs = mergeEpochs(poll.epochs, status.Epochs)
 		for _, pending := range status.PendingMemberships {
 			if pending.Version > poll.membership.Version {
 				voters = append(voters, pending.Voters...)
@@ -158,12 +166,13 @@ func (r *replica) finishPoll(poll peerPoll) {
 	case r.record.Trust == TrustStale:
 	case len(poll.absent) > 0:
 		r.absentVoters = poll.absent
-	default:
+	case poll.hasNewEpoch:
 		// I8. The new term is later than any in which the replica may have voted.
 		// It also deposes the leader, whose record of this replica's
 		// acknowledgements may be ahead of the disk.
 		r.record.Term, r.record.Vote = max(poll.maxTerm, r.record.Term)+1, raft.None
 		r.record.VoteFloor = selectLatestEntry(r.record.VoteFloor, poll.bestTail)
+		r.record.Epochs = mergeEpochs(r.record.Epochs, poll.epochs)
 		r.record.Trust, r.createdTick, r.absentVoters = TrustVerified, r.host.loop.tickCount, nil
 		r.saveRecord()
 		r.startRaft()

@@ -1,0 +1,67 @@
+package rafthost
+
+import (
+	"maps"
+	"math/rand/v2"
+
+	"korvel.example/korvel/internal/shard"
+)
+
+// Copies of one data directory have the same replica IDs, and each may match its own machine's high-water mark. So
+// each verification has an epoch, which every voter stores first. A Raft message carries the epoch that its sender
+// has for the recipient, and a copy with a lower one is unverified again (I8).
+// See journal/bug-copied-machine-votes-again.md.
+
+// epochRandomBits tell apart two copies that verify at the same time. A counter is above them.
+const epochRandomBits = 24
+
+// verificationEpochs holds the latest epoch of each replica that has one. It is immutable.
+type verificationEpochs map[ReplicaID]uint64
+
+// mergeEpochs returns the higher epoch of each replica.
+func mergeEpochs(first, second verificationEpochs) verificationEpochs {
+	merged := verificationEpochs{}
+	maps.Copy(merged, first)
+	for id, epoch := range second {
+		merged[id] = max(merged[id], epoch)
+	}
+	return merged
+}
+
+// selectMembers omits the replicas that membership lacks.
+func (e verificationEpochs) selectMembers(membership Membership) verificationEpochs {
+	selected := maps.Clone(e)
+	maps.DeleteFunc(selected, func(id ReplicaID, _ uint64) bool { return !membership.HasMember(id) })
+	return selected
+}
+
+// pollForVerification sets hasNewEpoch if every voter has stored a new epoch of ownID. It sends that epoch only after
+// all have answered, so that a copy which cannot be verified does not stop the one that serves.
+func (h *Host) pollForVerification(id shard.ID, ownID ReplicaID, nodes []shard.NodeID) peerPoll {
+	poll := h.pollPeers(id, nodes, nil)
+	if len(poll.absent) > 0 {
+		return poll
+	}
+	epoch := (poll.epochs[ownID]>>epochRandomBits+1)<<epochRandomBits | rand.Uint64N(1<<epochRandomBits)
+	poll = h.pollPeers(id, nodes, mustMarshalJSON(verificationEpochs{ownID: epoch}))
+	poll.hasNewEpoch = len(poll.absent) == 0 && poll.epochs[ownID] == epoch
+	return poll
+}
+
+func (r *replica) storeEpochs(epochs verificationEpochs) {
+	if len(epochs) > 0 {
+		r.record.Epochs = mergeEpochs(r.record.Epochs, epochs)
+		r.saveRecord()
+	}
+}
+
+// checkEpoch takes the epoch that another member has stored for this replica.
+func (r *replica) checkEpoch(epoch uint64) {
+	if r.raft == nil || epoch <= r.record.Epochs[r.record.ID] {
+		return
+	}
+	r.logger.Warn("another copy of this replica has been verified later; verifying the disk again")
+	r.stopRaft()
+	r.record.Trust, r.ignoredTickCount = TrustUnverified, 0
+	r.saveRecord()
+}
