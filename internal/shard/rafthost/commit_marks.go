@@ -4,11 +4,16 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/shard/durable"
 )
 
 // A commit mark is the last entry that a replica has begun to apply. It is outside the data directory and survives a
@@ -20,20 +25,57 @@ const (
 	// A shard's slot in the file has the replica ID, term and index, and then their checksum.
 	commitMarkBytes      = 32
 	commitChecksumOffset = 24
+
+	commitMarkCheckInterval = time.Second
+	displacedMarksName      = "displaced-commit-marks.json"
+	maxDisplacedMarks       = 4096
 )
 
-// openCommitMarks leaves h.commitMarks nil without a LedgerDirectory.
+// commitMarkFile has no file without a LedgerDirectory, and while its volume has failed.
+type commitMarkFile struct {
+	// mutex is held for reading during a write, so that file is not closed meanwhile.
+	mutex     sync.RWMutex
+	file      vfs.File
+	hasFailed atomic.Bool
+}
+
+// replaceFile closes the present file. next may be nil.
+func (f *commitMarkFile) replaceFile(next vfs.File) {
+	f.mutex.Lock()
+	previous := f.file
+	f.file = next
+	f.hasFailed.Store(next == nil)
+	f.mutex.Unlock()
+	if previous != nil {
+		_ = previous.Close() // As in writeCommitMark.
+	}
+}
+
+func (h *Host) getLedgerPath(name string) string {
+	return h.config.LedgerFS.PathJoin(h.config.LedgerDirectory, name)
+}
+
 func (h *Host) openCommitMarks() error {
 	if h.config.LedgerDirectory == "" {
 		return nil
 	}
-	path := h.config.LedgerFS.PathJoin(h.config.LedgerDirectory, commitMarksName)
-	file, err := h.config.LedgerFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := h.config.LedgerFS.OpenReadWrite(h.getLedgerPath(commitMarksName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("open the commit marks: %w", err)
 	}
-	h.commitMarks = file
+	h.commitMarks.replaceFile(file)
 	return nil
+}
+
+// runCommitMarkRepair releases a failed volume, so that it can be unmounted, and replaces a deleted file.
+func (h *Host) runCommitMarkRepair() {
+	for h.config.LedgerDirectory != "" && shard.SleepContext(h.ctx, commitMarkCheckInterval) {
+		_, err := h.config.LedgerFS.Stat(h.getLedgerPath(commitMarksName))
+		if err != nil || h.commitMarks.hasFailed.Load() {
+			h.commitMarks.replaceFile(nil)
+			_ = h.openCommitMarks() // The next check retries it.
+		}
+	}
 }
 
 func computeCommitMarkOffset(id shard.ID) int64 {
@@ -43,7 +85,9 @@ func computeCommitMarkOffset(id shard.ID) int64 {
 
 // writeCommitMark must precede the application of committed.
 func (h *Host) writeCommitMark(id shard.ID, replica ReplicaID, committed EntryID) {
-	if h.commitMarks == nil {
+	h.commitMarks.mutex.RLock()
+	defer h.commitMarks.mutex.RUnlock()
+	if h.commitMarks.file == nil {
 		return
 	}
 	slot := make([]byte, 0, commitMarkBytes)
@@ -52,22 +96,66 @@ func (h *Host) writeCommitMark(id shard.ID, replica ReplicaID, committed EntryID
 	}
 	slot = binary.LittleEndian.AppendUint64(slot, xxhash.Sum64(slot))
 	// A node serves with a failed ledger directory, which package ledger reports.
-	_, _ = h.commitMarks.WriteAt(slot, computeCommitMarkOffset(id))
+	_, err := h.commitMarks.file.WriteAt(slot, computeCommitMarkOffset(id))
+	if err != nil {
+		h.commitMarks.hasFailed.Store(true)
+	}
 }
 
-// readCommitMark returns zero unless the slot is intact and belongs to replica.
-func (h *Host) readCommitMark(id shard.ID, replica ReplicaID) EntryID {
-	if h.commitMarks == nil {
-		return EntryID{}
-	}
+// commitMark is the contents of a slot.
+type commitMark struct {
+	Offset    int64     `json:"offset"`
+	Replica   ReplicaID `json:"replica"`
+	Committed EntryID   `json:"committed"`
+}
+
+// readCommitMarks returns the intact slots. It precedes runCommitMarkRepair.
+func (h *Host) readCommitMarks() (marks []commitMark) {
 	slot := make([]byte, commitMarkBytes)
-	_, err := h.commitMarks.ReadAt(slot, computeCommitMarkOffset(id))
 	decodeField := func(offset int) uint64 { return binary.LittleEndian.Uint64(slot[offset:]) }
-	isIntact := err == nil && decodeField(commitChecksumOffset) == xxhash.Sum64(slot[:commitChecksumOffset])
-	if !isIntact || decodeField(0) != uint64(replica) {
-		return EntryID{}
+	for offset := int64(0); ; offset += commitMarkBytes {
+		byteCount, _ := h.commitMarks.file.ReadAt(slot, offset)
+		if byteCount < commitMarkBytes {
+			return marks
+		}
+		if decodeField(commitChecksumOffset) == xxhash.Sum64(slot[:commitChecksumOffset]) {
+			marks = append(marks, commitMark{offset, ReplicaID(decodeField(0)), EntryID{decodeField(8), decodeField(16)}})
+		}
 	}
-	return EntryID{Term: decodeField(8), Index: decodeField(16)}
+}
+
+// recoverCommitMarks returns the marks of the recovered replicas. It first saves those of other replicas in
+// displacedMarksName, because this process will overwrite their slots, and their data directory may return.
+func (h *Host) recoverCommitMarks(recovered map[shard.ID]recoveredReplica) map[shard.ID]EntryID {
+	if h.config.LedgerDirectory == "" {
+		return nil
+	}
+	var stored, displaced []commitMark
+	path := h.getLedgerPath(displacedMarksName)
+	_, _ = durable.ReadJSON(h.config.LedgerFS, path, &stored) // A missing mark is still a lower bound.
+	shardsByOffset := map[int64]shard.ID{}
+	for id := range recovered {
+		shardsByOffset[computeCommitMarkOffset(id)] = id
+	}
+	own := map[shard.ID]EntryID{}
+	for _, mark := range slices.Concat(stored, h.readCommitMarks()) { // The later mark of a replica replaces the earlier.
+		if id, found := shardsByOffset[mark.Offset]; found && recovered[id].record.ID == mark.Replica {
+			own[id] = mark.Committed
+		}
+		displaced = slices.DeleteFunc(displaced, func(earlier commitMark) bool {
+			return earlier.Offset == mark.Offset && earlier.Replica == mark.Replica
+		})
+		if slices.Contains(stored, mark) || recovered[shardsByOffset[mark.Offset]].record.ID != mark.Replica {
+			displaced = append(displaced, mark)
+		}
+	}
+	if !slices.Equal(displaced, stored) {
+		err := durable.WriteJSON(h.config.LedgerFS, path, displaced[max(0, len(displaced)-maxDisplacedMarks):])
+		if err != nil {
+			h.config.Logger.Warn("saving the commit marks of other replicas failed", "error", err)
+		}
+	}
+	return own
 }
 
 // rollbackRecorder is a service that can keep its shard from serving after the loss of committed entries.

@@ -111,7 +111,7 @@ type Host struct {
 	scrub         scrubState
 	isSlow        atomic.Bool
 	counters      counters
-	commitMarks   vfs.File
+	commitMarks   commitMarkFile
 	// segmentShards lists the shards that had a segment directory at the last check.
 	segmentShards atomic.Pointer[[]shard.ID]
 
@@ -156,16 +156,18 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	h.loop.initialize(storage.log.GetEndMark().Position)
+	commitMarks := h.recoverCommitMarks(recovered)
 	for id, state := range recovered {
 		r, err := h.addReplica(id, state)
 		if err != nil {
 			h.stopReplicas()
 			return nil, errors.Join(err, h.Close())
 		}
-		r.commitMark = h.readCommitMark(id, r.record.ID)
+		r.commitMark = commitMarks[id]
 	}
 	h.goroutines.Go(h.runEventLoop)
 	h.goroutines.Go(h.runLogWriter)
+	h.goroutines.Go(h.runCommitMarkRepair)
 	h.goroutines.Go(h.runLogReader)
 	h.goroutines.Go(h.runTruncation)
 	h.goroutines.Go(h.monitorDiskSpace)
@@ -301,8 +303,6 @@ func (h *Host) fail(err error) {
 func (h *Host) Close() error {
 	h.cancel()
 	h.goroutines.Wait()
-	if h.commitMarks != nil {
-		_ = h.commitMarks.Close() // As in writeCommitMark.
-	}
+	h.commitMarks.replaceFile(nil)
 	return h.storage.close()
 }

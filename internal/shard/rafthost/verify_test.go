@@ -46,7 +46,7 @@ func TestReadmissionTimeoutDoesNotDependOnTheReadRate(t *testing.T) {
 func TestOnlyAHeartbeatOfTheCurrentTermMarksAVerifiedReplicaStale(t *testing.T) {
 	runWithRebootedReplica(t, func(r *replica) {
 		leaderTail := EntryID{Term: 5, Index: 100}
-		r.finishPoll(peerPoll{membership: r.membership, maxTerm: leaderTail.Term, bestTail: leaderTail})
+		r.finishPoll(peerPoll{hasNewEpoch: true, membership: r.membership, maxTerm: leaderTail.Term, bestTail: leaderTail})
 		deliverHeartbeat(r, leaderTail.Term, leaderTail.Index)
 		if r.record.Trust != TrustVerified {
 			t.Errorf("the replica is %s after a heartbeat of the deposed leader, expected verified", r.record.Trust)
