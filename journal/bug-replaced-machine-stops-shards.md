@@ -11,7 +11,7 @@ that ID, at another address, in the last 30 s. Making the older machine exit for
 the last copy after its replacement is lost. The first version ignored changes of address, and another model tester
 stopped a shard with a replacement that ran on a copy of the volume. Raising the version at each change of address then let an old machine with a new address back in.
 
-Two replacements that start from one snapshot have equal numbers. Every peer then prefers the address that sorts last, so all reach the same machine.
+Two replacements that start from one snapshot have equal numbers. Every peer then prefers the address in the topology, or else the one that sorts last, so all reach the same machine.
 
 **Cost.** A field in the handshake and in `topology.json`. Going back to the older machine takes 30 s. Gateway-only nodes have no disk,
 so two of those with one ID are still not told apart. Nor are two machines that advertise one address.
