@@ -86,11 +86,14 @@ func (g *group) followRemoval(ctx context.Context) error {
 		return err
 	}
 	fetched := response.GetFetch()
+	endSequence := max(fetched.GetHeadSequence(), fetched.GetEvictionEndSequence())
 	return g.update(func(t *transaction) error {
-		if !t.IsRemoved() || !fetched.GetIsRemoved() || max(fetched.HeadSequence, fetched.EvictionEndSequence) > t.Sequence {
+		if !t.IsRemoved() || !fetched.GetIsRemoved() || endSequence > t.Sequence {
 			return t.applyIndexedRemoval()
 		}
-		t.Sequence, t.isOutsideMembership = max(t.Sequence, view.GetLatestRemoval()), true
+		// With endSequence below the cursor, a restore may have lost records that the device has applied.
+		t.isOutsideMembership = endSequence == t.Sequence
+		t.Sequence = max(t.Sequence, view.GetLatestRemoval())
 		return nil
 	})
 }
