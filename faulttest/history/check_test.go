@@ -66,7 +66,7 @@ func (k *checker) checkWrites() {
 			switch code := a.response.GetError().GetCode(); {
 			case a.getSequence() != 0:
 				isPossiblyApplied = true
-				if k.isUnreadable(a.getGroup(), a.getSequence(), a.client.user, a.interval) {
+				if k.isUnreadable(a.getGroup(), a.getSequence(), a.client.user, a.interval) || sequence == 0 && k.isHiddenByUndo(a.getGroup(), a.getSequence(), a.client.user, copies[0].start) {
 					if a.request.GetSend() != nil && k.overlapsFault("restore", a.interval) {
 						k.lostSends = append(k.lostSends, a)
 					}
@@ -82,7 +82,7 @@ func (k *checker) checkWrites() {
 			case code == korvelv1.Error_OUTCOME_UNKNOWN:
 				isPossiblyApplied = true
 			case code == korvelv1.Error_DEVICE_REVOKED || code == korvelv1.Error_ACCOUNT_DEACTIVATED || code == korvelv1.Error_UNAUTHENTICATED:
-				k.expect("D1 a refused session applies no further copy", sequence == 0 || slices.ContainsFunc(copies, func(other *attempt) bool {
+				k.expect("D1 a refused session applies no further copy", sequence == 0 || code != korvelv1.Error_UNAUTHENTICATED && slices.ContainsFunc(copies, func(other *attempt) bool {
 					return other.start < a.end && (other.getSequence() != 0 || other.response.GetError().GetCode() == korvelv1.Error_OUTCOME_UNKNOWN)
 				}), "%s, logged at %d", a, sequence)
 			case code != korvelv1.Error_UNAVAILABLE && code != korvelv1.Error_OVERLOADED && code != korvelv1.Error_ESCROW_REQUIRED && code != korvelv1.Error_REPAIR_REQUIRED:
@@ -132,7 +132,7 @@ func (k *checker) checkReads() {
 		for index, record := range records {
 			k.expect("D3 sequences have no holes", index == 0 || record.Sequence == records[index-1].Sequence+1, "%s", a)
 			entry := k.findEntry(a.getGroup(), record.Sequence)
-			if k.isUnreadable(a.getGroup(), record.Sequence, user, interval{a.start, never}) {
+			if k.isUnreadable(a.getGroup(), record.Sequence, user, interval{a.start, never}) || k.isHiddenByUndo(a.getGroup(), record.Sequence, user, a.start) {
 				continue
 			}
 			name := map[bool]string{true: "D8 pushes cover only memberships", false: "D3 reads cover only memberships"}[a.address == pushAddress]
@@ -476,11 +476,10 @@ func (k *checker) checkCalls() {
 		case isSend && c.err == nil:
 			addPosition(c.group, c.argument, c.position)
 			name := map[bool]string{true: "C4 Send logs one message, at its Position", false: "C6 a key logs one message, at one Position"}[c.kind == "send"]
-			span := c.interval
-			if entry == nil { // A repeated key returns the Position of its first call.
-				span.start = k.calls[slices.IndexFunc(k.calls, func(other *call) bool { return other.argument == c.argument })].start
-			}
-			k.expect(name, len(positions[c.argument]) == 1 && entry != nil || k.isUnreadable(c.group, c.position.Sequence, c.client.user, span), "%s, logged at %v", c, positions[c.argument])
+			// A repeated key returns the Position of its first call.
+			isHidden := entry == nil && len(positions[c.argument]) == 0 && k.isHiddenByUndo(c.group, c.position.Sequence, c.client.user,
+				k.calls[slices.IndexFunc(k.calls, func(other *call) bool { return other.argument == c.argument })].start)
+			k.expect(name, len(positions[c.argument]) == 1 && entry != nil || isHidden || k.isUnreadable(c.group, c.position.Sequence, c.client.user, c.interval), "%s, logged at %v", c, positions[c.argument])
 		case c.kind == "send":
 			k.expect("C9 a refused Send is not delivered", len(positions[c.argument]) == 0, "%s, logged at %v", c, positions[c.argument])
 		case strings.HasPrefix(c.kind, "sync") && c.err == nil && known != nil && c.position.Sequence != 0:
@@ -641,7 +640,8 @@ func (k *checker) checkUndo(u *undo) {
 				if change.Kind != device.MemberAdded || slices.Contains(entry.rejoinedUsers, change.User) || change.User == u.client.user {
 					continue
 				}
-				if isTraced[change.User] = (entry.submitter == u.client || isTraced[entry.User]) && entry.end < u.listStart; isTraced[change.User] {
+				author := cmp.Or(entry.authors[change.User], entry.User)
+				if isTraced[change.User] = (isTraced[author] || k.isAddedBy(u.client, log, entry, change.User)) && entry.end < u.listStart; isTraced[change.User] {
 					k.expect("H10 the list has each addition, to any depth", slices.ContainsFunc(u.before, func(listed *korvelv1.MembershipChange) bool {
 						return device.GroupID(listed.GroupId) == log.id && listed.User == change.User && listed.Kind == korvelv1.MembershipChange_ADDED
 					}), "%s %s sequence=%d user=%s", u.client, log, entry.Sequence, change.User)
@@ -655,4 +655,16 @@ func (k *checker) checkUndo(u *undo) {
 	for _, change := range u.after {
 		k.expect("H12 nothing is undoable after undo --all", change.State != korvelv1.MembershipChange_UNDOABLE, "%s group=%.3x user=%s", u.client, change.GroupId, change.User)
 	}
+}
+
+// isAddedBy reports whether c is the author of the addition of user in entry. A signed change names no device, so the
+// request with its signature identifies it.
+func (k *checker) isAddedBy(c *client, log *groupLog, entry *logEntry, user string) bool {
+	if entry.authors[user] == "" {
+		return entry.submitter == c
+	}
+	return entry.authors[user] == c.user && (entry.submitter == c || slices.ContainsFunc(k.attempts, func(a *attempt) bool {
+		return a.client == c && a.getGroup() == log.id && a.request.GetCommit().GetPendingChange() != nil &&
+			bytes.Contains(entry.Body, a.request.GetCommit().GetPendingChange().GetSignature())
+	}))
 }

@@ -35,6 +35,8 @@ type groupLog struct {
 	id         device.GroupID
 	entries    []*logEntry
 	bySequence map[uint64]*logEntry
+	// fetchedEntries equals entries, which is nil if the chain cannot be checked.
+	fetchedEntries []*logEntry
 }
 
 type logEntry struct {
@@ -106,7 +108,36 @@ func (k *checker) findEntry(id device.GroupID, sequence uint64) *logEntry {
 
 // isUnreadable reports a record that no surviving user may fetch, or that a restore may have lost.
 func (k *checker) isUnreadable(id device.GroupID, sequence uint64, user string, span interval) bool {
-	return k.findEntry(id, sequence) == nil && (k.accounts[user].Deactivated || k.overlapsFault("restore", span) || slices.Contains(k.listUndoneUsers(id, span.start), user))
+	return k.findEntry(id, sequence) == nil && (k.accounts[user].Deactivated || k.overlapsFault("restore", span))
+}
+
+// isHiddenByUndo reports a record that nobody may fetch after an undo of user that ended after since.
+func (k *checker) isHiddenByUndo(id device.GroupID, sequence uint64, user string, since time.Duration) bool {
+	return k.findEntry(id, sequence) == nil && slices.Contains(k.listUndoneUsers(id, since), user) && !k.hasReader(id, sequence)
+}
+
+// hasReader reports whether a member at the last fetched record before sequence is neither undone nor deactivated.
+func (k *checker) hasReader(id device.GroupID, sequence uint64) bool {
+	joinTimes := map[string]time.Duration{}
+	for _, entry := range cmp.Or(k.logs[id], &groupLog{}).fetchedEntries {
+		if entry.Sequence >= sequence {
+			break
+		}
+		maps.DeleteFunc(joinTimes, func(user string, _ time.Duration) bool {
+			return !hasLeaf(entry.after, user) || user == entry.removedUser
+		})
+		for user := range entry.after {
+			if _, found := joinTimes[user]; !found && (entry.Kind == korvelv1.Record_CREATION || entry.Kind == korvelv1.Record_COMMIT) {
+				joinTimes[user] = entry.start
+			}
+		}
+	}
+	for user, joinTime := range joinTimes {
+		if !k.accounts[user].GetDeactivated() && !slices.Contains(k.listUndoneUsers(id, joinTime), user) {
+			return true
+		}
+	}
+	return false
 }
 
 // listUndoneUsers returns the users whose memberships an undo that ended after since has made unreadable.
@@ -139,15 +170,14 @@ func (k *checker) buildLogs() {
 	}
 	for id, log := range k.logs {
 		log.entries = slices.SortedFunc(maps.Values(log.bySequence), func(a, b *logEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		log.fetchedEntries = log.entries
 		err := k.replayLog(log, creations[id])
 		// Nobody can fetch the records of a period in which all members were users who are deactivated or undone now.
-		hasHoles := slices.ContainsFunc(log.entries, func(e *logEntry) bool {
+		holeIndex := slices.IndexFunc(log.entries, func(e *logEntry) bool {
 			return e.Kind != korvelv1.Record_CREATION && e.Kind != korvelv1.Record_RESTORE && log.bySequence[e.Sequence-1] == nil
-		}) && (len(k.listUndoneUsers(id, 0)) > 0 || slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" }))
-		undoneUsers := k.listUndoneUsers(id, 0)
-		hasHoles = hasHoles || len(undoneUsers) > 0 && slices.ContainsFunc(k.attempts, func(a *attempt) bool {
-			return a.getGroup() == id && a.getSequence() > log.entries[len(log.entries)-1].Sequence && slices.Contains(undoneUsers, a.client.user)
 		})
+		hasHoles := holeIndex >= 0 && (len(k.listUndoneUsers(id, 0)) > 0 && !k.hasReader(id, log.entries[holeIndex].Sequence) ||
+			slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" }))
 		if hasHoles || !k.expect("P4 the log is one chain of valid commits", err == nil, "%s: %v", log, err) {
 			log.entries = nil
 		}

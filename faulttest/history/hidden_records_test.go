@@ -1,0 +1,82 @@
+//go:build faulttest
+
+package history
+
+import (
+	"slices"
+	"testing"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/faulttest/internal/harness"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// An undo hides an undone user's write only if no other member can fetch it.
+func TestCheckerDetectsLostWriteOfAnUndoneUser(t *testing.T) {
+	const writeRule, deliveryRule = "P1 an acknowledged write is in the final log", "P7 a message is delivered or in a gap"
+	c := startCluster(t, defaultCluster)
+	phone, bob, mallory := c.enrolUser("alice"), c.enrolUser("bob"), c.enrolUser("mallory")
+	laptop := phone.linkDevice("laptop")
+	shared, abandoned := bob.createGroup(laptop), phone.createGroup()
+	w := &workload{cluster: c, users: []string{"alice", "bob", "mallory"}, groups: []device.GroupID{shared, abandoned}}
+	for _, id := range w.groups {
+		laptop.waitForRejoin(id)
+		laptop.addMember(id, mallory.user)
+		mallory.waitForRejoin(id)
+		mallory.sendMessage(id, "readable")
+		phone.waitForRejoin(id)
+		phone.sendMessage(id, "reply")
+	}
+	harness.RequireSuccess(t, "LeaveGroup", phone.instance.Load().LeaveGroup(c.createContext(), abandoned))
+	mallory.sendMessage(abandoned, "hidden")
+	laptop.revokeAsAdministrator()
+	laptop.isReported.Store(true)
+	laptop.stopInstance(false)
+	w.undoChanges(laptop)
+	w.readFinalState()
+	baseline := checkHistory(c.history)
+	if violations := slices.Concat(baseline.violations[writeRule], baseline.violations[deliveryRule]); len(violations) > 0 {
+		t.Fatalf("the unchanged history has violations: %v", violations)
+	}
+	findSend := func(h *history, id device.GroupID, isHidden bool) *attempt {
+		index := slices.IndexFunc(h.attempts, func(a *attempt) bool {
+			return a.client.user == mallory.user && a.getGroup() == id && a.response.GetSend() != nil && (baseline.findEntry(id, a.getSequence()) == nil) == isHidden
+		})
+		if index < 0 || !slices.Contains(baseline.listUndoneUsers(id, 0), mallory.user) {
+			t.Fatalf("%s has no send of an undone user with isHidden=%t", baseline.logs[id], isHidden)
+		}
+		return h.attempts[index]
+	}
+	addLostWrite := func(h *history) {
+		lost, entries := *findSend(h, shared, false), baseline.logs[shared].entries
+		lost.request, lost.response = lost.request.CloneVT(), lost.response.CloneVT()
+		send := lost.request.GetSend()
+		send.Message[len(send.Message)-1]++
+		send.GenerationId, lost.response.GetSend().Sequence = nil, entries[len(entries)-1].Sequence+1
+		h.attempts = append(h.attempts, &lost)
+	}
+	deleteRecord := func(h *history) {
+		body := findSend(h, shared, false).getBody()
+		mutateFinalLogs(func(records []*korvelv1.Record) []*korvelv1.Record {
+			return slices.DeleteFunc(records, func(record *korvelv1.Record) bool { return slices.Equal(record.Body, body) })
+		})(h)
+	}
+	expectViolation := func(name string, h *history, rule string) {
+		if len(checkHistory(h).violations[rule]) == 0 {
+			t.Errorf("%s: no violation of %q", name, rule)
+		}
+	}
+	deleteDeliveries := func(h *history, id device.GroupID) *history {
+		for _, member := range h.clients {
+			member.deliveries = slices.DeleteFunc(member.deliveries, func(d *delivery) bool { return d.Group == id && d.Kind == device.EventMessage })
+		}
+		return h
+	}
+	for name, mutate := range map[string]func(*history){"write after the last record": addLostWrite, "deleted record": deleteRecord} {
+		h := cloneHistory(c.history)
+		mutate(h)
+		expectViolation(name, h, writeRule)
+		expectViolation(name, deleteDeliveries(h, shared), deliveryRule)
+	}
+	expectViolation("records before a hidden write", deleteDeliveries(cloneHistory(c.history), abandoned), deliveryRule)
+}
