@@ -1,0 +1,86 @@
+//go:build faulttest
+
+package operator
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/faulttest/internal/harness"
+)
+
+// O1. The approver reads the log of each of its groups.
+func TestFaultUnavailableGroupShardBlocksALink(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isUnavailable bool) {
+		c := startCluster(t, clusterOptions{nodeCount: 5, shardCount: 2, replicationFactor: 1})
+		phone := c.enrolUser("kofi", "phone")
+		for range 12 {
+			phone.sendMessages(phone.createGroup(), "first")
+		}
+		harness.RequireSuccess(t, "sync", phone.Sync(phone.createContext()))
+		shards := c.listShards()
+		index := slices.IndexFunc(shards, func(shard shardStatus) bool {
+			return !slices.ContainsFunc(shards, func(other shardStatus) bool {
+				return other.Leader == shard.Leader && !strings.HasPrefix(other.Name, "group")
+			})
+		})
+		if isUnavailable && index >= 0 { // Without a node that has only group shards, the bug is not reproduced.
+			c.signalNodes(syscall.SIGKILL, shards[index].Leader)
+		}
+		phone.linkDevice("tablet")
+	})
+}
+
+// C3. The account shard loses the creation of kofi#2, with its name. A surviving group lists only the ID.
+func TestFaultLostAccountOfANumberedUserIsUnrecoverable(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isNumbered bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1, replicationFactor: 1})
+		c.stopAllNodes()
+		for _, id := range c.listNodes() {
+			c.replaceConfigText(id, `\[sign_in\]`, "[sign_in]\nuser_claim = 'email'")
+		}
+		c.startNodes(c.listNodes()...)
+		c.waitUntilHealthy()
+		installDevice := func(subject, name string) *application {
+			a := c.installApplication("kofi", name)
+			a.config.SignIn = func(_ context.Context, nonce string) (string, error) {
+				return c.provider.SignNamedToken(subject, "kofi", nonce), nil
+			}
+			return a
+		}
+		if isNumbered {
+			former := installDevice("former", "former")
+			harness.RequireSuccess(t, "enrol", former.startDevice(device.Enrol))
+			former.closeDevice()
+		}
+		shards := c.listShards()
+		nodeID := shards[slices.IndexFunc(shards, func(shard shardStatus) bool { return shard.Name == "account-0" })].Leader
+		c.signalNodes(syscall.SIGTERM, nodeID)
+		copyDirectory(t, c.getDataDirectory(nodeID), c.buildPath("snapshot"))
+		c.startNodes(nodeID)
+		c.waitUntilHealthy()
+		phone := installDevice("current", "phone")
+		harness.RequireSuccess(t, "enrol", phone.startDevice(device.Enrol))
+		phone.createGroup()
+		phone.closeDevice()
+		c.signalNodes(syscall.SIGTERM, nodeID)
+		harness.RequireSuccess(t, "delete the ledger", os.RemoveAll(c.getLedgerDirectory(nodeID)))
+		harness.RequireSuccess(t, "delete the data", os.RemoveAll(c.getDataDirectory(nodeID)))
+		harness.RequireSuccess(t, "roll back the data", os.Rename(c.buildPath("snapshot"), c.getDataDirectory(nodeID)))
+		c.startNodes(nodeID)
+		for _, command := range []string{"membership recover-unsafely account-0 --accept-data-loss", "backup resume --trust-ledger"} {
+			harness.RequireSuccess(t, command, retryCall(callTimeout, func() error {
+				output, err := c.runOperator(strings.Fields(command)...)
+				t.Log(output)
+				return err
+			}))
+		}
+		c.waitUntilHealthy()
+		harness.RequireSuccess(t, "recover the account", installDevice("current", "tablet").startDevice(device.Recover))
+	})
+}
