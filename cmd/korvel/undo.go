@@ -12,6 +12,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -132,6 +133,20 @@ func (c *changeCommands) listChanges(ctx context.Context, arguments []string) er
 }
 
 func (c *changeCommands) undoChanges(ctx context.Context, arguments []string) error {
+	const notFoundFormat = "no change has the ID %q; nothing was undone"
+	var ids [][]byte
+	for _, text := range arguments[len(c.targetNames):] {
+		id, err := hex.DecodeString(text)
+		if err != nil {
+			return newAdminError(adminExitNotFound, notFoundFormat, text)
+		}
+		ids = append(ids, id)
+	}
+	if sinceUnixMs, err := servicepb.ResolveTheftTime(c.since.UnixMilli(), ids); err != nil {
+		return err
+	} else if sinceUnixMs > 0 {
+		c.since = time.UnixMilli(sinceUnixMs)
+	}
 	client, err := c.openClient(ctx, arguments, c.since)
 	if err != nil {
 		return err
@@ -145,13 +160,13 @@ func (c *changeCommands) undoChanges(ctx context.Context, arguments []string) er
 	}
 	changesByID := map[string]*korvelv1.MembershipChange{}
 	for _, change := range changes {
-		changesByID[hex.EncodeToString(change.Id)] = change
+		changesByID[servicepb.GetChangeDigest(change.Id)] = change
 	}
 	var selected []*korvelv1.MembershipChange
-	for _, id := range arguments[len(c.targetNames):] {
-		change := changesByID[strings.ToLower(id)]
+	for _, id := range ids {
+		change := changesByID[servicepb.GetChangeDigest(id)]
 		if change == nil {
-			return newAdminError(adminExitNotFound, "no change has the ID %q; nothing was undone", id)
+			return newAdminError(adminExitNotFound, notFoundFormat, hex.EncodeToString(id))
 		}
 		selected = append(selected, change)
 	}

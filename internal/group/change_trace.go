@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -10,8 +11,6 @@ import (
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
-
-const changeIDBytes = 8
 
 type changeKey struct {
 	user string
@@ -26,6 +25,8 @@ type changeTrace struct {
 	addedUsers map[string]bool
 	// firstAdditions holds the sequence of the first of those users' successive additions through the device.
 	firstAdditions map[string]uint64
+	// earlierRanges holds the memberships through the device that a membership of another origin has followed.
+	earlierRanges map[string][]*servicepb.UndoneRange
 	// reinstatedUsers holds the users whose removal through the device an undo has reversed. The value is false if
 	// that was the undo of another device.
 	reinstatedUsers map[string]bool
@@ -90,40 +91,48 @@ func (v *View) ListUsersToReinstate(id ID, query *servicepb.ChangeQuery) (users 
 	return slices.Compact(users)
 }
 
-// ListSuspectFormerMembers returns the added users who are already removed and whom query.Undo selects, if they can
-// still read that membership or no repair has covered their commits.
-func (v *View) ListSuspectFormerMembers(id ID, query *servicepb.ChangeQuery) (users []string) {
+// ListSuspectFormerMembers returns the added users whom query.Undo selects, with the ended memberships that they can
+// still read. A removed user who has none is included if no repair has covered that user's commits.
+func (v *View) ListSuspectFormerMembers(id ID, query *servicepb.ChangeQuery) map[string][]*servicepb.UndoneRange {
 	row, found := v.findFirstChange(query, id[:])
 	if !found || row.id != id {
 		return nil
 	}
-	trace := v.replayChanges(query, row)
-	for user := range trace.addedUsers {
-		member := v.GetMember(id, user)
-		if member.GetState() != korvelv1.Membership_REMOVED ||
-			!isSelected(trace.changes[changeKey{user, korvelv1.MembershipChange_ADDED}], query.Undo) {
+	trace, rangesByUser := v.replayChanges(query, row), map[string][]*servicepb.UndoneRange{}
+	isExcluded := trace.isExcluded(v)
+	for key, change := range trace.changes {
+		if key.kind != korvelv1.MembershipChange_ADDED || !isSelected(change, query.Undo) {
 			continue
 		}
-		span := trace.findAddedSpan(user, member)
-		if len(member.DeviceCommits) > 0 || span != nil && !span.IsUndone {
-			users = append(users, user)
+		member := v.GetMember(id, key.user)
+		if ranges := trace.listReadableRanges(v, key.user, member); len(ranges) > 0 && !isExcluded {
+			rangesByUser[key.user] = ranges
+		} else if trace.addedUsers[key.user] && !hasMembership(member) && len(member.GetDeviceCommits()) > 0 {
+			rangesByUser[key.user] = nil
 		}
 	}
-	return users
+	return rangesByUser
 }
 
+// listUndoableChanges omits the addition of a user whose latest membership has another origin.
 func (v *View) listUndoableChanges(id ID, query *servicepb.ChangeQuery) []*korvelv1.MembershipChange {
 	row, found := v.findFirstChange(query, id[:])
 	if !found || row.id != id {
 		return nil
 	}
-	return slices.DeleteFunc(v.traceChanges(query, row), func(change *korvelv1.MembershipChange) bool {
-		return change.State != korvelv1.MembershipChange_UNDOABLE
+	trace := v.replayChanges(query, row)
+	trace.compareWithMembers(v)
+	changes := slices.SortedFunc(maps.Values(trace.changes), servicepb.CompareChanges)
+	return slices.DeleteFunc(changes, func(change *korvelv1.MembershipChange) bool {
+		return change.State != korvelv1.MembershipChange_UNDOABLE ||
+			change.Kind == korvelv1.MembershipChange_ADDED && !trace.addedUsers[change.User]
 	})
 }
 
 func isSelected(change *korvelv1.MembershipChange, undo *korvelv1.UndoMembershipChangesRequest) bool {
-	return undo.All || slices.ContainsFunc(undo.ChangeIds, func(id []byte) bool { return bytes.Equal(id, change.Id) })
+	return undo.All || slices.ContainsFunc(undo.ChangeIds, func(id []byte) bool {
+		return servicepb.GetChangeDigest(id) == servicepb.GetChangeDigest(change.Id)
+	})
 }
 
 // traceChanges returns the sorted changes of one group, from the device's entry first on.
@@ -133,8 +142,8 @@ func (v *View) traceChanges(query *servicepb.ChangeQuery, first changeIndexRow) 
 	return slices.SortedFunc(maps.Values(trace.changes), servicepb.CompareChanges)
 }
 
-// ListFirstAdditions returns Expel.first_undone_sequences for the result of [View.ListUsersToExpel] or
-// [View.ListSuspectFormerMembers]. It returns nil if the undo needs an administrator.
+// ListFirstAdditions returns Expel.first_undone_sequences for the result of [View.ListUsersToExpel].
+// It returns nil if the undo needs an administrator.
 func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []string) (sequences []uint64) {
 	if len(users) == 0 {
 		return nil
@@ -154,6 +163,7 @@ func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow)
 	trace := &changeTrace{
 		query: query, id: first.id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
 		changes: map[changeKey]*korvelv1.MembershipChange{}, firstAdditions: map[string]uint64{},
+		earlierRanges: map[string][]*servicepb.UndoneRange{},
 	}
 	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(first.id))
 	v.reader.Scan(changeLogTable.buildNumberKey(first.id, first.number), end, func(_, value []byte) bool {
@@ -183,7 +193,7 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 			t.firstAdditions[user] = entry.Sequence
 		}
 		if entry.IsLost && (!isTraced || user == t.query.User) { // It reverses no removal.
-			delete(t.addedUsers, user)
+			t.endAddition(entry, user, korvelv1.MembershipChange_SUPERSEDED)
 		} else {
 			t.applyAddition(entry, user, isTraced)
 		}
@@ -205,13 +215,51 @@ func (t *changeTrace) applyAddition(entry *servicepb.ChangeLogEntry, user string
 		if wasRemoved {
 			t.reinstatedUsers[user] = t.isDevice(entry.UndoneActor)
 		}
+		if wasRemoved && t.reinstatedUsers[user] && t.hasTheftTime() { // It restores a membership from before the addition.
+			t.endAddition(entry, user, korvelv1.MembershipChange_UNDONE)
+		}
 		return
 	}
-	delete(t.addedUsers, user)
+	t.endAddition(entry, user, korvelv1.MembershipChange_SUPERSEDED)
 	t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
 	if change := t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}]; change != nil {
 		change.State = korvelv1.MembershipChange_SUPERSEDED
 	}
+}
+
+// endAddition stops tracing user, to whom entry gives a membership of another origin. An undoable addition gets state.
+func (t *changeTrace) endAddition(entry *servicepb.ChangeLogEntry, user string, state korvelv1.MembershipChange_State) {
+	if !t.addedUsers[user] {
+		return
+	}
+	delete(t.addedUsers, user)
+	if first := t.firstAdditions[user]; first != 0 && first < entry.Sequence { // An entry of release 0.2.0 has no sequence.
+		t.earlierRanges[user] = append(t.earlierRanges[user], t.buildRange(user, first, entry.Sequence-1))
+	}
+	if change := t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}]; change.State == korvelv1.MembershipChange_UNDOABLE {
+		change.State = state
+	}
+}
+
+func (t *changeTrace) buildRange(user string, first, last uint64) *servicepb.UndoneRange {
+	return &servicepb.UndoneRange{GroupId: t.id[:], User: user, FirstSequence: first, LastSequence: last}
+}
+
+// listReadableRanges returns the ended memberships through the device of which user can still download a record.
+// There are none without a time of theft. member is the user's row or nil.
+func (t *changeTrace) listReadableRanges(v *View, user string, member *grouppb.Member) []*servicepb.UndoneRange {
+	if member == nil || !t.hasTheftTime() {
+		return nil
+	}
+	ranges := slices.Clone(t.earlierRanges[user])
+	if span := t.findAddedSpan(user, member); span != nil && t.addedUsers[user] && !hasMembership(member) {
+		ranges = append(ranges, t.buildRange(user, cmp.Or(t.firstAdditions[user], span.FirstSequence), span.FirstSequence))
+	}
+	return slices.DeleteFunc(ranges, func(added *servicepb.UndoneRange) bool {
+		return !slices.ContainsFunc(v.findReadableSpans(t.id, user, member, added.FirstSequence), func(span *grouppb.Span) bool {
+			return !span.IsUndone && coversSpan(added, span)
+		})
+	})
 }
 
 // settleRemovals gives state to the removal and the leave of user that are still to be reversed.
@@ -250,7 +298,7 @@ func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced
 
 func (t *changeTrace) setChange(actor *servicepb.Actor, key changeKey, state korvelv1.MembershipChange_State) {
 	change := &korvelv1.MembershipChange{
-		Id:      hashAttempt(key.user, t.id[:], []byte{byte(key.kind)})[:changeIDBytes],
+		Id:      servicepb.BuildChangeID(hashAttempt(key.user, t.id[:], []byte{byte(key.kind)}), t.query.SinceUnixMs),
 		GroupId: t.id[:], User: key.user, Kind: key.kind, State: state, UnixMs: actor.UnixMs,
 	}
 	if actor.User != t.query.User {
@@ -282,13 +330,15 @@ func (t *changeTrace) compareWithMembers(v *View) {
 	}
 	isEmptied, isEmpty := t.isEmptied(v), v.GetGroup(t.id).GetMemberCount() == 0
 	for _, change := range t.changes {
+		isAddition := change.Kind == korvelv1.MembershipChange_ADDED
 		isUndoable := change.State == korvelv1.MembershipChange_UNDOABLE
 		needsAdd := change.State == korvelv1.MembershipChange_NEEDS_ADD
 		member := v.GetMember(t.id, change.User)
 		switch isMember, span := hasMembership(member), t.findAddedSpan(change.User, member); {
-		case isUndoable && !isMember && span.GetIsUndone():
+		case isAddition && len(t.listReadableRanges(v, change.User, member)) > 0:
+			change.State = korvelv1.MembershipChange_UNDOABLE
+		case isAddition && !isMember && span.GetIsUndone():
 			change.State = korvelv1.MembershipChange_UNDONE
-		case isUndoable && span != nil && t.hasTheftTime(): // A former member can still download the messages of span.
 		case isUndoable && !isMember, needsAdd && isMember:
 			change.State = korvelv1.MembershipChange_SUPERSEDED
 		case needsAdd && isEmptied && t.hasTheftTime() && member != nil: // A restore can lose the whole membership.

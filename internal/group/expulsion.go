@@ -58,10 +58,12 @@ func (t *transaction) applySuspectCommits(id ID, command *grouppb.SuspectCommits
 	}
 	t.markSuspectCommits(group, command.Users)
 	t.saveGroup(group)
-	t.markUndoneSpans(id, &servicepb.ChangeLogEntry{RemovedUsers: command.Users, FirstUndoneSequences: command.FirstUndoneSequences})
+	t.undoneRanges = command.UndoneRanges
+	t.applyUndoneRanges(t.undoneRanges)
 	if len(t.undoneRanges) > 0 {
 		t.appendToLedger(nil)
 	}
+	t.queueReports()
 }
 
 // markSuspectCommits takes users whom a revoked device has added. Their commits are as suspect as its own.
@@ -100,12 +102,29 @@ func (t *transaction) markUndoneRange(undone *servicepb.UndoneRange) {
 	if member == nil {
 		return
 	}
+	markSpans(member, undone)
+	t.saveRow(memberTable.buildNameKey(id, undone.User), member)
+}
+
+// applyUndoneRanges also marks archived rows, because a range may have no span left in the member's row.
+func (t *transaction) applyUndoneRanges(ranges []*servicepb.UndoneRange) {
+	for _, undone := range ranges {
+		t.markUndoneRange(undone)
+		t.markArchivedSpans(undone)
+	}
+}
+
+func markSpans(member *grouppb.Member, undone *servicepb.UndoneRange) {
 	for _, span := range member.Spans {
-		if span.LastSequence != 0 && undone.FirstSequence <= span.FirstSequence && span.FirstSequence <= undone.LastSequence {
+		if coversSpan(undone, span) {
 			span.IsUndone, span.FirstUndoneSequence = true, cmp.Or(span.FirstUndoneSequence, undone.FirstSequence)
 		}
 	}
-	t.saveRow(memberTable.buildNameKey(id, undone.User), member)
+}
+
+// coversSpan reports whether span starts in undone and has ended.
+func coversSpan(undone *servicepb.UndoneRange, span *grouppb.Span) bool {
+	return span.LastSequence != 0 && undone.FirstSequence <= span.FirstSequence && span.FirstSequence <= undone.LastSequence
 }
 
 // ListDeactivations returns the pending removals of deactivated users who are still members.

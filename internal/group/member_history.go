@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
 )
 
 // A member's row holds its latest maxJoins joins. Before a join leaves the row, a copy of the row is
@@ -28,6 +29,28 @@ func (t *transaction) archiveMember(group *groupState, user string, member *grou
 	// The value is the end of the keys to delete.
 	t.store.Set(buildExpiryKey(t.loadCounters().Clock, group.id, memberHistoryTable),
 		buildMemberHistoryKey(group.id, group.head, ""))
+}
+
+// markArchivedSpans applies undone to the archived versions of the member's row.
+func (t *transaction) markArchivedSpans(undone *servicepb.UndoneRange) {
+	id := ID(undone.GroupId)
+	joins := t.GetMember(id, undone.User).GetJoins()
+	if len(joins) < maxJoins {
+		return
+	}
+	var keys [][]byte
+	start := buildMemberHistoryKey(id, 0, "")
+	t.store.Scan(start, buildMemberHistoryKey(id, joins[0].Sequence, ""), func(key, _ []byte) bool {
+		if string(key[len(start):]) == undone.User {
+			keys = append(keys, slices.Clone(key))
+		}
+		return true
+	})
+	for _, key := range keys {
+		version := getRow[grouppb.Member](&t.View, key)
+		markSpans(version, undone)
+		t.saveRow(key, version)
+	}
 }
 
 // findMemberVersion returns the version of user's row current that holds the first join at or after

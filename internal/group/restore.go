@@ -54,9 +54,7 @@ func (t *transaction) applyRestoreStep(step *servicepb.RestoreStep) {
 			return !t.repeatRemoval(report)
 		})
 		t.logRepeatedRemovals(step.Changes, applied)
-		for _, undone := range step.UndoneRanges {
-			t.markUndoneRange(undone)
-		}
+		t.applyUndoneRanges(step.UndoneRanges)
 		if step.Incarnation != 0 { // An entry of the ledger has none.
 			t.recordRemovals(applied)
 		}

@@ -105,7 +105,11 @@ func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) 
 				"group_ids[%d] has %d bytes, expected %d", index, len(id), korvelv1.GroupIDBytes)
 		}
 	}
-	query, err := c.authorizeChangeQuery(request.DeviceKey, request.SinceUnixMs)
+	sinceUnixMs, err := servicepb.ResolveTheftTime(request.SinceUnixMs, request.ChangeIds)
+	if err != nil {
+		return nil, err
+	}
+	query, err := c.authorizeChangeQuery(request.DeviceKey, sinceUnixMs)
 	if err != nil {
 		return nil, err
 	}

@@ -1853,12 +1853,11 @@ func (x *Expel) GetFirstUndoneSequences() []uint64 {
 
 // SuspectCommits treats the commits of former members like those of a revoked device, and undoes their memberships.
 type SuspectCommits struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Users []string               `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
-	// As in Expel. If it is empty, no membership is undone.
-	FirstUndoneSequences []uint64 `protobuf:"varint,2,rep,packed,name=first_undone_sequences,json=firstUndoneSequences,proto3" json:"first_undone_sequences,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Users         []string                 `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	UndoneRanges  []*servicepb.UndoneRange `protobuf:"bytes,3,rep,name=undone_ranges,json=undoneRanges,proto3" json:"undone_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SuspectCommits) Reset() {
@@ -1898,9 +1897,9 @@ func (x *SuspectCommits) GetUsers() []string {
 	return nil
 }
 
-func (x *SuspectCommits) GetFirstUndoneSequences() []uint64 {
+func (x *SuspectCommits) GetUndoneRanges() []*servicepb.UndoneRange {
 	if x != nil {
-		return x.FirstUndoneSequences
+		return x.UndoneRanges
 	}
 	return nil
 }
@@ -3067,10 +3066,10 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
 	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\x124\n" +
-	"\x16first_undone_sequences\x18\x04 \x03(\x04R\x14firstUndoneSequences\"\\\n" +
+	"\x16first_undone_sequences\x18\x04 \x03(\x04R\x14firstUndoneSequences\"n\n" +
 	"\x0eSuspectCommits\x12\x14\n" +
-	"\x05users\x18\x01 \x03(\tR\x05users\x124\n" +
-	"\x16first_undone_sequences\x18\x02 \x03(\x04R\x14firstUndoneSequences\"j\n" +
+	"\x05users\x18\x01 \x03(\tR\x05users\x12@\n" +
+	"\rundone_ranges\x18\x03 \x03(\v2\x1b.korvel.service.UndoneRangeR\fundoneRangesJ\x04\b\x02\x10\x03\"j\n" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
@@ -3183,11 +3182,12 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(v1.GetJoinResponse_Kind)(0),       // 32: korvel.v1.GetJoinResponse.Kind
 	(*v1.Record)(nil),                  // 33: korvel.v1.Record
 	(*servicepb.Actor)(nil),            // 34: korvel.service.Actor
-	(*servicepb.JoinAttempt)(nil),      // 35: korvel.service.JoinAttempt
-	(*servicepb.MembershipReport)(nil), // 36: korvel.service.MembershipReport
-	(*v1.CancelRejoinRequest)(nil),     // 37: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),      // 38: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),      // 39: korvel.service.SealRequest
+	(*servicepb.UndoneRange)(nil),      // 35: korvel.service.UndoneRange
+	(*servicepb.JoinAttempt)(nil),      // 36: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 37: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 38: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 39: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 40: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
@@ -3209,36 +3209,37 @@ var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	34, // 16: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
 	9,  // 17: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
 	9,  // 18: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	9,  // 19: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
-	11, // 20: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	35, // 21: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	34, // 22: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	27, // 23: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	29, // 24: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	36, // 25: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
-	15, // 26: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	17, // 27: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	37, // 28: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	23, // 29: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	24, // 30: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	25, // 31: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	26, // 32: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	38, // 33: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	39, // 34: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	21, // 35: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	12, // 36: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	22, // 37: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 38: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	6,  // 39: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	7,  // 40: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	18, // 41: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	20, // 42: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	19, // 43: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 19: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
+	9,  // 20: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
+	11, // 21: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	36, // 22: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	34, // 23: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	27, // 24: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	29, // 25: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	37, // 26: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	15, // 27: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	17, // 28: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	38, // 29: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	23, // 30: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	24, // 31: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	25, // 32: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	26, // 33: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	39, // 34: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	40, // 35: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	21, // 36: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	12, // 37: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	22, // 38: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 39: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	6,  // 40: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	7,  // 41: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	18, // 42: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	20, // 43: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	19, // 44: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }

@@ -2,6 +2,8 @@ package groupservice
 
 import (
 	"context"
+	"crypto/rand"
+	"maps"
 	"slices"
 	"time"
 
@@ -77,20 +79,34 @@ func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ er
 }
 
 func (c *call) suspectFormerMembers(query *servicepb.ChangeQuery) error {
-	var commands []*grouppb.SuspectCommits
+	var rangesByUser map[string][]*servicepb.UndoneRange
 	err := c.readSnapshot(func(view *group.View) error {
-		for users := range slices.Chunk(view.ListSuspectFormerMembers(c.id, query), korvelv1.MaxGroupMembers) {
-			sequences := view.ListFirstAdditions(c.id, query, users)
-			commands = append(commands, &grouppb.SuspectCommits{Users: users, FirstUndoneSequences: sequences})
-		}
+		rangesByUser = view.ListSuspectFormerMembers(c.id, query)
 		return nil
 	})
-	for _, command := range commands {
-		if err == nil {
-			_, err = c.proposeWrite(&grouppb.Command{Body: &grouppb.Command_SuspectCommits{SuspectCommits: command}})
+	if err != nil {
+		return err
+	}
+	query = query.CloneVT()
+	for users := range slices.Chunk(slices.Sorted(maps.Keys(rangesByUser)), korvelv1.MaxGroupMembers) {
+		body, report := &grouppb.SuspectCommits{Users: users}, &servicepb.UndoReport{}
+		for _, user := range users {
+			if ranges := rangesByUser[user]; len(ranges) > 0 {
+				body.UndoneRanges, report.RemovedUsers = append(body.UndoneRanges, ranges...), append(report.RemovedUsers, user)
+			}
+		}
+		command := &grouppb.Command{Body: &grouppb.Command_SuspectCommits{SuspectCommits: body}}
+		if len(body.UndoneRanges) == 0 {
+			_, err = c.proposeWrite(command)
+		} else {
+			query.UndoId = []byte(rand.Text()) // The audit log keeps one list of removed users for each undo_id.
+			err = c.proposeUndo(command, query, report)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func (c *call) undoRemovals(query *servicepb.ChangeQuery) (users []string, _ error) {
