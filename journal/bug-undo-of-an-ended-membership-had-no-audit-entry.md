@@ -1,0 +1,7 @@
+# The undo of an ended membership had no audit entry
+
+- **Found by** an independent model tester of undo.
+- **Symptom.** `korvel admin audit` lacked the undo of an added user who was already removed.
+- **Cause.** `SuspectCommits` carried no undo report.
+- **Fix.** It queues one. The report has its own `undo_id`, because the account keeps one list of removed users for each.
+- **Test.** `TestFaultUndoOfEndedMembershipByID`.
