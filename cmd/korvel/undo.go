@@ -133,20 +133,6 @@ func (c *changeCommands) listChanges(ctx context.Context, arguments []string) er
 }
 
 func (c *changeCommands) undoChanges(ctx context.Context, arguments []string) error {
-	const notFoundFormat = "no change has the ID %q; nothing was undone"
-	var ids [][]byte
-	for _, text := range arguments[len(c.targetNames):] {
-		id, err := hex.DecodeString(text)
-		if err != nil {
-			return newAdminError(adminExitNotFound, notFoundFormat, text)
-		}
-		ids = append(ids, id)
-	}
-	if sinceUnixMs, err := servicepb.ResolveTheftTime(c.since.UnixMilli(), ids); err != nil {
-		return err
-	} else if sinceUnixMs > 0 {
-		c.since = time.UnixMilli(sinceUnixMs)
-	}
 	client, err := c.openClient(ctx, arguments, c.since)
 	if err != nil {
 		return err
@@ -163,11 +149,13 @@ func (c *changeCommands) undoChanges(ctx context.Context, arguments []string) er
 		changesByID[servicepb.GetChangeDigest(change.Id)] = change
 	}
 	var selected []*korvelv1.MembershipChange
-	for _, id := range ids {
-		change := changesByID[servicepb.GetChangeDigest(id)]
-		if change == nil {
-			return newAdminError(adminExitNotFound, notFoundFormat, hex.EncodeToString(id))
+	for _, id := range arguments[len(c.targetNames):] {
+		decoded, err := hex.DecodeString(id)
+		change := changesByID[servicepb.GetChangeDigest(decoded)]
+		if err != nil || change == nil {
+			return newAdminError(adminExitNotFound, "no change has the ID %q; nothing was undone", id)
 		}
+		change.Id = decoded // It has the time of the list that showed it.
 		selected = append(selected, change)
 	}
 	return c.printChanges(client.UndoChanges(ctx, selected))

@@ -21,6 +21,8 @@ type changeKey struct {
 type changeTrace struct {
 	query *servicepb.ChangeQuery
 	id    ID
+	// startUnixMs is the time of the first entry, or zero with no time of theft. As since_unix_ms, it gives the same trace.
+	startUnixMs int64
 	// addedUsers holds the users whose latest membership stems from the device.
 	addedUsers map[string]bool
 	// firstAdditions holds the sequence of the first of those users' successive additions through the device.
@@ -179,6 +181,9 @@ func (t *changeTrace) isDevice(actor *servicepb.Actor) bool {
 
 func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 	actor := entry.Actor
+	if t.startUnixMs == 0 && t.hasTheftTime() {
+		t.startUnixMs = actor.GetUnixMs()
+	}
 	isTraced := t.isDevice(actor) || t.addedUsers[actor.GetUser()]
 	for _, user := range entry.RemovedUsers {
 		t.applyRemoval(actor, user, isTraced)
@@ -298,7 +303,7 @@ func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced
 
 func (t *changeTrace) setChange(actor *servicepb.Actor, key changeKey, state korvelv1.MembershipChange_State) {
 	change := &korvelv1.MembershipChange{
-		Id:      servicepb.BuildChangeID(hashAttempt(key.user, t.id[:], []byte{byte(key.kind)}), t.query.SinceUnixMs),
+		Id:      servicepb.BuildChangeID(hashAttempt(key.user, t.id[:], []byte{byte(key.kind)}), t.startUnixMs),
 		GroupId: t.id[:], User: key.user, Kind: key.kind, State: state, UnixMs: actor.UnixMs,
 	}
 	if actor.User != t.query.User {

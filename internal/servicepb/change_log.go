@@ -21,7 +21,7 @@ var (
 	UndoChanges = NewStub[ChangeQuery, UndoResult](FirstServiceMethod + 26).WithClass(traffic.Revocation)
 )
 
-// A change ID is a digest, followed by the list's since_unix_ms as a varint if that is set.
+// A change ID is a digest, followed by a varint if the list has since_unix_ms: the time of the group's first listed entry.
 const changeDigestBytes = 8
 
 // BuildChangeID returns a MembershipChange.id.
@@ -36,18 +36,20 @@ func BuildChangeID(digest []byte, sinceUnixMs int64) []byte {
 // GetChangeDigest returns the part of id that is the same in every list.
 func GetChangeDigest(id []byte) string { return string(id[:min(len(id), changeDigestBytes)]) }
 
-// ResolveTheftTime returns sinceUnixMs if it is set, or else that of the list from which changeIDs stem.
+// ResolveTheftTime returns sinceUnixMs if it is set, or else the earliest time in changeIDs.
 func ResolveTheftTime(sinceUnixMs int64, changeIDs [][]byte) (int64, error) {
 	if sinceUnixMs > 0 {
 		return sinceUnixMs, nil
 	}
 	for index, id := range changeIDs {
 		listedUnixMs, _ := binary.Varint(id[min(len(id), changeDigestBytes):]) // It is zero if absent or malformed.
-		if index > 0 && listedUnixMs != sinceUnixMs {
+		if index > 0 && (listedUnixMs > 0) != (sinceUnixMs > 0) {
 			return 0, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
-				"the change IDs %x and %x are from lists with different times; give the time of the theft", changeIDs[0], id)
+				"the change IDs %x and %x are from lists with and without a time; give the time of the theft", changeIDs[0], id)
 		}
-		sinceUnixMs = listedUnixMs
+		if index == 0 || listedUnixMs < sinceUnixMs {
+			sinceUnixMs = listedUnixMs
+		}
 	}
 	return sinceUnixMs, nil
 }
