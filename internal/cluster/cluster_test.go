@@ -253,12 +253,15 @@ func TestRandomFaults(t *testing.T) {
 			}
 			c.injectFaultsBesideACutLink(w, c.shuffleMembers(random)[:2]...)
 			c.injectFaultsBesideACutLink(w, gatewayID, c.findLeader(accountShard))
+			w.stopAndVerify() // An unsafe recovery could overwrite a divergence.
+			w.startClients()
 			c.injectRebootBesideALostDisk(random, w)
 			// An unsafe recovery may lose the writes that race it, but none from before it while a majority is intact.
 			w.cancel()
 			w.clients.Wait()
 			c.recoverUnavailableShards()
-			w.verifyHistories()
+			w.startClients()
+			w.stopAndVerify()
 		})
 	}
 }

@@ -139,12 +139,20 @@ type workload struct {
 }
 
 func (c *testCluster) startWorkload() *workload {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	w := &workload{cluster: c, histories: map[shard.ID]*history{}, cancel: cancel}
+	w := &workload{cluster: c, histories: map[shard.ID]*history{}}
 	c.t.Cleanup(w.clients.Wait)
 	for _, id := range c.template.Layout.ListShards(shard.KindAccount, shard.KindGroup) {
-		h := &history{acknowledged: map[uint64]uint64{}}
-		w.histories[id] = h
+		w.histories[id] = &history{acknowledged: map[uint64]uint64{}}
+	}
+	w.startClients()
+	return w
+}
+
+// startClients requires stopped clients, and continues their histories.
+func (w *workload) startClients() {
+	ctx, cancel := context.WithCancel(w.cluster.t.Context())
+	w.cancel = cancel
+	for id, h := range w.histories {
 		for _, operation := range []func(context.Context, shard.ID, *history) error{w.appendRecord, w.appendRecord, w.readCount} {
 			w.clients.Go(func() {
 				for shard.SleepContext(ctx, 10*time.Millisecond) {
@@ -156,7 +164,6 @@ func (c *testCluster) startWorkload() *workload {
 		}
 	}
 	w.waitForProgress()
-	return w
 }
 
 func (w *workload) recordFailure(err error) {

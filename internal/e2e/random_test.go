@@ -218,7 +218,12 @@ func (l *lifecycle) changeMembership() {
 
 func (l *lifecycle) leaveGroup() {
 	sibling, group := l.selectSibling(), l.selectGroup()
-	l.recordRemoval(group, sibling.LeaveGroup(l.ctx, group))
+	err := sibling.LeaveGroup(l.ctx, group)
+	if l.random.IntN(2) == 0 { // The unread leave races the colleague's next call.
+		l.checkOutcome(nil, err)
+		return
+	}
+	l.recordRemoval(group, err)
 	// The colleague commits the leaves that it has read before it sends.
 	l.requireNoError(l.colleague.SyncGroup(l.ctx, group))
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,9 +33,8 @@ const (
 // commitMarkFile has no file without a LedgerDirectory, and while its volume has failed.
 type commitMarkFile struct {
 	// mutex is held for reading during a write, so that file is not closed meanwhile.
-	mutex     sync.RWMutex
-	file      vfs.File
-	hasFailed atomic.Bool
+	mutex sync.RWMutex
+	file  vfs.File
 }
 
 // replaceFile closes the present file. next may be nil.
@@ -44,7 +42,6 @@ func (f *commitMarkFile) replaceFile(next vfs.File) {
 	f.mutex.Lock()
 	previous := f.file
 	f.file = next
-	f.hasFailed.Store(next == nil)
 	f.mutex.Unlock()
 	if previous != nil {
 		_ = previous.Close() // As in writeCommitMark.
@@ -67,13 +64,13 @@ func (h *Host) openCommitMarks() error {
 	return nil
 }
 
-// runCommitMarkRepair releases a failed volume, so that it can be unmounted, and replaces a deleted file.
+// runCommitMarkRepair releases a failed volume, so that it can be unmounted, and replaces a file that
+// was deleted or that a mount has hidden.
 func (h *Host) runCommitMarkRepair() {
 	for h.config.LedgerDirectory != "" && shard.SleepContext(h.ctx, commitMarkCheckInterval) {
-		_, err := h.config.LedgerFS.Stat(h.getLedgerPath(commitMarksName))
-		if err != nil || h.commitMarks.hasFailed.Load() {
+		err := h.openCommitMarks()
+		if err != nil { // The next check retries it.
 			h.commitMarks.replaceFile(nil)
-			_ = h.openCommitMarks() // The next check retries it.
 		}
 	}
 }
@@ -96,10 +93,7 @@ func (h *Host) writeCommitMark(id shard.ID, replica ReplicaID, committed EntryID
 	}
 	slot = binary.LittleEndian.AppendUint64(slot, xxhash.Sum64(slot))
 	// A node serves with a failed ledger directory, which package ledger reports.
-	_, err := h.commitMarks.file.WriteAt(slot, computeCommitMarkOffset(id))
-	if err != nil {
-		h.commitMarks.hasFailed.Store(true)
-	}
+	_, _ = h.commitMarks.file.WriteAt(slot, computeCommitMarkOffset(id))
 }
 
 // commitMark is the contents of a slot.

@@ -1,0 +1,142 @@
+//go:build faulttest
+
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"korvel.example/korvel/faulttest/internal/harness"
+)
+
+// remountFailedVolume leaves the volume unmounted for 2 s, as for a file system check.
+func (c *cluster) remountFailedVolume(id int, causeWrite func()) {
+	directory := c.getLedgerDirectory(id)
+	runShell(c.t, "mountpoint -q %s", directory)
+	root, err := os.Open(directory)
+	harness.RequireSuccess(c.t, "open the volume", err)
+	const ioctlShutdown, flushesLog = 0x8004587d, 1
+	err = unix.IoctlSetPointerInt(int(root.Fd()), ioctlShutdown, flushesLog)
+	harness.RequireSuccess(c.t, "shut the volume down", errors.Join(err, root.Close()))
+	causeWrite()
+	harness.RequireSuccess(c.t, "unmount", retryCall(20*time.Second, func() error { return syscall.Unmount(directory, 0) }))
+	time.Sleep(2 * time.Second)
+	runShell(c.t, "mount -o loop %[1]s.img %[1]s", directory)
+	c.waitUntilHealthy()
+}
+
+// Each node's ledger volume fails in turn and is mounted again. A later rollback of the last second
+// must still be fenced (P7, O14). In the control, the nodes restart in between.
+func TestFaultRemountedLedgerVolumeGetsNoCommitMarks(t *testing.T) {
+	runWithControl(t, func(t *testing.T, keepsRunning bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1})
+		for _, id := range c.listNodes() {
+			c.mountLedgerVolume(id)
+		}
+		for _, id := range c.listNodes() {
+			c.remountFailedVolume(id, func() { c.enrolUser(fmt.Sprint("user", id), "phone").closeDevice() })
+		}
+		if !keepsRunning {
+			c.stopAllNodes()
+			c.startNodes(1, 2, 3)
+			c.waitUntilHealthy()
+		}
+		ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
+		group := ama.createGroup("bob")
+		bob.expectMessage(group, ama.sendMessages(group, "first")[0])
+		bob.closeDevice()
+		time.Sleep(4 * time.Second)
+		for _, process := range c.processes {
+			_ = process.Process.Signal(syscall.SIGSTOP)
+		}
+		for _, id := range c.listNodes() {
+			copyDirectory(t, c.getDataDirectory(id), c.buildPath("copy-%d", id))
+		}
+		for _, process := range c.processes {
+			_ = process.Process.Signal(syscall.SIGCONT)
+		}
+		lost, err := ama.Send(ama.createContext(), group, []byte("lost"))
+		c.signalNodes(syscall.SIGKILL, 1, 2, 3)
+		harness.RequireSuccess(t, "send", err)
+		ama.closeDevice()
+		for _, id := range c.listNodes() {
+			copyDirectory(t, c.buildPath("copy-%d", id), c.getDataDirectory(id))
+		}
+		c.deleteRuntimeDirectories(1, 2, 3)
+		c.startNodes(1, 2, 3)
+		t.Log(c.requireOperator("backup", "resume"))
+		later, err := bob.openDevice().Send(bob.createContext(), group, []byte("later"))
+		harness.RequireSuccess(t, "send after the rollback", err)
+		if later.Sequence <= lost.Sequence {
+			ama.openDevice()
+			time.Sleep(4 * time.Second)
+			t.Errorf("sequence %d is used twice; ama has %s", later.Sequence, ama.describeEvents(group))
+		}
+	})
+}
+
+// Nodes 2 and 3 move by copies of their volumes during one stop. The former machines' processes later start again
+// beside the healthy cluster, and must not serve (P5, P6, I8). In the control, the nodes move one at a time.
+func TestFaultMachinesCopiedTogetherFormASecondQuorum(t *testing.T) {
+	runWithControl(t, func(t *testing.T, movesTogether bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1})
+		s := c.prepareTheft("kofi")
+		formerAddresses := []string{c.addresses[1], c.addresses[2]}
+		replacements := []int{c.addNode(), c.addNode()}
+		if movesTogether {
+			c.signalNodes(syscall.SIGTERM, 2, 3)
+		}
+		for index, replacement := range replacements {
+			id := index + 2
+			if !movesTogether {
+				c.signalNodes(syscall.SIGTERM, id)
+			}
+			copyDirectory(t, c.getDataDirectory(id), c.getDataDirectory(replacement))
+			copyDirectory(t, c.getLedgerDirectory(id), c.getLedgerDirectory(replacement))
+			c.replaceConfigText(replacement, `node_id = \d+`, fmt.Sprint("node_id = ", id))
+			if c.startNodes(replacement); !movesTogether {
+				c.waitUntilHealthy()
+			}
+		}
+		c.waitUntilHealthy()
+		time.Sleep(5 * time.Second)
+		s.revokeLaptop()
+		c.startNodes(2, 3)
+		time.Sleep(5 * time.Second)
+		s.laptop.transport.Addresses = formerAddresses
+		if position, err := s.laptop.openDevice().Send(harness.CreateContext(t, 10*time.Second), s.group, []byte("from the thief")); err == nil {
+			t.Errorf("Send of the revoked device succeeded at %+v", position)
+		}
+	})
+}
+
+// Node 2 stops once membership status has passed after node 3's move (P9, O15). In the control, it stops 15 s later.
+func TestFaultHealthyStatusPrecedesTheRecordOfAMove(t *testing.T) {
+	runWithControl(t, func(t *testing.T, stopsAtOnce bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1})
+		s := c.prepareTheft("kofi")
+		backupDirectory, directory := c.createBackup("backup"), c.getLedgerDirectory(3)
+		s.colleague.closeDevice()
+		time.Sleep(3 * time.Second)
+		c.signalNodes(syscall.SIGTERM, 3)
+		copyDirectory(t, directory, directory+"-former")
+		c.startNodes(3)
+		c.waitUntilHealthy()
+		if !stopsAtOnce {
+			time.Sleep(15 * time.Second)
+		}
+		c.signalNodes(syscall.SIGTERM, 2)
+		s.revokeLaptop()
+		c.signalNodes(syscall.SIGKILL, 1, 3)
+		harness.RequireSuccess(t, "lose a ledger", os.RemoveAll(c.getLedgerDirectory(1)))
+		copyDirectory(t, directory+"-former", directory)
+		c.restoreNodes(backupDirectory, 1, 2, 3)
+		c.expectRefusalOrLockout(s)
+	})
+}
