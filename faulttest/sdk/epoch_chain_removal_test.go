@@ -115,7 +115,7 @@ func TestFaultPartialChainDisplacesCompleteTransfer(t *testing.T) {
 			tablet.stopProcess()
 		}
 		phone.openDevice()
-		time.Sleep(3200 * time.Millisecond) // The phone waits 5 s for a sibling.
+		time.Sleep(2800 * time.Millisecond) // The phone waits 5 s for a sibling.
 		laptop.openDevice()
 		phone.syncDevice()
 		phone.expectMessages(group, "first", "second")
