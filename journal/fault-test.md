@@ -235,3 +235,16 @@ power loss, slow disk, one-way cut or gateway-only node, and `segment_age` is th
 
 The total did not regress, but 12, 21 and 8 of 0.2.0's failures are reconnects under its old rule. Sends in hot groups did: 24, 9 and 11 timed out, against 0, 2 and 0.
 We infer that they now wait for the repairs that prevent the lost messages. The load generator was saturated in all runs.
+
+## The whole schedule on one machine
+`TestHeldAudit` gives each node a network namespace, and loop devices for its data and ledger. Packet filters cut links, `tbf` caps both directions with a queue of 100 ms,
+and a control group slows the disk. One worker runs all devices, and all volumes share one disk. An independent model reader found the schedule and the pass conditions unchanged.
+
+| Run | Load | Result |
+|---|---|---|
+| 1 | 50 messages a second, to test the harness | Invalid. `ip netns exec` had copied the mounts, so no volume returned from a power loss |
+| 2 | The same | Passed |
+| 3 | `audit.toml`, the default `segment_age` | **Failed**, and stopped before its check |
+
+In run 3 the devices logged 2,511 timed-out calls before second 147. Node 6 then needed 6 s to start on its empty disk, and five shards on nodes 4, 5 and 6 had not replaced
+its replicas when all nodes lost power. They waited for an operator, as I8 demands. Neither delay is traced. `TestHeldAuditWithSegments` has not run.

@@ -185,3 +185,15 @@ reported, and the checker counted its 150 groups as violations of P3.
   |---|---|---|
   | Deliveries a second; failed calls | 17,463; 96,813 | 12,312; 109,829 |
   | Slowest lockout; slowest revocation | 7.3; 32.0 s | 9.6; 14.1 s |
+
+## A lost zone on one machine
+
+`TestHeldLostGateways` scales each gateway's connections, handshakes, backlog and processors to a fifteenth. Both releases ran once, on a busy machine with a saturated worker,
+which had a higher priority for 0.2.0.
+
+| | Failed calls; violations | Slowest of 50 revocations | Last second with a p99 over 1 s |
+|---|---|---|---|
+| 0.2.0 | 0; 0 | 2.9 s | 56 |
+| 0.3.0 | 0; 0 | 4.3 s | **74**, where the test allows 70 |
+
+**So the test does not reproduce the loop.** It lacks the noisy gateway, and its users resume 20 groups instead of 150.
