@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
@@ -17,10 +18,13 @@ import (
 
 const (
 	maxPendingCalls = 1 << 16
-	// maxTransmissions is the retry budget of a call: how often its payload may cross the network.
-	maxTransmissions = 4
-	minSearchDelay   = time.Millisecond
-	maxSearchDelay   = 50 * time.Millisecond
+	// maxUnknownOutcomes is the retry budget of a call: how many of its transmissions a leader may have worked on.
+	maxUnknownOutcomes = 4
+	// maxRetransmissionDelay limits the backoff between a call's transmissions in one term. A new leader refuses
+	// requests until its service has started.
+	maxRetransmissionDelay = time.Second
+	minSearchDelay         = time.Millisecond
+	maxSearchDelay         = 50 * time.Millisecond
 )
 
 var errCallTimeout = fmt.Errorf("no reply from a leader within the deadline or %v", callTimeoutTicks*callMonitorInterval)
@@ -31,10 +35,14 @@ type call struct {
 	message  peer.Message
 	callback func([]byte, error)
 
-	destination       shard.NodeID // 0 while the call waits for a leader
-	attempt           int
-	transmissionCount int
-	ageTicks          int
+	destination         shard.NodeID // 0 while the call waits for a leader
+	attempt             int
+	transmissionCount   int // of those that failed
+	unknownOutcomeCount int
+	ageTicks            int
+	// The leader of failedTerm gets no further transmission before retryTime.
+	failedTerm uint64
+	retryTime  time.Time
 	// mayBeApplied means that an abandoned attempt had an unknown outcome.
 	mayBeApplied bool
 }
@@ -92,19 +100,23 @@ func (r *route) finishAttempt(c *call, attempt int, reply []byte, transportError
 	if err != nil && requiresNewLeader(err) {
 		if !errors.Is(transportError, peer.ErrNotSent) {
 			c.transmissionCount++
+			c.failedTerm, c.retryTime = r.term, time.Now().Add(backoff.ComputeDelay(c.transmissionCount, maxRetransmissionDelay))
+		}
+		if errors.Is(err, shard.ErrOutcomeUnknown) {
+			c.unknownOutcomeCount++
 		}
 		if r.leader == c.destination {
 			r.leader = 0
 		}
 		c.destination, c.mayBeApplied = 0, c.mayBeApplied || !errors.Is(err, errNotDelivered)
 		r.startSearchLocked()
-		isExhausted := c.transmissionCount >= maxTransmissions
+		isExhausted := c.unknownOutcomeCount >= maxUnknownOutcomes
 		if isExhausted {
 			delete(r.calls, c)
 		}
 		r.mutex.Unlock()
 		if isExhausted {
-			r.failCall(c, fmt.Errorf("%d transmissions failed, the last with: %s", maxTransmissions, err.Error()))
+			r.failCall(c, fmt.Errorf("%d transmissions failed, the last with: %s", maxUnknownOutcomes, err.Error()))
 		}
 		return
 	}
@@ -227,14 +239,15 @@ func (r *route) probeNode(node shard.NodeID, followHint bool) {
 	})
 }
 
-// adoptLeader sends leader every call that is waiting or is at another node.
+// adoptLeader sends leader every call that is waiting or is at another node. The search continues for a delayed one.
 func (r *route) adoptLeader(leader shard.NodeID, term uint64) {
 	attempts := map[*call]int{}
 	r.mutex.Lock()
 	if r.leader == 0 || term >= r.term {
 		r.leader, r.term = leader, term
 		for c := range r.calls {
-			if c.destination != leader && c.ctx.Err() == nil {
+			isDelayed := term == c.failedTerm && time.Now().Before(c.retryTime)
+			if c.destination != leader && c.ctx.Err() == nil && !isDelayed {
 				c.mayBeApplied, c.destination = c.mayBeApplied || c.destination != 0, leader
 				c.attempt++
 				attempts[c] = c.attempt

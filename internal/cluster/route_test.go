@@ -1,0 +1,41 @@
+package cluster
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"korvel.example/korvel/internal/peer"
+	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/traffic"
+)
+
+// callAfterFailures calls the account shard, whose leader answers the first failureCount transmissions with failure.
+func callAfterFailures(t *testing.T, failure error, failureCount int64) (transmissionCount int64, err error) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	leader := c.machines[1].node
+	var count atomic.Int64
+	leader.transport.RegisterHandler(methodShardRequest, func(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+		if shard.ID(message.Tag>>32) == accountShard && count.Add(1) <= failureCount {
+			reply(nil, encodeError(failure))
+		} else {
+			leader.router.handleShardRequest(from, message, reply)
+		}
+	})
+	_, err = c.gateway.Router().Call(traffic.WithHoldTime(t.Context(), conditionTimeout), accountShard, ledgerCount, nil)
+	return count.Load(), err
+}
+
+// A new leader refuses requests until its service has started.
+func TestRouterWaitsForALeaderThatRefusesRequests(t *testing.T) {
+	_, err := callAfterFailures(t, shard.ErrNotLeader, maxUnknownOutcomes+2)
+	requireNoError(t, err)
+}
+
+func TestRouterLimitsTransmissionsWithUnknownOutcomes(t *testing.T) {
+	count, err := callAfterFailures(t, shard.ErrOutcomeUnknown, 2*maxUnknownOutcomes)
+	if !errors.Is(err, shard.ErrOutcomeUnknown) || count != maxUnknownOutcomes {
+		t.Errorf("the call returned %v after %d transmissions, expected an unknown outcome after %d", err, count, maxUnknownOutcomes)
+	}
+}
