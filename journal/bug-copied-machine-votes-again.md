@@ -8,7 +8,7 @@ rebooted, then elected a leader. The revoked device was active again.
 **Cause.** Both copies have the same replica IDs, and each matches its own machine's high-water mark. Only the peers' memory told them apart.
 
 **Fix.** Once all voters have answered, a verifying replica picks a higher *verification epoch*, and each voter syncs it to its log before the verification ends.
-A new replica gets the epochs from the leader. Every Raft message carries the epoch that its sender has for the recipient, and a recipient with a lower one
+A learner gets the epochs from the leader before its promotion. Every Raft message carries the epoch that its sender has for the recipient, and a recipient with a lower one
 becomes unverified before Raft sees the message. A former copy therefore neither gives nor receives a vote until all voters have verified it, which excludes the other copy.
 
 | Rejected | Why |

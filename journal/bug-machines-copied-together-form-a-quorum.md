@@ -1,11 +1,25 @@
-# Two machines that were copied in one stop form a second quorum (open)
+# Two machines that were copied in one stop formed a second quorum
 
 **Found by** an independent model tester of the verification epochs.
 
-**Symptom.** Nodes 2 and 3 stop together and move by copies of their volumes. A laptop is revoked. Both former processes start again, without a reboot, and acknowledge its message.
+**Symptom.** Nodes 2 and 3 stopped together and moved by copies of their volumes. A laptop was revoked. Both former processes started again, without a reboot, and acknowledged its message.
 
-**Cause**, by reading. Each former runtime directory matches its disk, and neither former copy has the other's new epoch. Node 1 has both, but it only refuses their connections.
+**Cause.** Each former runtime directory matches its disk, and neither former copy has the other's new [epoch](bug-copied-machine-votes-again.md). Node 1 has both, but
+only Raft messages carried them, and it refuses the former machines' connections.
 
-**No fix was tried.** A refusal as a replaced machine could make a node distrust its disk. That would not help while node 1 is unreachable, where the two cannot be told from a restarted majority.
+**Fix.** A restarted replica asks every other voter for its own epoch, and starts no election until all have answered or 3 s have passed. A leader asks each silent voter
+every 2 s. A higher epoch makes the replica unverified, on disk. The query uses a lane on which peers do not compare machines. Verification still needs an accepted machine.
 
-**Test.** `TestFaultMachinesCopiedTogetherFormASecondQuorum` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Distrust the disk at a peer's refusal | An abandoned machine with a higher generation also causes refusals. The serving one would then need every voter, so a shard with one node down would stay stopped |
+| Answer all inspections of a refused machine | It could verify itself, which stops the serving one |
+
+**Cost.** One more connection between nodes, until it is idle. If a majority restarts beside a paused or cut-off node, its election takes up to 3 s longer.
+
+**What cannot be fixed.** Let the former processes reach no other replica of a shard. Compare a run in which nothing was copied: node 1 dies, and nodes 2 and 3 restart.
+Their disks, runtime directories and received messages are the same in both runs, because a copy leaves no trace on its source. O1 and O3 require them to serve in the
+second run, so they serve in the first. Waiting for the third node after each restart of a majority would give that up, and still miss a copy of all three nodes, or of two that keep running.
+The new machines cannot refuse either: they see a reboot with new addresses.
+
+**Tests.** `TestFaultMachinesCopiedTogetherFormASecondQuorum` and `TestFaultSecondQuorumOutlastsAPartition`. `TestFaultIsolatedFormerMachinesFormASecondQuorum` is expected to fail.

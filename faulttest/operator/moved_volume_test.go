@@ -81,39 +81,80 @@ func TestFaultRemountedLedgerVolumeGetsNoCommitMarks(t *testing.T) {
 	})
 }
 
+// revokeAfterMove moves nodes 2 and 3 by copies of their volumes, and revokes a laptop. That laptop then has the
+// addresses of the former machines, which are stopped.
+func (c *cluster) revokeAfterMove(movesTogether bool) theft {
+	s := c.prepareTheft("kofi")
+	formerAddresses := []string{c.addresses[1], c.addresses[2]}
+	replacements := []int{c.addNode(), c.addNode()}
+	if movesTogether {
+		c.signalNodes(syscall.SIGTERM, 2, 3)
+	}
+	for index, replacement := range replacements {
+		id := index + 2
+		if !movesTogether {
+			c.signalNodes(syscall.SIGTERM, id)
+		}
+		copyDirectory(c.t, c.getDataDirectory(id), c.getDataDirectory(replacement))
+		copyDirectory(c.t, c.getLedgerDirectory(id), c.getLedgerDirectory(replacement))
+		c.replaceConfigText(replacement, `node_id = \d+`, fmt.Sprint("node_id = ", id))
+		if c.startNodes(replacement); !movesTogether {
+			c.waitUntilHealthy()
+		}
+	}
+	c.waitUntilHealthy()
+	time.Sleep(5 * time.Second)
+	s.revokeLaptop()
+	s.laptop.transport.Addresses = formerAddresses
+	return s
+}
+
+func (s theft) expectFailedSend() {
+	t := s.laptop.t
+	if position, err := s.laptop.openDevice().Send(harness.CreateContext(t, 10*time.Second), s.group, []byte("from the thief")); err == nil {
+		t.Errorf("Send of the revoked device succeeded at %+v", position)
+	}
+}
+
 // Nodes 2 and 3 move by copies of their volumes during one stop. The former machines' processes later start again
 // beside the healthy cluster, and must not serve (P5, P6, I8). In the control, the nodes move one at a time.
 func TestFaultMachinesCopiedTogetherFormASecondQuorum(t *testing.T) {
 	runWithControl(t, func(t *testing.T, movesTogether bool) {
 		c := startCluster(t, clusterOptions{shardCount: 1})
-		s := c.prepareTheft("kofi")
-		formerAddresses := []string{c.addresses[1], c.addresses[2]}
-		replacements := []int{c.addNode(), c.addNode()}
-		if movesTogether {
-			c.signalNodes(syscall.SIGTERM, 2, 3)
-		}
-		for index, replacement := range replacements {
-			id := index + 2
-			if !movesTogether {
-				c.signalNodes(syscall.SIGTERM, id)
-			}
-			copyDirectory(t, c.getDataDirectory(id), c.getDataDirectory(replacement))
-			copyDirectory(t, c.getLedgerDirectory(id), c.getLedgerDirectory(replacement))
-			c.replaceConfigText(replacement, `node_id = \d+`, fmt.Sprint("node_id = ", id))
-			if c.startNodes(replacement); !movesTogether {
-				c.waitUntilHealthy()
-			}
-		}
-		c.waitUntilHealthy()
-		time.Sleep(5 * time.Second)
-		s.revokeLaptop()
+		s := c.revokeAfterMove(movesTogether)
 		c.startNodes(2, 3)
 		time.Sleep(5 * time.Second)
-		s.laptop.transport.Addresses = formerAddresses
-		if position, err := s.laptop.openDevice().Send(harness.CreateContext(t, 10*time.Second), s.group, []byte("from the thief")); err == nil {
-			t.Errorf("Send of the revoked device succeeded at %+v", position)
-		}
+		s.expectFailedSend()
 	})
+}
+
+// The former processes start while node 1 is paused. They must stop serving once it continues (P5, P6, I8).
+func TestFaultSecondQuorumOutlastsAPartition(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 1})
+	s := c.revokeAfterMove(true)
+	harness.RequireSuccess(t, "pause node 1", c.processes[1].Process.Signal(syscall.SIGSTOP))
+	c.startNodes(2, 3)
+	time.Sleep(6 * time.Second) // The queries at the start time out.
+	harness.RequireSuccess(t, "continue node 1", c.processes[1].Process.Signal(syscall.SIGCONT))
+	harness.RequireSuccess(t, "wait for an unverified replica", retryCall(20*time.Second, func() error {
+		if len(c.findLogLines(`another copy of this replica has been verified later.*account-0`)) == 0 {
+			return errors.New("no former replica of account-0 has found a later epoch")
+		}
+		return nil
+	}))
+	s.expectFailedSend()
+}
+
+// The former processes start while node 1 is down, so no replica that they can reach knows of the move (P5, P6, I8).
+func TestFaultIsolatedFormerMachinesFormASecondQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 1})
+	s := c.revokeAfterMove(true)
+	c.signalNodes(syscall.SIGKILL, 1)
+	c.startNodes(2, 3)
+	time.Sleep(5 * time.Second)
+	s.expectFailedSend()
 }
 
 // Node 2 stops once membership status has passed after node 3's move (P9, O15). In the control, it stops 15 s later.

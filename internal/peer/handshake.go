@@ -176,6 +176,10 @@ func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpos
 		return remote, fmt.Errorf("%w: it belongs to cluster %x, expected %x",
 			errIncompatiblePeer, remote.ClusterID, local.ClusterID)
 	}
+	if purpose.Lane == LaneAnyMachine || remote.Purpose.Lane == LaneAnyMachine {
+		keepOpen()
+		return remote, nil
+	}
 	socket.machine = machine{strings.TrimRight(string(remote.Address[:]), "\x00"), remote.Generation}
 	err = t.machines.recordContact(remote.NodeID, socket.machine)
 	if err != nil {

@@ -15,6 +15,7 @@ const (
 	LaneRevocation              // calls and messages that a revocation waits for
 	LaneStream                  // ordinary one-way messages, and urgent catch-up
 	LaneLargeReply              // ordinary calls whose replies may be large
+	LaneAnyMachine              // read-only calls that a replaced machine may make too
 	laneCount
 )
 
@@ -23,7 +24,7 @@ const (
 var laneClasses = [laneCount]traffic.Class{
 	LaneControl: traffic.Control, LaneReplication: traffic.Revocation, LaneRevocation: traffic.Revocation,
 	LaneRequest: traffic.Interactive, LaneStream: traffic.Interactive, LaneLargeReply: traffic.Interactive,
-	LaneBulk: traffic.Bulk,
+	LaneBulk: traffic.Bulk, LaneAnyMachine: traffic.Control,
 }
 
 // GetClass returns the class of the traffic in l.

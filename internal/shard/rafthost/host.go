@@ -163,7 +163,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 			h.stopReplicas()
 			return nil, errors.Join(err, h.Close())
 		}
-		r.commitMark = commitMarks[id]
+		r.commitMark, r.needsEpochQuery = commitMarks[id], r.record.Trust == TrustVerified
 	}
 	h.goroutines.Go(h.runEventLoop)
 	h.goroutines.Go(h.runLogWriter)

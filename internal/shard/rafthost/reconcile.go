@@ -42,6 +42,9 @@ type follower struct {
 	hasSegments        bool
 	isLagging          bool // it lacks entries that were committed several ticks ago
 	isMissing          bool // its node no longer has the replica
+	// storedEpochs are those that a learner has confirmed.
+	storedEpochs    verificationEpochs
+	isStoringEpochs bool
 }
 
 func (f *follower) isActive() bool { return f.silentTickCount < electionTicks && !f.isMissing }
@@ -109,7 +112,7 @@ func (r *replica) changeMembership(l *leadership, targets []shard.NodeID) bool {
 			return r.removeMember(l, member)
 		}
 		if isLearner && f.caughtUpTickCount > 0 {
-			return r.proposeChange(raftpb.ConfChangeAddNode, member)
+			return r.syncLearnerEpochs(f, member) && r.proposeChange(raftpb.ConfChangeAddNode, member)
 		}
 	}
 	if vacant := SubtractNodes(targets, ListNodes(members)); len(vacant) > 0 {
@@ -159,12 +162,6 @@ func (r *replica) proposeChange(changeType raftpb.ConfChangeType, member Replica
 	return r.raft.ProposeConfChange(r.membership.buildChange(changeType, member)) == nil
 }
 
-// creationRequest is the payload of methodCreateReplica.
-type creationRequest struct {
-	Membership
-	Epochs verificationEpochs `json:"epochs,omitempty"`
-}
-
 // createLearner has node create an empty replica with a new ID (I8), and adds it.
 func (r *replica) createLearner(l *leadership, node shard.NodeID) {
 	h, membership := r.host, r.membership
@@ -172,8 +169,7 @@ func (r *replica) createLearner(l *leadership, node shard.NodeID) {
 		return
 	}
 	l.isCreating, l.nextCreationTick = true, h.loop.tickCount+creationRetryTicks
-	payload := mustMarshalJSON(creationRequest{membership, r.record.Epochs.selectMembers(membership)})
-	request := peer.Message{Method: methodCreateReplica, Tag: uint64(r.id), Payload: payload}
+	request := peer.Message{Method: methodCreateReplica, Tag: uint64(r.id), Payload: mustMarshalJSON(membership)}
 	h.config.Transport.Call(node, peer.LaneControl, request, func(reply []byte, err error) {
 		h.events.push(func() {
 			l.isCreating = false
@@ -187,16 +183,13 @@ func (r *replica) createLearner(l *leadership, node shard.NodeID) {
 }
 
 func (h *Host) handleCreateReplica(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
-	var request creationRequest
-	if err := json.Unmarshal(message.Payload, &request); err != nil {
+	var committed Membership
+	if err := json.Unmarshal(message.Payload, &committed); err != nil {
 		reply(nil, err)
 		return
 	}
 	h.events.push(func() {
-		created, err := h.createEmptyReplica(shard.ID(message.Tag), request.Membership)
-		if err == nil {
-			h.getReplicas()[shard.ID(message.Tag)].storeEpochs(request.Epochs)
-		}
+		created, err := h.createEmptyReplica(shard.ID(message.Tag), committed)
 		reply(mustMarshalJSON(created), err)
 	})
 }

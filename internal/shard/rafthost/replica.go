@@ -86,6 +86,9 @@ type replica struct {
 	isPolling        bool
 	isRestoring      bool // the state is being replaced; Raft is suspended
 	isStopped        bool
+	// needsEpochQuery suppresses the campaigns of a restarted replica until its first epoch query has ended.
+	needsEpochQuery bool
+	isQueryingEpoch bool
 }
 
 func (r *replica) ShardID() shard.ID { return r.id }
@@ -203,6 +206,7 @@ func (r *replica) tick() {
 	if r.raft == nil {
 		return
 	}
+	r.queryEpochIfDue()
 	r.dispatchBatchIfDue()
 	r.sendEmptyAppends()
 	r.raft.Tick()

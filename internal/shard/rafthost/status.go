@@ -53,13 +53,13 @@ func FindNewestMembership(statuses []ReplicaStatus) (newest Membership) {
 func InspectReplicas(
 	ctx context.Context, transport *peer.Transport, id shard.ID, nodes []shard.NodeID, timeout time.Duration,
 ) []ReplicaStatus {
-	return inspectWithEpochs(ctx, transport, id, nodes, timeout, nil)
+	return inspectWithEpochs(ctx, transport, peer.LaneControl, id, nodes, timeout, nil)
 }
 
 // inspectWithEpochs makes each replica first store encodedEpochs, which is nil or verificationEpochs in JSON.
 func inspectWithEpochs(
-	ctx context.Context, transport *peer.Transport, id shard.ID, nodes []shard.NodeID, timeout time.Duration,
-	encodedEpochs []byte,
+	ctx context.Context, transport *peer.Transport, lane peer.Lane, id shard.ID, nodes []shard.NodeID,
+	timeout time.Duration, encodedEpochs []byte,
 ) []ReplicaStatus {
 	request := peer.Message{Method: methodInspect, Tag: uint64(id), Payload: encodedEpochs}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -69,7 +69,7 @@ func inspectWithEpochs(
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			reply, err := CallPeer(ctx, transport, node, peer.LaneControl, request)
+			reply, err := CallPeer(ctx, transport, node, lane, request)
 			if err != nil || json.Unmarshal(reply, &statuses[index]) != nil {
 				statuses[index].ID = 0
 			}

@@ -3,7 +3,9 @@ package rafthost
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 
+	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -64,4 +66,54 @@ func (r *replica) checkEpoch(epoch uint64) {
 	r.stopRaft()
 	r.record.Trust, r.ignoredTickCount = TrustUnverified, 0
 	r.saveRecord()
+}
+
+// queryEpochIfDue asks other voters for this replica's epoch. Former copies of a majority have none of each other's
+// later epochs, and receive no Raft message from the remaining voters. So a restarted replica asks every voter, and
+// a leader asks the silent ones. See journal/bug-machines-copied-together-form-a-quorum.md.
+func (r *replica) queryEpochIfDue() {
+	h, l := r.host, r.leadership.Load()
+	if r.isQueryingEpoch || !r.needsEpochQuery && (l == nil || h.loop.tickCount%membershipCheckTicks != 0) {
+		return
+	}
+	voters := excludeReplica(r.membership.Voters, r.record.ID)
+	if !r.needsEpochQuery {
+		voters = slices.DeleteFunc(voters, func(voter ReplicaID) bool { return l.getFollower(voter).isActive() })
+	}
+	if len(voters) == 0 {
+		r.needsEpochQuery = false
+		return
+	}
+	r.isQueryingEpoch = true
+	h.goroutines.Go(func() {
+		statuses := inspectWithEpochs(h.ctx, h.config.Transport, peer.LaneAnyMachine, r.id, ListNodes(voters), pollTimeout, nil)
+		h.events.push(func() {
+			r.isQueryingEpoch, r.needsEpochQuery = false, false
+			for _, status := range statuses {
+				r.checkEpoch(status.Epochs[r.record.ID])
+			}
+		})
+	})
+}
+
+// syncLearnerEpochs reports whether learner has stored the leader's epochs of the voters, and otherwise sends them.
+// A verification does not wait for a learner until the proposal of its promotion.
+func (r *replica) syncLearnerEpochs(f *follower, learner ReplicaID) bool {
+	h, epochs := r.host, r.record.Epochs.selectMembers(Membership{Voters: r.membership.Voters})
+	isStored := maps.Equal(mergeEpochs(f.storedEpochs, epochs), f.storedEpochs)
+	if isStored || f.isStoringEpochs {
+		return isStored
+	}
+	f.isStoringEpochs = true
+	h.goroutines.Go(func() {
+		nodes := []shard.NodeID{learner.NodeID()}
+		statuses := inspectWithEpochs(h.ctx, h.config.Transport, peer.LaneControl, r.id, nodes, pollTimeout, mustMarshalJSON(epochs))
+		h.events.push(func() {
+			f.isStoringEpochs = false
+			if len(statuses) > 0 && statuses[0].ID == learner {
+				f.storedEpochs = statuses[0].Epochs
+			}
+		})
+	})
+	return false
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 )
 
@@ -115,7 +116,8 @@ func (h *Host) pollPeers(id shard.ID, nodes []shard.NodeID, encodedEpochs []byte
 	var statuses []ReplicaStatus
 	var inspected []shard.NodeID
 	for len(nodes) > 0 {
-		statuses = append(statuses, inspectWithEpochs(h.ctx, h.config.Transport, id, nodes, pollTimeout, encodedEpochs)...)
+		answers := inspectWithEpochs(h.ctx, h.config.Transport, peer.LaneControl, id, nodes, pollTimeout, encodedEpochs)
+		statuses = append(statuses, answers...)
 		inspected = append(inspected, nodes...)
 		poll = summarizePoll(statuses)
 		nodes = slices.DeleteFunc(ListNodes(poll.absent), func(node shard.NodeID) bool { return slices.Contains(inspected, node) })
