@@ -41,6 +41,7 @@ func (t *Transfer) AddSealedEpoch(leafKey mls.KeyPair, sealed []byte, innerEpoch
 		return err
 	}
 	for _, unused := range opened.epochs {
+		t.unusedIDs = append(t.unusedIDs, unused.id)
 		index := slices.IndexFunc(t.epochs, func(epoch *Epoch) bool { return bytes.Equal(epoch.id, unused.id) })
 		if index < 0 {
 			t.epochs = append(t.epochs, unused)
@@ -49,6 +50,19 @@ func (t *Transfer) AddSealedEpoch(leafKey mls.KeyPair, sealed []byte, innerEpoch
 		}
 	}
 	return nil
+}
+
+// TakeUnusedEpochs moves the epochs that AddSealedEpoch has supplied to a new Transfer.
+func (t *Transfer) TakeUnusedEpochs() *Transfer {
+	unused := &Transfer{}
+	t.DeleteEpochs(func(epoch *Epoch) bool {
+		isUnused := slices.ContainsFunc(t.unusedIDs, func(id []byte) bool { return bytes.Equal(id, epoch.id) })
+		if isUnused {
+			unused.epochs = append(unused.epochs, epoch)
+		}
+		return isUnused
+	})
+	return unused
 }
 
 // MarshalEpochs returns the epochs of t in plaintext, for a device's store.

@@ -19,6 +19,8 @@ type Transfer struct {
 	Groups          []*TransferredGroup
 	ApplicationData []byte
 	epochs          []*Epoch
+	// unusedIDs identifies the epochs whose operation secrets come from AddSealedEpoch.
+	unusedIDs [][]byte
 }
 
 // TransferredGroup is one outer group in a Transfer.

@@ -41,7 +41,9 @@ type applicationConfig struct {
 	Addresses                                         []string
 	DeliverOwnMessages                                bool
 	// IsManualReceiver leaves Receive and Acknowledge to requests.
-	IsManualReceiver                 bool
+	IsManualReceiver bool
+	// ExitsAfterInnerCommit ends the process when the service has accepted an inner commit, before the device applies it.
+	ExitsAfterInnerCommit            bool
 	SelfUpdateInterval               time.Duration
 	MaxLoadedGroups, KeyPackageCount int
 	// ReadDelay is added to each read from a node, and up to MaxStoreDelay to each write to the store.
@@ -204,6 +206,9 @@ func (s slowStore) Write(changes []store.Change) error {
 }
 
 func (a *application) observeAttempt(attempt transport.Attempt) {
+	if a.ExitsAfterInnerCommit && attempt.Request.GetInnerCommit() != nil && attempt.Response.GetAccount() != nil {
+		os.Exit(0)
+	}
 	if attempt.Request.GetFetch().GetAfterSequence() == math.MaxInt64 && a.dropsAfterFetch.Swap(false) {
 		a.dropsResponses.Store(true)
 	}

@@ -111,13 +111,30 @@ func TestFaultPartialChainDisplacesCompleteTransfer(t *testing.T) {
 		phone.restoreStore(phoneBackup)
 		tablet.restoreStore(tabletBackup)
 		tablet.openDevice()
-		if tablet.syncDevice(); !hasTrigger {
-			tablet.stopProcess()
+		tablet.syncDevice()
+		tablet.stopProcess()
+		phone.resyncAndExit() // The phone's 5 s wait starts again when it is opened, so no answer can be late.
+		if hasTrigger {
+			tablet.openDevice()
+			tablet.syncDevice()
 		}
-		phone.openDevice()
-		time.Sleep(2800 * time.Millisecond) // The phone waits 5 s for a sibling.
 		laptop.openDevice()
+		laptop.syncDevice()
+		phone.openDevice()
 		phone.syncDevice()
 		phone.expectMessages(group, "first", "second")
 	})
+}
+
+// resyncAndExit opens a restored store, and returns when its process has exited after the inner resync.
+func (p *deviceProcess) resyncAndExit() {
+	p.ExitsAfterInnerCommit = true
+	p.startProcess()
+	p.ExitsAfterInnerCommit = false
+	p.sendRequest(request{Operation: "open"}) // The process may exit before it responds.
+	select {
+	case <-p.exited:
+	case <-time.After(callTimeout):
+		p.cluster.t.Fatalf("%s made no inner commit within %v", p, callTimeout)
+	}
 }

@@ -117,6 +117,7 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 			ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
 	}
 	stored.NeedsEscrowKey = stored.NeedsEscrowKey || stored.FormatVersion < firstEscrowKeyFormatVersion && len(stored.InnerGroup) > 0
+	upgradeReplacedLeaves(stored)
 	stored.FormatVersion = storeFormatVersion
 	return stored, nil
 }

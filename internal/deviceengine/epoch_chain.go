@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
@@ -35,11 +36,13 @@ func (a *account) mayRemoveDevice(transition *virtualclient.Transition) bool {
 }
 
 // deleteUntrustedRecipients deletes every recipient key that a device outside tree may hold or have chosen: the chain's
-// key, that device's leaves, and unsigned leaves. It also deletes the current leaves, which a current store opens.
+// key, that device's leaves, and adopted leaves that are unsigned. It also deletes adopted leaves that are current,
+// which a current store opens.
 func (a *account) deleteUntrustedRecipients(tree *mls.Tree) {
 	isUntrusted := func(replaced *storepb.ReplacedLeaf) bool {
 		_, leaf, _ := tree.FindLeaf(replaced.DeviceKey) // The inner tree is wholly in memory.
-		return leaf == nil || len(replaced.Signature) == 0 || bytes.Equal(leaf.EncryptionKey, replaced.EncryptionKey)
+		return leaf == nil ||
+			!replaced.IsObserved && (len(replaced.Signature) == 0 || bytes.Equal(leaf.EncryptionKey, replaced.EncryptionKey))
 	}
 	a.stored.EpochChainKey = nil
 	a.stored.ReplacedLeaves = slices.DeleteFunc(a.stored.ReplacedLeaves, isUntrusted)
@@ -54,7 +57,7 @@ func (a *account) deleteUntrustedRecipients(tree *mls.Tree) {
 
 // extendEpochChain appends the epoch of transition, which has replaced the leaves in newlyReplaced.
 func (a *account) extendEpochChain(
-	transition *virtualclient.Transition, newlyReplaced []*storepb.ReplacedLeaf, identity []byte, isCertified bool,
+	transition *virtualclient.Transition, newlyReplaced []*storepb.ReplacedLeaf, identity []byte, issued *credential.Credential,
 ) {
 	now, key := a.device.clock.readRetentionTime(), virtualclient.GenerateChainKey()
 	chain := slices.DeleteFunc(a.stored.EpochChain, func(element *storepb.ChainedEpoch) bool {
@@ -73,8 +76,9 @@ func (a *account) extendEpochChain(
 		recipients = []*storepb.ReplacedLeaf{{EncryptionKey: element.PreviousKey}}
 	}
 	element.SealedKeys = sealChainKey(key, append(recipients, element.ReplacedLeaves...))
-	if isCertified {
+	if issued != nil {
 		element.SealedEpoch, _ = transition.Epoch.SealForLeaf(key.Public, identity) // The key is valid.
+		element.CredentialEpoch = issued.Epoch
 	}
 	if a.stored.EpochChainKey = nil; len(element.SealedKeys) > 0 {
 		chain, a.stored.EpochChainKey = append(chain, element), key.Public
@@ -151,7 +155,7 @@ func (a *account) adoptEpochChain(sent []*storepb.ChainedEpoch) {
 	for _, element := range trimEpochChain(sent) {
 		if !slices.ContainsFunc(chain, func(known *storepb.ChainedEpoch) bool { return bytes.Equal(known.PublicKey, element.PublicKey) }) {
 			element.RetentionClockMs = max(0, min(element.RetentionClockMs, nowMs))
-			element.ReplacedLeaves = slices.DeleteFunc(element.ReplacedLeaves, lacksValidSignature)
+			element.ReplacedLeaves = listAdoptableLeaves(element.ReplacedLeaves)
 			chain, a.stored.EpochChainKey = append(chain, element), nil
 		}
 	}
@@ -161,14 +165,34 @@ func (a *account) adoptEpochChain(sent []*storepb.ChainedEpoch) {
 	a.stored.EpochChain = trimEpochChain(chain)
 }
 
-// holdsOmittedLeaf reports whether the device's chain serves a leaf of the resynced device that transfer does not.
+// holdsOmittedLeaf reports whether the device has sealed an epoch for a leaf of the resynced device, and transfer omits
+// that leaf or that epoch.
 func (a *account) holdsOmittedLeaf(transfer *virtualclient.Transfer) bool {
 	sent := &storepb.EpochTransfer{}
 	_ = sent.UnmarshalVT(transfer.ApplicationData) // Invalid data has no leaves.
-	served := append(listChainLeaves(trimEpochChain(sent.EpochChain)), sent.ReplacedLeaves...)
-	return slices.ContainsFunc(listChainLeaves(a.stored.EpochChain), func(leaf *storepb.ReplacedLeaf) bool {
-		return bytes.Equal(leaf.DeviceKey, a.stored.ResyncedDeviceKey) && !containsLeaf(served, leaf)
+	sentChain := trimEpochChain(sent.EpochChain)
+	served := append(listChainLeaves(sentChain), sent.ReplacedLeaves...)
+	held := append(listChainLeaves(a.stored.EpochChain), a.stored.ReplacedLeaves...)
+	return slices.ContainsFunc(held, func(leaf *storepb.ReplacedLeaf) bool {
+		if !bytes.Equal(leaf.DeviceKey, a.stored.ResyncedDeviceKey) {
+			return false
+		}
+		sentEpochs := listServedEpochs(sentChain, leaf)
+		isOmitted := func(epoch uint64) bool { return !slices.Contains(sentEpochs, epoch) }
+		return !containsLeaf(served, leaf) || slices.ContainsFunc(listServedEpochs(a.stored.EpochChain, leaf), isOmitted)
 	})
+}
+
+// listServedEpochs returns the credential epochs of chain from the first element that has leaf.
+func listServedEpochs(chain []*storepb.ChainedEpoch, leaf *storepb.ReplacedLeaf) (credentialEpochs []uint64) {
+	isServed := false
+	for _, element := range chain {
+		isServed = isServed || containsLeaf(element.ReplacedLeaves, leaf)
+		if isServed && element.CredentialEpoch != 0 {
+			credentialEpochs = append(credentialEpochs, element.CredentialEpoch)
+		}
+	}
+	return credentialEpochs
 }
 
 // openEpochChain adds the epochs that follow the replacement of the leaf with leafKey to transfer, and reports whether

@@ -196,3 +196,51 @@ func TestRestoredStoreWaitsForASiblingWithAChain(t *testing.T) {
 		})
 	}
 }
+
+// Format version 3 has adopted unsigned leaves before, and version 2 has only observed them.
+func TestRemovalKeepsOnlyTheUnsignedLeavesOfFormatVersion2(t *testing.T) {
+	h := newHarness(t)
+	for formatVersion, expectedCount := range map[uint32]int{2: 1, 3: 0} {
+		phone := h.enrolUser()
+		tablet, laptop := h.linkDevice(phone), h.linkDevice(phone)
+		h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+		tablet = h.reopenWithAccount(tablet, func(stored *storepb.Account) {
+			stored.FormatVersion, stored.EpochChain, stored.EpochChainKey = formatVersion, nil, nil
+			leaf := stored.ReplacedLeaves[0]
+			leaf.SignedContent, leaf.Signature, leaf.IsObserved = nil, nil, false
+		})
+		h.revokeDevice(phone, laptop)
+		leaves := h.readStoredAccount(h.createStoreBackup(tablet)).ReplacedLeaves
+		leaves = slices.DeleteFunc(leaves, func(leaf *storepb.ReplacedLeaf) bool { return len(leaf.Signature) > 0 })
+		if len(leaves) != expectedCount {
+			t.Errorf("format version %d: %d unsigned leaves remain, expected %d", formatVersion, len(leaves), expectedCount)
+		}
+	}
+}
+
+// A stolen laptop links the tablet, and claims that the phone's current leaf is replaced and observed.
+func TestLinkDeletesAnAdoptedCurrentLeaf(t *testing.T) {
+	h := newHarness(t)
+	phone := h.enrolUser()
+	laptop := h.linkDevice(phone)
+	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
+	secrets, err := deviceengine.ReadSecrets(h.createStoreBackup(phone))
+	h.requireNoError(err)
+	inner := secrets.Inner.Group()
+	leaf, err := inner.OwnLeaf()
+	h.requireNoError(err)
+	current := &storepb.ReplacedLeaf{
+		DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey, Signature: leaf.Signature, IsObserved: true,
+		SignedContent: leaf.MarshalSignedContent(inner.Context().GroupID, inner.OwnIndex()),
+	}
+	laptop = h.reopenWithAccount(laptop, func(stored *storepb.Account) {
+		stored.ReplacedLeaves = append(stored.ReplacedLeaves, current)
+		stored.EpochChain[0].ReplacedLeaves = append(stored.EpochChain[0].ReplacedLeaves, current)
+	})
+	stored := h.readStoredAccount(h.createStoreBackup(h.linkDevice(laptop)))
+	for _, adopted := range slices.Concat(stored.ReplacedLeaves, stored.EpochChain[0].ReplacedLeaves) {
+		if bytes.Equal(adopted.EncryptionKey, leaf.EncryptionKey) {
+			t.Error("the phone's current leaf is a recipient of the linked device")
+		}
+	}
+}

@@ -19,7 +19,10 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 	d := c.device
 	switch record.Kind {
 	case korvelv1.AccountRecord_INNER_COMMIT:
-		return c.applyInnerCommit(record)
+		if err := c.applyInnerCommit(record); err != nil {
+			return err
+		}
+		c.recordMissedEpoch(record)
 	case korvelv1.AccountRecord_REVOCATION:
 		if bytes.Equal(record.Body, d.getPublicKey()) {
 			d.stop(ErrRevoked)
@@ -106,7 +109,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	if err := a.encodeInnerGroup(transition.Inner); err != nil {
 		return err
 	}
-	a.sealEpochForBackups(transition, record.Credential, issued != nil)
+	a.sealEpochForBackups(transition, record.Credential, issued)
 	a.applyInnerRollback(transition.Inner)
 	a.inner, a.transferOpener = transition.Inner, nil
 	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.ExpectedInnerGroupId = nil, false, nil

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -20,11 +22,14 @@ const (
 	maxSealedEpochs      = 8
 	maxSkippedUploads    = 1024
 	maxDeferredTransfers = 4
+	maxMissedEpochs      = 128
 	maxLinkDataBytes     = 256 << 10
+	// firstLeafAdoptionFormatVersion is the first store format whose replaced leaves may come from a sibling.
+	firstLeafAdoptionFormatVersion = 3
 )
 
-// sealEpochForBackups precedes the adoption of transition. isCertified reports that identity is its credential.
-func (a *account) sealEpochForBackups(transition *virtualclient.Transition, identity []byte, isCertified bool) {
+// sealEpochForBackups precedes the adoption of transition. issued is identity if that certifies its epoch, or nil.
+func (a *account) sealEpochForBackups(transition *virtualclient.Transition, identity []byte, issued *credential.Credential) {
 	var newlyReplaced []*storepb.ReplacedLeaf
 	if a.inner != nil {
 		newlyReplaced = a.updateReplacedLeaves(transition)
@@ -32,8 +37,8 @@ func (a *account) sealEpochForBackups(transition *virtualclient.Transition, iden
 	if a.mayRemoveDevice(transition) {
 		a.deleteUntrustedRecipients(transition.Inner.Group().Tree())
 	}
-	a.extendEpochChain(transition, newlyReplaced, identity, isCertified)
-	if !isCertified {
+	a.extendEpochChain(transition, newlyReplaced, identity, issued)
+	if issued == nil {
 		return
 	}
 	for _, replaced := range a.stored.ReplacedLeaves {
@@ -77,7 +82,7 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (ne
 // buildReplacedLeaf describes the leaf at index in the current inner tree.
 func (a *account) buildReplacedLeaf(index mls.LeafIndex, leaf *mls.LeafNode) *storepb.ReplacedLeaf {
 	return &storepb.ReplacedLeaf{
-		DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey, Signature: leaf.Signature,
+		DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey, Signature: leaf.Signature, IsObserved: true,
 		SignedContent: leaf.MarshalSignedContent(a.inner.Group().Context().GroupID, index),
 	}
 }
@@ -85,6 +90,24 @@ func (a *account) buildReplacedLeaf(index mls.LeafIndex, leaf *mls.LeafNode) *st
 // lacksValidSignature detects a sibling that passes its own key off as a leaf of another device.
 func lacksValidSignature(leaf *storepb.ReplacedLeaf) bool {
 	return !virtualclient.IsLeafKeySigned(leaf.DeviceKey, leaf.EncryptionKey, leaf.SignedContent, leaf.Signature)
+}
+
+// listAdoptableLeaves returns the signed ones of a sibling's leaves, none of which this device has observed.
+func listAdoptableLeaves(sent []*storepb.ReplacedLeaf) (leaves []*storepb.ReplacedLeaf) {
+	for _, leaf := range sent {
+		if !lacksValidSignature(leaf) {
+			leaf.IsObserved = false
+			leaves = append(leaves, leaf)
+		}
+	}
+	return leaves
+}
+
+// upgradeReplacedLeaves marks the leaves of an earlier format version as observed, because 0.2.0 adopts none.
+func upgradeReplacedLeaves(stored *storepb.Account) {
+	for _, leaf := range stored.ReplacedLeaves {
+		leaf.IsObserved = leaf.IsObserved || stored.FormatVersion < firstLeafAdoptionFormatVersion
+	}
 }
 
 // appendBounded appends element and keeps the last maxCount elements.
@@ -108,10 +131,7 @@ func (a *account) adoptLinkData(encoded []byte) {
 
 // mergeReplacedLeaves adopts what a sibling has sealed for the inner commits that this device has missed.
 func (a *account) mergeReplacedLeaves(sent []*storepb.ReplacedLeaf) {
-	for _, replaced := range sent[:min(len(sent), maxReplacedLeaves)] {
-		if lacksValidSignature(replaced) {
-			continue
-		}
+	for _, replaced := range listAdoptableLeaves(sent[:min(len(sent), maxReplacedLeaves)]) {
 		others := slices.DeleteFunc(a.stored.ReplacedLeaves, func(known *storepb.ReplacedLeaf) bool {
 			isSameLeaf := bytes.Equal(known.EncryptionKey, replaced.EncryptionKey)
 			if isSameLeaf && len(known.SealedEpochs) > len(replaced.SealedEpochs) {
@@ -132,7 +152,21 @@ func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 	return transfer
 }
 
-// applyEpochTransfer defers the epochs of a transfer that has nothing for the lost leaf, which another sibling may still serve.
+// recordMissedEpoch follows the inner commit in record. If the device has skipped that, and a copy of its store or a
+// rollback has replaced its leaf, siblings may have sealed the epoch for it.
+func (a *account) recordMissedEpoch(record *korvelv1.AccountRecord) {
+	missed := a.stored.MissedEpochIds
+	isLeafReplaced := len(missed) > 0 || bytes.Equal(record.DeviceKey, a.device.getPublicKey()) || a.mayRollBackInnerGroup()
+	if !a.stored.InnerIsLost || !isLeafReplaced {
+		return
+	}
+	if issued, err := credential.Parse(record.Credential); err == nil {
+		a.stored.MissedEpochIds = appendBounded(missed, issued.EpochID, maxMissedEpochs)
+	}
+}
+
+// applyEpochTransfer adopts the epochs that open with a lost leaf. It defers the others while another sibling may
+// still serve a missed epoch.
 func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 	keyring, sent := a.device.keyring, &storepb.EpochTransfer{}
 	if sent.UnmarshalVT(transfer.ApplicationData) != nil {
@@ -162,6 +196,9 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 		}
 		isComplete = isComplete || isServed
 	}
+	a.device.addTransferredEpochs(transfer.TakeUnusedEpochs())
+	isMissing := func(id []byte) bool { return keyring.FindEpoch(id) == nil }
+	isComplete = isComplete && !slices.ContainsFunc(a.stored.MissedEpochIds, isMissing)
 	if !isComplete && time.Now().Before(a.epochsDeadline) {
 		// The keyring keeps the first version of an epoch, and this one lacks the used operation secrets.
 		a.stored.DeferredTransfers = appendBounded(a.stored.DeferredTransfers, transfer.MarshalEpochs(), maxDeferredTransfers)
@@ -189,7 +226,7 @@ func (a *account) finishEpochTransfer() {
 
 func (a *account) deleteLostKey() {
 	a.stored.LostPrivateKey, a.stored.LostPublicKey, a.stored.SkippedUploads = nil, nil, nil
-	a.stored.LaterLostPrivateKey, a.stored.LaterLostPublicKey = nil, nil
+	a.stored.LaterLostPrivateKey, a.stored.LaterLostPublicKey, a.stored.MissedEpochIds = nil, nil, nil
 }
 
 // deferUpload keeps an unusable KeyPackage upload while its derivation epoch may still arrive.

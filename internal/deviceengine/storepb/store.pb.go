@@ -63,8 +63,10 @@ type Account struct {
 	EpochChainKey []byte `protobuf:"bytes,110,opt,name=epoch_chain_key,json=epochChainKey,proto3" json:"epoch_chain_key,omitempty"`
 	// The sender of the latest inner resync that the device has followed.
 	ResyncedDeviceKey []byte `protobuf:"bytes,111,opt,name=resynced_device_key,json=resyncedDeviceKey,proto3" json:"resynced_device_key,omitempty"`
-	// Transfers that had nothing for lost_private_key, until the wait for another sibling's transfer ends.
+	// Transfers that lacked an epoch for lost_private_key, until the wait for another sibling's transfer ends.
 	DeferredTransfers [][]byte `protobuf:"bytes,112,rep,name=deferred_transfers,json=deferredTransfers,proto3" json:"deferred_transfers,omitempty"`
+	// The latest derivation epochs that the device has skipped since a copy of its store or a rollback replaced its leaf.
+	MissedEpochIds [][]byte `protobuf:"bytes,113,rep,name=missed_epoch_ids,json=missedEpochIds,proto3" json:"missed_epoch_ids,omitempty"`
 	// The own inner leaf's key pair before a resync, until a sibling has sent the missed epochs.
 	LostPrivateKey []byte `protobuf:"bytes,71,opt,name=lost_private_key,json=lostPrivateKey,proto3" json:"lost_private_key,omitempty"`
 	LostPublicKey  []byte `protobuf:"bytes,73,opt,name=lost_public_key,json=lostPublicKey,proto3" json:"lost_public_key,omitempty"`
@@ -294,6 +296,13 @@ func (x *Account) GetDeferredTransfers() [][]byte {
 	return nil
 }
 
+func (x *Account) GetMissedEpochIds() [][]byte {
+	if x != nil {
+		return x.MissedEpochIds
+	}
+	return nil
+}
+
 func (x *Account) GetLostPrivateKey() []byte {
 	if x != nil {
 		return x.LostPrivateKey
@@ -381,6 +390,8 @@ type ReplacedLeaf struct {
 	// The LeafNodeTBS and its signature, which prove that device_key chose encryption_key. 0.2.0 has neither.
 	SignedContent []byte `protobuf:"bytes,4,opt,name=signed_content,json=signedContent,proto3" json:"signed_content,omitempty"`
 	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// This device has read the leaf in its own inner tree. A sibling's value is ignored.
+	IsObserved    bool `protobuf:"varint,6,opt,name=is_observed,json=isObserved,proto3" json:"is_observed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +461,13 @@ func (x *ReplacedLeaf) GetSignature() []byte {
 	return nil
 }
 
+func (x *ReplacedLeaf) GetIsObserved() bool {
+	if x != nil {
+		return x.IsObserved
+	}
+	return false
+}
+
 // ChainedEpoch is a derivation epoch before its first use, encrypted to a key pair that no device keeps.
 type ChainedEpoch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -462,8 +480,10 @@ type ChainedEpoch struct {
 	PreviousKey      []byte       `protobuf:"bytes,5,opt,name=previous_key,json=previousKey,proto3" json:"previous_key,omitempty"`
 	// The leaves that the inner commit replaced, without sealed_epochs.
 	ReplacedLeaves []*ReplacedLeaf `protobuf:"bytes,6,rep,name=replaced_leaves,json=replacedLeaves,proto3" json:"replaced_leaves,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The credential epoch of sealed_epoch, or zero.
+	CredentialEpoch uint64 `protobuf:"varint,7,opt,name=credential_epoch,json=credentialEpoch,proto3" json:"credential_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChainedEpoch) Reset() {
@@ -536,6 +556,13 @@ func (x *ChainedEpoch) GetReplacedLeaves() []*ReplacedLeaf {
 		return x.ReplacedLeaves
 	}
 	return nil
+}
+
+func (x *ChainedEpoch) GetCredentialEpoch() uint64 {
+	if x != nil {
+		return x.CredentialEpoch
+	}
+	return 0
 }
 
 type SealedKey struct {
@@ -1443,7 +1470,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\x97\r\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xc1\r\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1478,6 +1505,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0fepoch_chain_key\x18n \x01(\fR\repochChainKey\x12.\n" +
 	"\x13resynced_device_key\x18o \x01(\fR\x11resyncedDeviceKey\x12-\n" +
 	"\x12deferred_transfers\x18p \x03(\fR\x11deferredTransfers\x12(\n" +
+	"\x10missed_epoch_ids\x18q \x03(\fR\x0emissedEpochIds\x12(\n" +
 	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
 	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x123\n" +
 	"\x16later_lost_private_key\x18P \x01(\fR\x13laterLostPrivateKey\x121\n" +
@@ -1491,14 +1519,16 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x17is_enrolment_incomplete\x18O \x01(\bR\x15isEnrolmentIncomplete\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xbe\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xdf\x01\n" +
 	"\fReplacedLeaf\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12%\n" +
 	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\x12#\n" +
 	"\rsealed_epochs\x18\x03 \x03(\fR\fsealedEpochs\x12%\n" +
 	"\x0esigned_content\x18\x04 \x01(\fR\rsignedContent\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xae\x02\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vis_observed\x18\x06 \x01(\bR\n" +
+	"isObserved\"\xd9\x02\n" +
 	"\fChainedEpoch\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12!\n" +
@@ -1507,7 +1537,8 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"sealedKeys\x12,\n" +
 	"\x12retention_clock_ms\x18\x04 \x01(\x03R\x10retentionClockMs\x12!\n" +
 	"\fprevious_key\x18\x05 \x01(\fR\vpreviousKey\x12J\n" +
-	"\x0freplaced_leaves\x18\x06 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\"L\n" +
+	"\x0freplaced_leaves\x18\x06 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x12)\n" +
+	"\x10credential_epoch\x18\a \x01(\x04R\x0fcredentialEpoch\"L\n" +
 	"\tSealedKey\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12 \n" +

@@ -126,6 +126,15 @@ func (m *Account) CloneVT() *Account {
 		}
 		r.DeferredTransfers = tmpContainer
 	}
+	if rhs := m.MissedEpochIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.MissedEpochIds = tmpContainer
+	}
 	if rhs := m.LostPrivateKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -186,6 +195,7 @@ func (m *ReplacedLeaf) CloneVT() *ReplacedLeaf {
 		return (*ReplacedLeaf)(nil)
 	}
 	r := new(ReplacedLeaf)
+	r.IsObserved = m.IsObserved
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -232,6 +242,7 @@ func (m *ChainedEpoch) CloneVT() *ChainedEpoch {
 	}
 	r := new(ChainedEpoch)
 	r.RetentionClockMs = m.RetentionClockMs
+	r.CredentialEpoch = m.CredentialEpoch
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -675,6 +686,17 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissedEpochIds) > 0 {
+		for iNdEx := len(m.MissedEpochIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MissedEpochIds[iNdEx])
+			copy(dAtA[i:], m.MissedEpochIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissedEpochIds[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.DeferredTransfers) > 0 {
 		for iNdEx := len(m.DeferredTransfers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DeferredTransfers[iNdEx])
@@ -1038,6 +1060,16 @@ func (m *ReplacedLeaf) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsObserved {
+		i--
+		if m.IsObserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
 		copy(dAtA[i:], m.Signature)
@@ -1107,6 +1139,11 @@ func (m *ChainedEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CredentialEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialEpoch))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.ReplacedLeaves) > 0 {
 		for iNdEx := len(m.ReplacedLeaves) - 1; iNdEx >= 0; iNdEx-- {
@@ -2120,6 +2157,12 @@ func (m *Account) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.MissedEpochIds) > 0 {
+		for _, b := range m.MissedEpochIds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2151,6 +2194,9 @@ func (m *ReplacedLeaf) SizeVT() (n int) {
 	l = len(m.Signature)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsObserved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2188,6 +2234,9 @@ func (m *ChainedEpoch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CredentialEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CredentialEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3698,6 +3747,38 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			m.DeferredTransfers = append(m.DeferredTransfers, make([]byte, postIndex-iNdEx))
 			copy(m.DeferredTransfers[len(m.DeferredTransfers)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 113:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedEpochIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissedEpochIds = append(m.MissedEpochIds, make([]byte, postIndex-iNdEx))
+			copy(m.MissedEpochIds[len(m.MissedEpochIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3917,6 +3998,26 @@ func (m *ReplacedLeaf) UnmarshalVT(dAtA []byte) error {
 				m.Signature = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsObserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsObserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4157,6 +4258,25 @@ func (m *ChainedEpoch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialEpoch", wireType)
+			}
+			m.CredentialEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CredentialEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
