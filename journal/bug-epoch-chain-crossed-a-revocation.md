@@ -12,7 +12,7 @@ and its expiry, in a link or a transfer. In the older list of replaced leaves, i
 - A chain key that it generated itself, with no removal since. A link of this device or its own resync counts as a removal, since either may hide one.
 - A leaf that a remaining device has signed. A replaced leaf carries its LeafNodeTBS and signature, which are verified on adoption.
 
-A removal also deletes recipients that are current leaves, or a thief could have later epochs encrypted to a key in the phone's own store. Adopted times are clamped to the present.
+A removal also deletes adopted recipients that are current leaves, or a thief could have later epochs encrypted to a key in the phone's own store. Adopted times are clamped to the present.
 
 | Option | Decision |
 |---|---|
@@ -21,6 +21,6 @@ A removal also deletes recipients that are current leaves, or a thief could have
 | One chain for each device | Rejected: an adopted chain key still cannot be verified |
 
 **Cost.** 128 KiB hold 122 commits instead of 183. A removal or an adoption adds one ciphertext for each leaf in the chain. Leaves that 0.2.0 recorded are unsigned,
-so they are not adopted and end at a removal. A removal after a rollback can leave a late sibling with a gap.
+so they are not adopted. Deleting them and the observed current leaves at a removal [lost messages](bug-removal-deletes-sealed-epochs.md).
 
 **Tests.** `TestLeafOfARevokedDeviceOpensNoLaterEpoch`, `TestNoEpochIsSealedToAKeyFromARevokedDevice`.

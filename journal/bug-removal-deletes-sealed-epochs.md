@@ -1,13 +1,18 @@
-# A removal deletes epochs that an honest sibling needs (open)
+# A removal deleted epochs that an honest sibling needed
 
 **Found by** an independent model tester of the epoch chain.
 
-**Symptom.** After a revocation, a recent backup has gaps if its sibling ran 0.2.0 meanwhile. So has a sibling that was offline since a rollback of the inner group.
+**Symptom.** After a revocation, a recent backup had gaps if its sibling ran 0.2.0 meanwhile. So had a sibling that was offline since a rollback of the inner group.
 
-**Cause.** At a removal, `deleteUntrustedRecipients` drops each recipient that the revoked device may have supplied. That includes the unsigned leaves of 0.2.0 and, we infer,
-a sibling's current leaf. Both tests pass without that rule.
+**Cause.** [A security fix](bug-epoch-chain-crossed-a-revocation.md) deletes each recipient at a removal that the revoked device may have supplied. It took every
+unsigned or current leaf for one, although the device had read those two kinds in its own inner tree.
 
-**Why it is open.** The rule stays, because without it a thief's key opens epochs after its revocation. Keeping the epochs that are already sealed would save the
-messages from before the removal, and was not tried.
+**Fix.** Such a leaf is marked as observed, and stays while its device does. Adoption clears the mark. Release 0.2.0 adopts no leaves, so an upgrade marks all of its store's.
+MLS has verified that the leaf's own device signed an observed leaf, so the revoked device neither chose nor holds that key.
 
-**Tests.** `TestFaultRemovalAfterUpgradeDeletesSealedEpochs` and `TestFaultRemovalAfterRollbackExcludesOfflineSibling` are expected to fail.
+**Rejected.** Keeping only the epochs that are already sealed. Both cases also need the epoch of the removal itself.
+
+**Cost.** After a rollback, an offline sibling's store opens the chain until that sibling's next inner commit, now also across a removal.
+
+**Tests.** `TestFaultRemovalAfterUpgradeDeletesSealedEpochs`, `TestFaultRemovalAfterRollbackExcludesOfflineSibling`,
+`TestRemovalKeepsOnlyTheUnsignedLeavesOfFormatVersion2`, `TestLinkDeletesAnAdoptedCurrentLeaf`.
