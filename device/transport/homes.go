@@ -83,14 +83,15 @@ func (c *connector) adoptHomes(homes []string, conn *connection) (isChanged bool
 	return isChanged
 }
 
-// followRedirection waits while conn is busy, because a move would slow a revocation.
+// followRedirection waits during a revocation, which a move would slow. It waits for no other call, because a client
+// of an overloaded node always has one in flight.
 func (c *connector) followRedirection(conn *connection) (successor *connection, retry <-chan time.Time) {
 	switch {
 	case c.client.countSessions() > 1:
 		c.nodes.preferredAddress = conn.address
 		c.adoptHomes(nil, conn)
 		return nil, nil
-	case conn.hasPendingRequests():
+	case conn.hasPendingRequests() && c.client.isUrgent():
 		return nil, c.scheduleRedirection(conn)
 	}
 	return c.moveToNode(conn, c.nodes.preferredAddress), nil

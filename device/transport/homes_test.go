@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestDialerPrefersOnlyKnownHomes(t *testing.T) {
@@ -27,5 +29,20 @@ func TestDialerPrefersOnlyKnownHomes(t *testing.T) {
 	d.skipToHome()
 	if next := d.addresses[d.nextIndex]; next != "c" && next != "e" {
 		t.Errorf("the address after a busy node is %q, expected a home", next)
+	}
+}
+
+func TestClientMovesToItsHomeWithCallInFlight(t *testing.T) {
+	homes := startFakeNode(t, fakeNode{handleSend: acceptSend}).Addresses
+	config := startFakeNode(t, fakeNode{homes: homes})
+	config.PreferredAddress, config.RebalancePeriod = config.Addresses[0], time.Second
+	config.Addresses = append(config.Addresses, homes...)
+	client := Dial(config)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := client.OpenSession("kofi", testKey, Handler{}).Call(ctx, sendRequest)
+	if err != nil {
+		t.Fatalf("the send, which only the home answers, failed: %v", err)
 	}
 }

@@ -28,6 +28,8 @@ type fakeNode struct {
 	handleSend    func(*korvelv1.SendRequest) korvelv1.Error_Code
 	isolation     *korvelv1.Isolation
 	isUnavailable bool
+	// homes, unless it is nil, is what the node sends instead of the response to a send.
+	homes []string
 }
 
 func (n fakeNode) Exchange(stream korvelgrpc.Delivery_ExchangeServer) error {
@@ -48,6 +50,9 @@ func (n fakeNode) Exchange(stream korvelgrpc.Delivery_ExchangeServer) error {
 				code = korvelv1.Error_UNAVAILABLE
 			} else if !isAuthenticated {
 				code = korvelv1.Error_UNAUTHENTICATED
+			} else if request.GetSend() != nil && n.homes != nil {
+				reply.HomeAddresses = n.homes
+				continue
 			} else if request.GetSend() != nil {
 				code = n.handleSend(request.GetSend())
 			}

@@ -125,3 +125,61 @@ func TestReplyToWritePassesDownloadsOnFullLink(t *testing.T) {
 		}
 	})
 }
+
+// startOverloadedGateway returns once 40 connections have been offered several times the capacity of its link for
+// 20 s. That continues until stopLoad is called.
+func startOverloadedGateway(t *testing.T, b *backend) (g *Gateway, stopLoad func()) {
+	const connectionCount, recordBytes = 40, 8 << 10
+	g = b.startGateway(t, Config{Link: newSlowLink(t), ExchangePushLag: func(time.Duration) time.Duration { return 0 }})
+	var users []string
+	for index := range connectionCount {
+		users = append(users, fmt.Sprint("user", index))
+	}
+	id := b.createGroups(1, users...)[0]
+	for _, user := range users {
+		connectClient(t, g).openSession(user, id)
+	}
+	ctx, stopLoad := context.WithCancel(t.Context())
+	go func() {
+		for shard.SleepContext(ctx, time.Second) {
+			b.appendRecord(id, make([]byte, recordBytes), nil, nil)
+		}
+	}()
+	time.Sleep(20 * time.Second)
+	return g, stopLoad
+}
+
+func TestLightConnectionKeepsUpOnOverloadedLink(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		const recordCount, recordBytes, interval, maxMeanDelay = 480, 400, 250 * time.Millisecond, 2 * time.Second
+		b := newBackend(t)
+		id := b.createGroups(1, "kofi")[0]
+		g, stopLoad := startOverloadedGateway(t, b)
+		defer stopLoad()
+		s := connectClient(t, g).openSession("kofi", id)
+		var totalDelay time.Duration
+		for range recordCount {
+			head := b.appendRecord(id, make([]byte, recordBytes), nil, nil)
+			time.Sleep(interval)
+			totalDelay += time.Duration(head-s.getPushes().head) * interval
+		}
+		if mean := totalDelay / recordCount; mean > maxMeanDelay {
+			t.Errorf("the mean delay of the light connection's pushes is %v, expected at most %v", mean, maxMeanDelay)
+		}
+	})
+}
+
+func TestMoveIsRefusedWhileCatchUpWaitsForTheLink(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		g, stopLoad := startOverloadedGateway(t, newBackend(t))
+		expectLimit := func(state, expected string) {
+			if limit, _ := g.admitConnection([]string{korvelv1.OptionalProtocol}); limit != expected {
+				t.Errorf("%s the overload, a move met the limit %q, expected %q", state, limit, expected)
+			}
+		}
+		expectLimit("during", "moves")
+		stopLoad()
+		time.Sleep(2 * time.Minute)
+		expectLimit("after", "")
+	})
+}

@@ -15,6 +15,8 @@ type pushCredit struct {
 	isRequested, isGranted bool
 	// unusedBytes is the requested size minus that of the pushes appended under it.
 	unusedBytes int
+	// flow outlasts the request.
+	flow traffic.Flow
 }
 
 var fieldAccountUpdates = wirefield.FindNumber(&korvelv1.ServerFrame{}, "account_updates")
@@ -25,12 +27,13 @@ var pushQueues = [...]traffic.Queue{traffic.QueuePush, traffic.QueueCatchUp}
 func (o *outbox) drainPushes(now time.Duration) (needsRetry bool) {
 	o.needsMemory = false
 	needsRetry = o.pushes.Drain(now)
-	for index, credit := range o.credits {
+	for index := range o.credits {
+		credit := &o.credits[index]
 		// The records of a read would otherwise wait for another turn on the link, and leave the cache meanwhile.
 		isKept := pushQueues[index] == traffic.QueueCatchUp && credit.unusedBytes > 0 && o.pushes.IsReading()
 		if credit.isGranted && !isKept {
-			o.connection.gateway.link.CorrectWrite(pushQueues[index], -credit.unusedBytes)
-			o.credits[index] = pushCredit{}
+			o.connection.gateway.link.CorrectWrite(pushQueues[index], &credit.flow, -credit.unusedBytes)
+			credit.isRequested, credit.isGranted, credit.unusedBytes = false, false, 0
 		}
 	}
 	o.chargedCredit = nil
@@ -53,7 +56,7 @@ func (o *outbox) RequestCredit(queue traffic.Queue, byteCount int) bool {
 	}
 	if !credit.isRequested {
 		credit.isRequested, credit.unusedBytes = true, byteCount
-		credit.isGranted = g.link.RequestWrite(queue, byteCount, func() { go o.useCredit(credit) })
+		credit.isGranted = g.link.RequestFlowWrite(queue, &credit.flow, byteCount, func() { go o.useCredit(credit) })
 	}
 	if credit.isGranted {
 		o.chargedCredit = credit

@@ -74,18 +74,6 @@ type Link struct {
 	retryDelay  time.Duration
 }
 
-type writeQueue struct {
-	writes []waitingWrite
-	// virtualTime advances by the granted bytes divided by the queue's weight.
-	virtualTime float64
-}
-
-type waitingWrite struct {
-	byteCount   int
-	arrivalTime time.Duration
-	grant       func()
-}
-
 // NewLink returns a Link that calls sendProbe, which must not block, for each probe. The owner passes
 // the probe to AcknowledgeProbe or to DiscardProbe.
 func NewLink(kind Kind, sendProbe func(Probe)) *Link {
@@ -95,18 +83,23 @@ func NewLink(kind Kind, sendProbe func(Probe)) *Link {
 // RequestWrite reports whether byteCount bytes may be written now. Otherwise the Link calls grant, which
 // must not block, once they may. grant never runs on the caller's goroutine during the call.
 func (l *Link) RequestWrite(queue Queue, byteCount int, grant func()) bool {
+	return l.RequestFlowWrite(queue, &Flow{}, byteCount, grant)
+}
+
+// RequestFlowWrite is RequestWrite for a write of flow, which waits only for the flows of queue that have sent less.
+func (l *Link) RequestFlowWrite(queue Queue, flow *Flow, byteCount int, grant func()) bool {
 	if l == nil {
 		return true
 	}
 	l.mutex.Lock()
 	defer l.unlockAndProbe(false)
+	q := &l.queues[queue]
 	if l.waitingCount == 0 && l.hasSpace() {
-		l.grantedOffset += int64(byteCount)
+		l.grantedOffset, flow.finishTag = l.grantedOffset+int64(byteCount), q.servedTag+int64(byteCount)
 		return true
 	}
-	q := &l.queues[queue]
 	q.virtualTime = max(q.virtualTime, l.virtualTime) // an idle queue saves no credit
-	q.writes = append(q.writes, waitingWrite{byteCount, ReadClock(), grant})
+	q.addWrite(flow, byteCount, grant)
 	l.waitingCount++
 	if l.waitingCount == 1 {
 		l.waitStopwatch.SetRunning(true)
@@ -115,14 +108,15 @@ func (l *Link) RequestWrite(queue Queue, byteCount int, grant func()) bool {
 	return false
 }
 
-// CorrectWrite records that a granted write had extraBytes more than was requested, or fewer if negative.
-func (l *Link) CorrectWrite(queue Queue, extraBytes int) {
+// CorrectWrite records that a granted write of flow had extraBytes more than was requested, or fewer if negative.
+func (l *Link) CorrectWrite(queue Queue, flow *Flow, extraBytes int) {
 	if l == nil || extraBytes == 0 {
 		return
 	}
 	l.mutex.Lock()
 	defer l.unlockAndProbe(false)
 	l.grantedOffset += int64(extraBytes)
+	flow.finishTag += int64(extraBytes)
 	if l.waitingCount > 0 {
 		l.queues[queue].virtualTime += float64(extraBytes) / queueWeights[queue]
 	}
@@ -180,8 +174,7 @@ func (l *Link) takeNextWrite() (grant func()) {
 			next, weight = q, queueWeights[index]
 		}
 	}
-	write := next.writes[0]
-	next.writes[0], next.writes = waitingWrite{}, next.writes[1:]
+	write := next.takeWrite()
 	l.virtualTime = next.virtualTime
 	next.virtualTime += float64(write.byteCount) / weight
 	l.waitingCount--
@@ -244,9 +237,10 @@ func (l *Link) GetStatistics() LinkStatistics {
 	statistics := LinkStatistics{
 		WindowBytes: l.window.GetSize(), GrantedBytes: l.grantedOffset, TotalWaitDuration: l.waitStopwatch.GetTotal(),
 	}
+	now := ReadClock()
 	for index, q := range l.queues {
-		if len(q.writes) > 0 {
-			statistics.WaitDurations[index] = ReadClock() - q.writes[0].arrivalTime
+		for _, write := range q.writes {
+			statistics.WaitDurations[index] = max(statistics.WaitDurations[index], now-write.arrivalTime)
 		}
 	}
 	return statistics

@@ -18,6 +18,9 @@ const maintenanceInterval = 100 * time.Millisecond
 // GroupID identifies a group.
 type GroupID = [korvelv1.GroupIDBytes]byte
 
+// maxCatchUpWait exceeds the wait for the link that a burst causes, such as the catch-up of clients that have just moved.
+const maxCatchUpWait = 2 * time.Second
+
 // Config configures a Hub.
 type Config struct {
 	Router shard.Router
@@ -100,7 +103,7 @@ func (h *Hub) runMaintenance() {
 		h.batching.adjustDelay()
 		h.cache.expireUpdates(now)
 		h.releaseDueCommits(now)
-		h.isLagging.Store(h.hasSlowLoad(now) || h.hasLaggingStreams(now))
+		h.isLagging.Store(h.hasSlowLoad(now) || h.hasLaggingStreams(now) || h.hasLaggingLink())
 		if tickCount%int(evictionInterval/maintenanceInterval) == 0 {
 			h.evictUsers(now)
 		}
@@ -109,8 +112,13 @@ func (h *Hub) runMaintenance() {
 
 func (h *Hub) isLinkFull(now time.Duration) bool { return int64(now) < h.fullLinkEndTime.Load() }
 
-// IsLagging reports whether a device would get its records late, as it would just after a start or a partition of the node.
+// IsLagging reports whether a device would get its records late, as it would just after a start or a partition of the node,
+// or on a link that cannot serve the connections that are behind.
 func (h *Hub) IsLagging() bool { return h.isLagging.Load() }
+
+func (h *Hub) hasLaggingLink() bool {
+	return h.config.Link.GetStatistics().WaitDurations[traffic.QueueCatchUp] > maxCatchUpWait
+}
 
 // hasLaggingStreams ignores a minority of closed streams, whose shards are probably unavailable to all gateways.
 func (h *Hub) hasLaggingStreams(now time.Duration) bool {

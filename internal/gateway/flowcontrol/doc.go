@@ -39,6 +39,7 @@
 //	The release of held commits       spare capacity                     gateway/fanout/lazy.go
 //	The delay of heartbeats           the gaps between pushes            gateway/heartbeat.go
 //	The rate of handshakes            waits for processors and the index gateway/handshake_limiter.go
+//	The admission of moves            those, and the wait of catch-up    gateway/fanout/hub.go
 //	Background loads of the index     waits for the index and records    gateway/fanout/users.go
 //	Home gateways                     each organization's sessions       gateway/affinity/coordinator.go
 //	Moves off a slow node             its speed and that of its peers    cluster/slowness/detector.go, gateway/isolation.go
