@@ -247,4 +247,4 @@ and a control group slows the disk. One worker runs all devices, and all volumes
 | 3 | `audit.toml`, the default `segment_age` | **Failed**, and stopped before its check |
 
 In run 3 the devices logged 2,511 timed-out calls before second 147. Node 6 then needed 6 s to start on its empty disk, and five shards on nodes 4, 5 and 6 had not replaced
-its replicas when all nodes lost power. They waited for an operator, as I8 demands. Neither delay is traced. `TestHeldAuditWithSegments` has not run.
+its replicas when all nodes lost power. They then [waited for the lost voter](bug-verification-waited-for-a-removed-voter.md). `TestHeldAuditWithSegments` has not run.

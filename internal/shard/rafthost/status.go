@@ -17,7 +17,8 @@ import (
 	"korvel.example/korvel/internal/traffic"
 )
 
-// ReplicaStatus describes one replica. Term and Tail are durable.
+// ReplicaStatus describes one replica. Term, Tail and Membership are durable. After a restart, Membership includes
+// the changes that the previous process has applied, so it can be ahead of Applied.
 type ReplicaStatus struct {
 	ID         ReplicaID  `json:"id"`
 	Trust      Trust      `json:"trust"`
@@ -130,7 +131,14 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 			if err != nil {
 				return status, err
 			}
-			status.PendingMemberships = append(status.PendingMemberships, pending)
+			// A restart loses the state that Pebble has not flushed, and an unverified replica replays no entry.
+			// Its verification must not wait for a voter whose removal it has already applied once.
+			if entry.GetIndex() > r.record.AppliedIndex {
+				status.PendingMemberships = append(status.PendingMemberships, pending)
+			} else if pending.Version == status.Membership.Version+1 {
+				pending.ChangeID = EntryID{entry.GetTerm(), entry.GetIndex()}
+				status.Membership = pending
+			}
 		}
 	}
 	return status, nil
