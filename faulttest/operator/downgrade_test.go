@@ -11,16 +11,11 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// The operator follows docs/restore.md, "Going back to 0.2.0", after a device has read a message that the copy lacks (P7).
-func TestFaultGoingBackToPreviousRelease(t *testing.T) {
-	c, previous, group := startRelease(t, "KORVEL_SECOND_RELEASE_BINARY", clusterOptions{})
+// goBackToRelease follows docs/restore.md, "Going back to 0.2.0", with the directories in "copy".
+func (c *cluster) goBackToRelease(binary string) {
+	t := c.t
 	c.stopAllNodes()
-	copyDirectory(t, c.buildPath("primary"), c.buildPath("copy"))
-	c.upgradeNodes()
-	previous.requireDevice("ama-phone", "send", group, "on 0.3.0")
-	previous.requireDevice("kofi-phone", "receive")
-	c.stopAllNodes()
-	c.binary = previous.binary
+	c.binary = binary
 	resumeArguments := []string{"backup", "resume", "--all-shards"}
 	for _, id := range c.listNodes() {
 		copyDirectory(t, c.buildPath("copy/data-%d", id), c.getDataDirectory(id))
@@ -36,10 +31,61 @@ func TestFaultGoingBackToPreviousRelease(t *testing.T) {
 		return nil
 	}))
 	c.requireOperator(resumeArguments...)
+}
+
+// The operator goes back after a device has read a message that the copy lacks (P7).
+func TestFaultGoingBackToPreviousRelease(t *testing.T) {
+	c, previous, group := startRelease(t, "KORVEL_SECOND_RELEASE_BINARY", clusterOptions{})
+	c.stopAllNodes()
+	copyDirectory(t, c.buildPath("primary"), c.buildPath("copy"))
+	c.upgradeNodes()
+	previous.requireDevice("ama-phone", "send", group, "on 0.3.0")
+	previous.requireDevice("kofi-phone", "receive")
+	c.goBackToRelease(previous.binary)
 	previous.requireDevice("bob-phone", "send", group, "after going back")
 	if output, err := previous.runDevice("kofi-phone", "receive"); !strings.Contains(output, "after going back") {
 		t.Errorf("receive printed %q and returned %v, expected the new message", output, err)
 	}
 	c.upgradeNodes()
 	c.expectConversation(group)
+}
+
+// Upgraded devices cannot go back with the nodes, because their stores have a newer format (P7, B2).
+func TestFaultUpgradedDevicesAfterGoingBack(t *testing.T) {
+	c, devices, group := startRelease(t, "KORVEL_SECOND_RELEASE_BINARY", clusterOptions{})
+	previousBinary := c.binary
+	c.stopAllNodes()
+	copyDirectory(t, c.buildPath("primary"), c.buildPath("copy"))
+	c.upgradeNodes()
+	devices.binary = c.binary
+	for _, storeName := range []string{"ama-phone", "bob-phone", "kofi-phone"} {
+		devices.requireDevice(storeName, "receive")
+	}
+	c.goBackToRelease(previousBinary)
+	expectDelivery := func(group, storeName, text string) {
+		devices.requireDevice("ama-phone", "send", group, text)
+		if output, err := devices.runDevice(storeName, "receive"); !strings.Contains(output, text) {
+			t.Errorf("%s lacks the acknowledged message %q; receive returned %v and printed:\n%s", storeName, text, err, output)
+		}
+	}
+	expectDelivery(group, "bob-phone", "after going back")
+	expectDelivery(devices.requireDevice("ama-phone", "create", "kofi"), "kofi-phone", "in a new group")
+	devices.requireDevice("kofi-phone", "revoke", "laptop")
+	expectDelivery(group, "kofi-phone", "after a revocation")
+}
+
+// Release 0.3.0 has restored a backup, and a device has followed that, before the operator goes back (P7, O17).
+func TestFaultGoingBackAfterARestoreLowersSequences(t *testing.T) {
+	c, devices, group := startRelease(t, "KORVEL_SECOND_RELEASE_BINARY", clusterOptions{})
+	c.stopAllNodes()
+	copyDirectory(t, c.buildPath("primary"), c.buildPath("copy"))
+	c.upgradeNodes()
+	c.restoreCluster(c.createBackup("backup"))
+	devices.requireDevice("ama-phone", "send", group, "on 0.3.0")
+	devices.requireDevice("kofi-phone", "receive")
+	c.goBackToRelease(devices.binary)
+	devices.requireDevice("bob-phone", "send", group, "after going back")
+	if output, err := devices.runDevice("kofi-phone", "receive"); !strings.Contains(output, "after going back") {
+		t.Errorf("kofi-phone lacks the acknowledged message; receive returned %v and printed %q", err, output)
+	}
 }

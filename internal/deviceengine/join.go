@@ -191,8 +191,8 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	welcome, err := g.device.keyring.OpenWelcome(message)
 	if err != nil {
 		return nil, markUnusable(err)
-	} else if !bytes.Equal(welcome.GroupInfo.ConfirmationTag, join.ConfirmationTag) {
-		// The tag is a MAC of the transcript hash, under a key of the epoch.
+	} else if len(join.ConfirmationTag) > 0 && !bytes.Equal(welcome.GroupInfo.ConfirmationTag, join.ConfirmationTag) {
+		// The tag is a MAC of the transcript hash, under a key of the epoch. Only a node of release 0.2.0 omits it.
 		return nil, fmt.Errorf("%w: %w: the Welcome's is not the commit's", errUnusableJoin, mls.ErrConfirmationTag)
 	}
 	tree, err := g.obtainTree(ctx, &welcome.GroupInfo.Context, join.Tree)
