@@ -23,7 +23,7 @@ type Config struct {
 	// Store holds the device's state, and the Device does not close it. With nil, nothing is
 	// serialised and the state ends with the process.
 	Store store.Store
-	// SignIn is needed to enrol, link, recover and revoke.
+	// SignIn is needed to enrol, link, recover, revoke and undo.
 	SignIn SignInFunc
 	// ShowRecoveryCode is called if Recover needs approval, with the code to give to the help desk or to
 	// ApproveRecovery. Recover then waits, and signs in again. With nil it returns ErrApprovalRequired.

@@ -16,7 +16,7 @@ func (d *Device) ListMembershipChanges(ctx context.Context, id ID, since time.Ti
 
 // UndoMembershipChanges undoes selected, which is part of the list for id and since, and returns the new list.
 // It removes added users and, unless since is zero, lets the users of an emptied group rejoin.
-// It skips a change that is not UNDOABLE. No member needs to be online.
+// It skips a change that is not UNDOABLE. No member needs to be online. It calls Config.SignIn.
 // It makes several requests, so after an error the earlier ones may have taken effect. The call can be repeated.
 func (d *Device) UndoMembershipChanges(
 	ctx context.Context, id ID, since time.Time, selected ...*korvelv1.MembershipChange,

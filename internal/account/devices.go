@@ -114,11 +114,16 @@ func (e *editor) checkCaller() error { return checkCaller(e.store, e.Account, e.
 // checkSignInCount makes a token single use: every revocation and recovery raises the count in its
 // nonce, and an enrolment or link changes the state of the key in its nonce.
 func (e *editor) checkSignInCount(count uint64) error {
-	if count == e.RevocationCount {
+	return CheckSignInCount(count, e.RevocationCount)
+}
+
+// CheckSignInCount refuses a token whose nonce has count, unless that is the account's revocationCount.
+func CheckSignInCount(count, revocationCount uint64) error {
+	if count == revocationCount {
 		return nil
 	}
-	err := korvelv1.Errorf(korvelv1.Error_STALE_SIGN_IN, "sign_in.revocation_count is %d, expected %d", count, e.RevocationCount)
-	err.RevocationCount = e.RevocationCount
+	err := korvelv1.Errorf(korvelv1.Error_STALE_SIGN_IN, "sign_in.revocation_count is %d, expected %d", count, revocationCount)
+	err.RevocationCount = revocationCount
 	return err
 }
 

@@ -14,6 +14,9 @@ func (d *Device) NewUndoClient(id ID, since time.Time) undo.Client {
 	return undo.Client{
 		DeviceKey: id[:], Since: since,
 		CallList: d.callListChanges, CallUndo: d.callUndoChanges, CallListMessages: d.callListMessages,
+		UseSignIn: func(ctx context.Context, use func(*korvelv1.SignIn) error) error {
+			return d.useSignIn(ctx, korvelv1.SignIn_UNDO, id[:], use)
+		},
 	}
 }
 

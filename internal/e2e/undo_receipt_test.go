@@ -19,6 +19,7 @@ func TestReplyToAnUndoHasAReceipt(t *testing.T) {
 	s.requireNoError(err)
 	undo := &korvelv1.UndoMembershipChangesRequest{
 		DeviceKey: new(s.laptop.ID())[:], GroupIds: [][]byte{s.groups[0][:]}, All: true, SinceUnixMs: theftTime.UnixMilli(),
+		SignIn: s.buildSignIn(s.user, korvelv1.SignIn_UNDO, s.laptop.ID(), 1),
 	}
 	request := &korvelv1.Request{Body: &korvelv1.Request_UndoMembershipChanges{UndoMembershipChanges: undo}}
 	response, err := s.OpenSession(s.user, secrets.DeviceKey).Call(s.ctx, request)

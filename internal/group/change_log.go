@@ -185,7 +185,7 @@ func (t *transaction) getLoggedRemovals() (removals []*servicepb.ChangeLogEntry)
 		if len(entry.RemovedUsers) > 0 {
 			removals = append(removals, &servicepb.ChangeLogEntry{
 				Actor: entry.Actor, RemovedUsers: entry.RemovedUsers, FirstUndoneSequences: entry.FirstUndoneSequences,
-				LeavingUsers: entry.LeavingUsers,
+				LeavingUsers: entry.LeavingUsers, UndoingActor: entry.UndoingActor,
 			})
 		}
 	}

@@ -181,6 +181,9 @@ func (t *changeTrace) isDevice(actor *servicepb.Actor) bool {
 
 func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 	actor := entry.Actor
+	if t.addedUsers[entry.UndoingActor.GetUser()] { // An added user can remove members by revoking and undoing a device of their own.
+		actor = entry.UndoingActor
+	}
 	if t.startUnixMs == 0 && t.hasTheftTime() {
 		t.startUnixMs = actor.GetUnixMs()
 	}
@@ -320,6 +323,17 @@ func (t *changeTrace) findAddedSpan(user string, member *grouppb.Member) *groupp
 	return nil
 }
 
+// wasUndoneBefore reports that the undo of another device covers the membership which user had before any addition
+// through this one. member is the user's row or nil. [changeTrace.isExcluded] covers the device's own user.
+func (t *changeTrace) wasUndoneBefore(user string, member *grouppb.Member) bool {
+	for _, span := range slices.Backward(member.GetSpans()) {
+		if !t.addedUsers[user] || span.FirstSequence < t.firstAdditions[user] {
+			return span.IsUndone && user != t.query.User
+		}
+	}
+	return false
+}
+
 func (t *changeTrace) isExcluded(v *View) bool {
 	owner := v.GetMember(t.id, t.query.User)
 	spans := owner.GetSpans()
@@ -344,7 +358,7 @@ func (t *changeTrace) compareWithMembers(v *View) {
 			change.State = korvelv1.MembershipChange_UNDOABLE
 		case isAddition && !isMember && span.GetIsUndone():
 			change.State = korvelv1.MembershipChange_UNDONE
-		case isUndoable && !isMember, needsAdd && isMember:
+		case isUndoable && !isMember, needsAdd && (isMember || t.wasUndoneBefore(change.User, member)):
 			change.State = korvelv1.MembershipChange_SUPERSEDED
 		case needsAdd && isEmptied && t.hasTheftTime() && member != nil: // A restore can lose the whole membership.
 			change.State = korvelv1.MembershipChange_UNDOABLE

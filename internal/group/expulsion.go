@@ -43,7 +43,7 @@ func (t *transaction) applyExpel(id ID, command *grouppb.Expel) error {
 		t.markSuspectCommits(group, command.Users)
 	}
 	t.proposeRemovals(group, command.Removals[firstCount:])
-	entry := &servicepb.ChangeLogEntry{RemovedUsers: command.Users, FirstUndoneSequences: command.FirstUndoneSequences}
+	entry := &servicepb.ChangeLogEntry{RemovedUsers: command.Users, FirstUndoneSequences: command.FirstUndoneSequences, UndoingActor: t.actor}
 	t.logChange(group, entry)
 	t.markUndoneSpans(id, entry)
 	t.queueReports(append(reports, t.expelIfAllDeactivated(group)...)...)

@@ -104,7 +104,9 @@ type ChangeLogEntry struct {
 	// Those of removed_users who had asked to leave before another member removed them.
 	LeavingUsers []string `protobuf:"bytes,8,rep,name=leaving_users,json=leavingUsers,proto3" json:"leaving_users,omitempty"`
 	// For a reinstatement: the device whose changes it undoes.
-	UndoneActor   *Actor `protobuf:"bytes,9,opt,name=undone_actor,json=undoneActor,proto3" json:"undone_actor,omitempty"`
+	UndoneActor *Actor `protobuf:"bytes,9,opt,name=undone_actor,json=undoneActor,proto3" json:"undone_actor,omitempty"`
+	// For the removals of an undo: the device that requested it. Absent for an administrator.
+	UndoingActor  *Actor `protobuf:"bytes,10,opt,name=undoing_actor,json=undoingActor,proto3" json:"undoing_actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,13 @@ func (x *ChangeLogEntry) GetUndoneActor() *Actor {
 	return nil
 }
 
+func (x *ChangeLogEntry) GetUndoingActor() *Actor {
+	if x != nil {
+		return x.UndoingActor
+	}
+	return nil
+}
+
 // UndoneRange selects the ended memberships of user that start at first_sequence to last_sequence.
 type UndoneRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -286,8 +295,10 @@ type ChangeQuery struct {
 	UndoId         []byte `protobuf:"bytes,20,opt,name=undo_id,json=undoId,proto3" json:"undo_id,omitempty"`
 	ActorDeviceKey []byte `protobuf:"bytes,21,opt,name=actor_device_key,json=actorDeviceKey,proto3" json:"actor_device_key,omitempty"`
 	Administrator  string `protobuf:"bytes,22,opt,name=administrator,proto3" json:"administrator,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The account's revocation count, at which actor_device_key was active.
+	ActiveRevocationCount uint64 `protobuf:"varint,23,opt,name=active_revocation_count,json=activeRevocationCount,proto3" json:"active_revocation_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ChangeQuery) Reset() {
@@ -381,6 +392,13 @@ func (x *ChangeQuery) GetAdministrator() string {
 		return x.Administrator
 	}
 	return ""
+}
+
+func (x *ChangeQuery) GetActiveRevocationCount() uint64 {
+	if x != nil {
+		return x.ActiveRevocationCount
+	}
+	return 0
 }
 
 type ChangeCount struct {
@@ -489,7 +507,7 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xe3\x02\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x9f\x03\n" +
 	"\x0eChangeLogEntry\x12+\n" +
 	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x1f\n" +
 	"\vadded_users\x18\x02 \x03(\tR\n" +
@@ -500,12 +518,14 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x16first_undone_sequences\x18\x06 \x03(\x04R\x14firstUndoneSequences\x12\x17\n" +
 	"\ais_lost\x18\a \x01(\bR\x06isLost\x12#\n" +
 	"\rleaving_users\x18\b \x03(\tR\fleavingUsers\x128\n" +
-	"\fundone_actor\x18\t \x01(\v2\x15.korvel.service.ActorR\vundoneActor\"\x88\x01\n" +
+	"\fundone_actor\x18\t \x01(\v2\x15.korvel.service.ActorR\vundoneActor\x12:\n" +
+	"\rundoing_actor\x18\n" +
+	" \x01(\v2\x15.korvel.service.ActorR\fundoingActor\"\x88\x01\n" +
 	"\vUndoneRange\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12#\n" +
-	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xcd\x02\n" +
+	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\x85\x03\n" +
 	"\vChangeQuery\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -516,7 +536,8 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\x04undo\x18\x06 \x01(\v2'.korvel.v1.UndoMembershipChangesRequestR\x04undo\x12\x17\n" +
 	"\aundo_id\x18\x14 \x01(\fR\x06undoId\x12(\n" +
 	"\x10actor_device_key\x18\x15 \x01(\fR\x0eactorDeviceKey\x12$\n" +
-	"\radministrator\x18\x16 \x01(\tR\radministrator\"#\n" +
+	"\radministrator\x18\x16 \x01(\tR\radministrator\x126\n" +
+	"\x17active_revocation_count\x18\x17 \x01(\x04R\x15activeRevocationCount\"#\n" +
 	"\vChangeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"\\\n" +
 	"\n" +
@@ -549,12 +570,13 @@ var file_internal_servicepb_change_log_proto_goTypes = []any{
 var file_internal_servicepb_change_log_proto_depIdxs = []int32{
 	0, // 0: korvel.service.ChangeLogEntry.actor:type_name -> korvel.service.Actor
 	0, // 1: korvel.service.ChangeLogEntry.undone_actor:type_name -> korvel.service.Actor
-	6, // 2: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 2: korvel.service.ChangeLogEntry.undoing_actor:type_name -> korvel.service.Actor
+	6, // 3: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_change_log_proto_init() }

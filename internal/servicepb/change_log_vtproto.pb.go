@@ -53,6 +53,7 @@ func (m *ChangeLogEntry) CloneVT() *ChangeLogEntry {
 	r.Sequence = m.Sequence
 	r.IsLost = m.IsLost
 	r.UndoneActor = m.UndoneActor.CloneVT()
+	r.UndoingActor = m.UndoingActor.CloneVT()
 	if rhs := m.AddedUsers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -117,6 +118,7 @@ func (m *ChangeQuery) CloneVT() *ChangeQuery {
 	r.SinceUnixMs = m.SinceUnixMs
 	r.IsAdministrator = m.IsAdministrator
 	r.Administrator = m.Administrator
+	r.ActiveRevocationCount = m.ActiveRevocationCount
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -281,6 +283,16 @@ func (m *ChangeLogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndoingActor != nil {
+		size, err := m.UndoingActor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.UndoneActor != nil {
 		size, err := m.UndoneActor.MarshalToSizedBufferVT(dAtA[:i])
@@ -458,6 +470,13 @@ func (m *ChangeQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActiveRevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveRevocationCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Administrator) > 0 {
 		i -= len(m.Administrator)
@@ -705,6 +724,10 @@ func (m *ChangeLogEntry) SizeVT() (n int) {
 		l = m.UndoneActor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UndoingActor != nil {
+		l = m.UndoingActor.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -778,6 +801,9 @@ func (m *ChangeQuery) SizeVT() (n int) {
 	l = len(m.Administrator)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ActiveRevocationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveRevocationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1285,6 +1311,42 @@ func (m *ChangeLogEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoingActor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UndoingActor == nil {
+				m.UndoingActor = &Actor{}
+			}
+			if err := m.UndoingActor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1774,6 +1836,25 @@ func (m *ChangeQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Administrator = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveRevocationCount", wireType)
+			}
+			m.ActiveRevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveRevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

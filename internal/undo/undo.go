@@ -23,6 +23,8 @@ type Client struct {
 	Since     time.Time
 	CallList  func(context.Context, *korvelv1.ListMembershipChangesRequest) (*korvelv1.ListMembershipChangesResponse, error)
 	CallUndo  func(context.Context, *korvelv1.UndoMembershipChangesRequest) error
+	// UseSignIn calls use with a fresh sign-in of the user. It is nil for an administrator.
+	UseSignIn func(ctx context.Context, use func(*korvelv1.SignIn) error) error
 
 	CallListMessages func(context.Context, *korvelv1.ListSentMessagesRequest) (*korvelv1.ListSentMessagesResponse, error)
 }
@@ -55,8 +57,7 @@ func (c Client) UndoChanges(ctx context.Context, selected []*korvelv1.Membership
 			removals = append(removals, change)
 		}
 	}
-	// A group undoes no removal before its additions.
-	err := cmp.Or(c.undoInBatches(ctx, additions, false), c.undoInBatches(ctx, removals, false))
+	err := c.undoInOrder(ctx, false, additions, removals) // A group undoes no removal before its additions.
 	if err != nil {
 		return nil, err
 	}
@@ -68,10 +69,10 @@ func (c Client) UndoAllChanges(ctx context.Context) ([]*korvelv1.MembershipChang
 	changes, err := c.ListChanges(ctx)
 	if err == nil {
 		// A group may also need a repair for the commits of an added user who is already removed.
-		err = c.undoInBatches(ctx, slices.DeleteFunc(changes, func(change *korvelv1.MembershipChange) bool {
+		err = c.undoInOrder(ctx, true, slices.DeleteFunc(changes, func(change *korvelv1.MembershipChange) bool {
 			isEndedAddition := change.Kind == korvelv1.MembershipChange_ADDED && change.State == korvelv1.MembershipChange_SUPERSEDED
 			return change.State != korvelv1.MembershipChange_UNDOABLE && !isEndedAddition
-		}), true)
+		}))
 	}
 	if err != nil {
 		return nil, err
@@ -83,7 +84,21 @@ func compareGroups(a, b *korvelv1.MembershipChange) int {
 	return bytes.Compare(a.GetGroupId(), b.GetGroupId())
 }
 
-func (c Client) undoInBatches(ctx context.Context, selected []*korvelv1.MembershipChange, selectsAll bool) error {
+// undoInOrder undoes each of lists in turn, with one sign-in. It needs none if they are empty.
+func (c Client) undoInOrder(ctx context.Context, selectsAll bool, lists ...[]*korvelv1.MembershipChange) error {
+	undoLists := func(signIn *korvelv1.SignIn) (err error) {
+		for _, selected := range lists {
+			err = cmp.Or(err, c.undoInBatches(ctx, signIn, selected, selectsAll))
+		}
+		return err
+	}
+	if c.UseSignIn == nil || len(slices.Concat(lists...)) == 0 {
+		return undoLists(nil)
+	}
+	return c.UseSignIn(ctx, undoLists)
+}
+
+func (c Client) undoInBatches(ctx context.Context, signIn *korvelv1.SignIn, selected []*korvelv1.MembershipChange, selectsAll bool) error {
 	selected = slices.SortedStableFunc(slices.Values(selected), compareGroups)
 	if selectsAll {
 		selected = slices.CompactFunc(selected, func(a, b *korvelv1.MembershipChange) bool { return compareGroups(a, b) == 0 })
@@ -92,7 +107,7 @@ func (c Client) undoInBatches(ctx context.Context, selected []*korvelv1.Membersh
 	calls.SetLimit(maxConcurrentRequests)
 	for batch := range slices.Chunk(selected, korvelv1.MaxChangesPerUndo) {
 		request := &korvelv1.UndoMembershipChangesRequest{
-			User: c.User, DeviceKey: c.DeviceKey, SinceUnixMs: c.Since.UnixMilli(), All: selectsAll,
+			User: c.User, DeviceKey: c.DeviceKey, SinceUnixMs: c.Since.UnixMilli(), All: selectsAll, SignIn: signIn,
 		}
 		for _, change := range batch {
 			request.GroupIds = append(request.GroupIds, change.GetGroupId())

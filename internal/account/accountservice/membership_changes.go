@@ -1,6 +1,7 @@
 package accountservice
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -22,17 +23,34 @@ const (
 	changeCountTimeout = 2 * time.Second
 )
 
-// authorizeChangeQuery requires a revoked device. Revoking needs a sign-in, so a thief can neither read
-// nor undo what the user's other devices do.
+// authorizeChangeQuery requires a revoked device. Revoking needs a sign-in, so a thief cannot read what the user's
+// active devices do.
 func (c deviceCall) authorizeChangeQuery(deviceKey []byte, sinceUnixMs int64) (*servicepb.ChangeQuery, error) {
 	query := &servicepb.ChangeQuery{
 		User: c.caller.User, DeviceKey: deviceKey, SinceUnixMs: sinceUnixMs, IsAdministrator: c.caller.Administrator != "",
 	}
-	return readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*servicepb.ChangeQuery, error) {
+	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*servicepb.ChangeQuery, error) {
+		query.ActiveRevocationCount = state.GetRevocationCount()
 		request := &korvelv1.GetRevocationRequest{DeviceKey: deviceKey}
 		_, err := account.GetRevocation(reader, c.caller.User, request, account.Listing{})
 		return query, err
 	})
+}
+
+// checkUndoSignIn keeps a thief from undoing what a device did that the user retired before the theft.
+func (c deviceCall) checkUndoSignIn(request *korvelv1.UndoMembershipChangesRequest, revocationCount uint64) error {
+	if request.SignIn == nil {
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in is absent: upgrade the application, or ask the help desk to undo")
+	}
+	signIn, err := c.verifySignIn(request.SignIn, korvelv1.SignIn_UNDO, request.DeviceKey)
+	if err != nil {
+		return err
+	}
+	entry, err := c.readDirectoryEntry(c.caller.User)
+	if err == nil && !account.IsOwner(entry, signIn, true) {
+		err = account.NewOtherUserError(signIn, c.caller.User)
+	}
+	return cmp.Or(err, account.CheckSignInCount(request.SignIn.RevocationCount, revocationCount))
 }
 
 // queryGroupShards calls every group shard, because the device may have left the groups that it changed.
@@ -110,6 +128,9 @@ func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) 
 		return nil, err
 	}
 	query, err := c.authorizeChangeQuery(request.DeviceKey, sinceUnixMs)
+	if err == nil && c.caller.Administrator == "" {
+		err = c.checkUndoSignIn(request, query.ActiveRevocationCount)
+	}
 	if err != nil {
 		return nil, err
 	}

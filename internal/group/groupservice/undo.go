@@ -43,6 +43,9 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	_, unlock := s.coordinators.lockGroup(id)
 	defer unlock()
 	c, response := &call{service: s, ctx: ctx, id: id}, &servicepb.UndoResult{}
+	if len(query.ActorDeviceKey) > 0 {
+		c.caller = &servicepb.Caller{User: query.User, DeviceKey: query.ActorDeviceKey, ActiveRevocationCount: query.ActiveRevocationCount}
+	}
 	response.RemovedUsers, err = c.undoAdditions(query)
 	if err == nil {
 		err = c.suspectFormerMembers(query)
@@ -136,7 +139,10 @@ func (c *call) undoRemovals(query *servicepb.ChangeQuery) (users []string, _ err
 func (c *call) proposeUndo(command *grouppb.Command, query *servicepb.ChangeQuery, undo *servicepb.UndoReport) error {
 	undo.UndoId, undo.DeviceKey, undo.GroupId = query.UndoId, query.DeviceKey, c.id[:]
 	undo.ActorDeviceKey, undo.Administrator = query.ActorDeviceKey, query.Administrator
-	command.GroupId, command.UndoReport = c.id[:], &servicepb.MembershipReport{User: query.User, Undo: undo}
-	_, err := c.proposeCommand(c.ctx, command)
+	command.UndoReport = &servicepb.MembershipReport{User: query.User, Undo: undo}
+	if c.caller != nil {
+		command.Actor = c.buildActor()
+	}
+	_, err := c.proposeWrite(command)
 	return err
 }

@@ -31,6 +31,8 @@ const (
 	SignIn_RECOVER     SignIn_Action = 4
 	// The nonce has the key_fingerprint of ApproveRecoveryRequest in the position of the key.
 	SignIn_APPROVE_RECOVERY SignIn_Action = 5
+	// The nonce has the key of the revoked device. The token serves any number of requests until the next revocation.
+	SignIn_UNDO SignIn_Action = 6
 )
 
 // Enum value maps for SignIn_Action.
@@ -42,6 +44,7 @@ var (
 		3: "REVOKE",
 		4: "RECOVER",
 		5: "APPROVE_RECOVERY",
+		6: "UNDO",
 	}
 	SignIn_Action_value = map[string]int32{
 		"UNSPECIFIED":      0,
@@ -50,6 +53,7 @@ var (
 		"REVOKE":           3,
 		"RECOVER":          4,
 		"APPROVE_RECOVERY": 5,
+		"UNDO":             6,
 	}
 )
 
@@ -2457,11 +2461,11 @@ var File_proto_korvel_v1_account_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a!proto/korvel/v1/replacement.proto\"\xc1\x01\n" +
+	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a!proto/korvel/v1/replacement.proto\"\xcb\x01\n" +
 	"\x06SignIn\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\fR\x04salt\"]\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\"g\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ENROL\x10\x01\x12\b\n" +
@@ -2469,7 +2473,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
 	"\aRECOVER\x10\x04\x12\x14\n" +
-	"\x10APPROVE_RECOVERY\x10\x05\"\xe0\x03\n" +
+	"\x10APPROVE_RECOVERY\x10\x05\x12\b\n" +
+	"\x04UNDO\x10\x06\"\xe0\x03\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +

@@ -374,7 +374,9 @@ type UndoMembershipChangesRequest struct {
 	GroupIds  [][]byte `protobuf:"bytes,4,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	ChangeIds [][]byte `protobuf:"bytes,5,rep,name=change_ids,json=changeIds,proto3" json:"change_ids,omitempty"`
 	// Selects every change, including any that an added user has made since the list was read.
-	All           bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
+	// Required of a device, with the action UNDO.
+	SignIn        *SignIn `protobuf:"bytes,7,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *UndoMembershipChangesRequest) GetAll() bool {
 	return false
 }
 
+func (x *UndoMembershipChangesRequest) GetSignIn() *SignIn {
+	if x != nil {
+		return x.SignIn
+	}
+	return nil
+}
+
 type UndoMembershipChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The users whom this request removed.
@@ -509,7 +518,7 @@ var File_proto_korvel_v1_membership_change_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\n" +
-	"'proto/korvel/v1/membership_change.proto\x12\tkorvel.v1\"\xb3\x03\n" +
+	"'proto/korvel/v1/membership_change.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"\xb3\x03\n" +
 	"\x10MembershipChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x12\n" +
@@ -542,7 +551,7 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\x1dListMembershipChangesResponse\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.korvel.v1.MembershipChangeR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"\xc3\x01\n" +
+	"nextCursor\"\xef\x01\n" +
 	"\x1cUndoMembershipChangesRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -551,7 +560,8 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x04 \x03(\fR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"change_ids\x18\x05 \x03(\fR\tchangeIds\x12\x10\n" +
-	"\x03all\x18\x06 \x01(\bR\x03all\"\x81\x01\n" +
+	"\x03all\x18\x06 \x01(\bR\x03all\x12*\n" +
+	"\asign_in\x18\a \x01(\v2\x11.korvel.v1.SignInR\x06signIn\"\x81\x01\n" +
 	"\x1dUndoMembershipChangesResponse\x12,\n" +
 	"\x12removed_user_count\x18\x01 \x01(\rR\x10removedUserCount\x122\n" +
 	"\x15reinstated_user_count\x18\x02 \x01(\rR\x13reinstatedUserCountB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
@@ -578,16 +588,18 @@ var file_proto_korvel_v1_membership_change_proto_goTypes = []any{
 	(*ListMembershipChangesResponse)(nil), // 4: korvel.v1.ListMembershipChangesResponse
 	(*UndoMembershipChangesRequest)(nil),  // 5: korvel.v1.UndoMembershipChangesRequest
 	(*UndoMembershipChangesResponse)(nil), // 6: korvel.v1.UndoMembershipChangesResponse
+	(*SignIn)(nil),                        // 7: korvel.v1.SignIn
 }
 var file_proto_korvel_v1_membership_change_proto_depIdxs = []int32{
 	0, // 0: korvel.v1.MembershipChange.kind:type_name -> korvel.v1.MembershipChange.Kind
 	1, // 1: korvel.v1.MembershipChange.state:type_name -> korvel.v1.MembershipChange.State
 	2, // 2: korvel.v1.ListMembershipChangesResponse.changes:type_name -> korvel.v1.MembershipChange
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 3: korvel.v1.UndoMembershipChangesRequest.sign_in:type_name -> korvel.v1.SignIn
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_membership_change_proto_init() }
@@ -595,6 +607,7 @@ func file_proto_korvel_v1_membership_change_proto_init() {
 	if File_proto_korvel_v1_membership_change_proto != nil {
 		return
 	}
+	file_proto_korvel_v1_account_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
