@@ -161,17 +161,25 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 }
 
 // RenewSecrets calls rotate, if it is not nil, and then gives every node's subdirectory the current
-// secrets and a new certificate.
+// secrets and a new certificate. It does not rotate while an earlier rotation is unfinished.
 func (d Directory) RenewSecrets(rotate func(pki.Directory) error) error {
 	configs, err := d.loadConfigs()
-	if err == nil && rotate != nil {
-		err = rotate(d.GetSecrets())
-	}
 	if err != nil {
 		return err
 	}
+	var nodeDirectories []string
 	for _, config := range configs {
-		if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(config.NodeID)), nil); err != nil {
+		nodeDirectories = append(nodeDirectories, filepath.Dir(d.GetConfigPath(config.NodeID)))
+	}
+	if rotate != nil {
+		if slices.ContainsFunc(append(nodeDirectories, string(d)), d.GetSecrets().HasOutdatedExport) {
+			return fmt.Errorf("an earlier rotation of %s is unfinished: run \"korvel cluster renew-certificates\", and install its files", d)
+		} else if err := rotate(d.GetSecrets()); err != nil {
+			return err
+		}
+	}
+	for _, directory := range nodeDirectories {
+		if err := d.GetSecrets().ExportNodeSecrets(directory, nil); err != nil {
 			return err
 		}
 	}

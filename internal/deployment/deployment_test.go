@@ -80,6 +80,28 @@ func TestAdjacentRotationsAreCompatible(t *testing.T) {
 	}
 }
 
+func TestRepeatOfAFailedRotationDoesNotRotateAgain(t *testing.T) {
+	for name, rotate := range map[string]func(pki.Directory) error{"authority": pki.Directory.RotateAuthority, "issuer": pki.Directory.RotateIssuer} {
+		directory := createDirectory(t)
+		before, path := loadNodeSecrets(t, directory, 1), directory.joinPath("node-2", pki.NodeFile)
+		if err := os.Rename(path, path+".moved"); err != nil || directory.RenewSecrets(rotate) == nil {
+			t.Fatalf("%s: Rename returned %v, and the rotation had to fail", name, err)
+		}
+		if err := os.Rename(path+".moved", path); err != nil || directory.RenewSecrets(rotate) == nil {
+			t.Errorf("%s: Rename returned %v, and the repeated rotation had to be refused", name, err)
+		}
+		if err := directory.RenewSecrets(nil); err != nil {
+			t.Fatal(err)
+		}
+		if after := loadNodeSecrets(t, directory, 2); !before.acceptsCertificate(after) || !before.acceptsIssuer(after) {
+			t.Errorf("%s: a node from before the rotation refuses the new secrets", name)
+		}
+		if err := directory.RenewSecrets(rotate); err != nil {
+			t.Errorf("%s: the next rotation returned %v", name, err)
+		}
+	}
+}
+
 func TestCreateKeepsExistingClusterAndLeavesNoPartialOne(t *testing.T) {
 	directory := createDirectory(t)
 	if err := directory.Create(testHosts, testTemplate); !errors.Is(err, fs.ErrExist) {

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -92,6 +93,15 @@ func (d Directory) ExportNodeSecrets(outputDirectory string, hosts []string) err
 		return err
 	}
 	return authority.IssueNodeCertificate(nodePath, hosts)
+}
+
+// HasOutdatedExport reports that outputDirectory has a TrustFile or ServiceKeysFile other than the current one.
+func (d Directory) HasOutdatedExport(outputDirectory string) bool {
+	return slices.ContainsFunc([]string{TrustFile, ServiceKeysFile}, func(name string) bool {
+		current, currentErr := os.ReadFile(d.joinPath(name))
+		exported, exportedErr := os.ReadFile(filepath.Join(outputDirectory, name))
+		return currentErr == nil && exportedErr == nil && !bytes.Equal(current, exported)
+	})
 }
 
 // ExportTrust writes the current TrustFile to outputDirectory.

@@ -1,0 +1,11 @@
+# Repeating a failed rotation locked every client out
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** `cluster rotate-authority` failed on a missing `node.pem`. The operator repaired that, repeated the command and installed its files. No device trusted the nodes any more.
+
+**Cause.** The failed command had already rotated, so the second skipped an authority. `rotate-issuer-key` had the same order.
+
+**Fix.** A rotation is refused while a directory has the files of an earlier one. The error names the command that finishes it.
+
+**Test.** `TestRepeatOfAFailedRotationDoesNotRotateAgain` in `internal/deployment`.
