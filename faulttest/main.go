@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -24,6 +25,7 @@ import (
 var (
 	runPattern      = flag.String("run", "", "run only the tests whose `PACKAGE/TEST` name matches this regular expression")
 	skipPattern     = flag.String("skip", "^$", "omit the tests whose name matches this regular expression")
+	firstPattern    = flag.String("first", "^$", "start the tests whose name matches this regular expression before the others")
 	processCount    = flag.Int("parallel", max(1, runtime.NumCPU()/2), "number of tests that run at once")
 	testTimeout     = flag.Duration("timeout", 25*time.Minute, "timeout of one test")
 	outputDirectory = flag.String("output", "", "`directory` that receives each test's output")
@@ -48,6 +50,10 @@ func runSuite() error {
 	if err != nil {
 		return fmt.Errorf("-skip: %w", err)
 	}
+	prioritized, err := regexp.Compile(*firstPattern)
+	if err != nil {
+		return fmt.Errorf("-first: %w", err)
+	}
 	binaryDirectory, err := os.MkdirTemp("", "korvel-faulttest-")
 	if err != nil {
 		return err
@@ -61,6 +67,9 @@ func runSuite() error {
 	if err != nil {
 		return err
 	}
+
+	firstNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !prioritized.MatchString(name) })
+	names = append(firstNames, slices.DeleteFunc(names, prioritized.MatchString)...)
 
 	var group errgroup.Group
 	var mutex sync.Mutex
