@@ -76,3 +76,36 @@ func (r *replicator) findCopyPosition(voter shard.Member) (position uint64) {
 	}
 	return position
 }
+
+// isOpeningRecorded reports whether the copy of every other voter excludes the node's former directories.
+// It requires the mutex.
+func (s *sender) isOpeningRecorded() bool {
+	return !slices.ContainsFunc(s.members.Voters, func(voter shard.Member) bool {
+		return voter.ReplicaID != s.replicaID && getVoterPosition(s.senders[voter].head, s.replicaID) <= s.openingPosition
+	})
+}
+
+// getRecordedOpeningID returns zero unless isOpeningRecorded.
+func (s *sender) getRecordedOpeningID() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isOpeningRecorded() {
+		return 0
+	}
+	return s.openingID
+}
+
+// wakeRecordedSenders wakes each sender that has yet to report a recorded opening. It requires the mutex.
+func (r *replicator) wakeRecordedSenders() {
+	for _, s := range r.senders {
+		if s.reportedOpeningID != s.openingID && s.isOpeningRecorded() {
+			sendSignal(s.wake)
+		}
+	}
+}
+
+// isOpeningRecorded reports whether a leader of the shard id has reported the present opening as recorded.
+func (s *Store) isOpeningRecorded(id shard.ID) bool {
+	openingID, _ := s.recordedOpenings.Load(id)
+	return openingID == s.openingID.Load()
+}

@@ -25,3 +25,17 @@ func TestFormerDirectoryOfAMovedLedgerDoesNotCount(t *testing.T) {
 		return !isComplete(second, former) && isComplete(second, moved)
 	})
 }
+
+func TestOpeningIsRecordedOnlyOnceTheFormerDirectoryIsExcluded(t *testing.T) {
+	f := newFixture(t)
+	first, second, former, moved := f.startNode(1), f.startNode(2), f.startNode(3), openTestStore(t, 3)
+	f.waitUntil("the first opening is recorded", func() bool { return former.isOpeningRecorded(testShard) })
+	requireNoError(t, f.findCopies(former).UpdateStore(t.Context(), moved))
+	moved.Serve(f.cluster.Router(3))
+	f.waitUntil("the second opening is recorded", func() bool { return moved.isOpeningRecorded(testShard) })
+	for _, other := range []*Store{first, second} {
+		if f.findCopies(other, former).excludeFormerCopies().HasMajority() {
+			t.Errorf("node %d and the former directory are a majority, expected the directory to be excluded", other.nodeID)
+		}
+	}
+}

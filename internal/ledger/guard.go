@@ -28,6 +28,8 @@ type Guards struct {
 	receiptKey  receiptKey
 	forwarder   receiptForwarder
 	fencedCount atomic.Int64
+	// store is nil without SetStore.
+	store *Store
 }
 
 // NewGuards returns the Guards of a node. secret is the same on all nodes, and never changes.
@@ -35,6 +37,9 @@ func NewGuards(secret []byte) *Guards {
 	queues := map[shard.ID][]*korvelv1.HistoryReceipt{}
 	return &Guards{receiptKey: deriveReceiptKey(secret), forwarder: receiptForwarder{queues: queues}}
 }
+
+// SetStore names the node's own store. It must precede the creation of the replicas.
+func (g *Guards) SetStore(store *Store) { g.store = store }
 
 // WrapFactory puts the ledger and the fence around the services of factory. The replicas must have the
 // method GetMembers. To the service, a fenced leader is a follower that receives only
@@ -202,7 +207,8 @@ func (g *guard) ExplainFence() string {
 }
 
 // ExplainWait makes the cluster's status report each failed copy. Without a majority, the shard can neither
-// acknowledge a revocation nor replace a voter.
+// acknowledge a revocation nor replace a voter. A node reports its own unrecorded opening, because the leader of an
+// idle shard may not know of it yet.
 func (g *guard) ExplainWait() string {
 	if g.awaitsCopies.Load() {
 		return "waiting for a majority of the ledger directories"
@@ -210,6 +216,9 @@ func (g *guard) ExplainWait() string {
 		if nodes := current.listFailedVoters(); len(nodes) > 0 {
 			return fmt.Sprintf("the ledger directories of nodes %v cannot be written; revocations need a majority", nodes)
 		}
+	}
+	if g.store != nil && !g.store.isOpeningRecorded(g.replica.ShardID()) {
+		return "waiting for the other ledger directories to record this node's start"
 	}
 	return ""
 }

@@ -60,6 +60,8 @@ type sender struct {
 	// openingID is that of the node's store. No directory from which the store was copied before that opening has
 	// passed openingPosition. Both require the replicator's mutex.
 	openingID, openingPosition uint64
+	// reportedOpeningID is the recorded_opening_id of the latest answered request. Writes hold the replicator's mutex.
+	reportedOpeningID uint64
 	// hasFailed describes the latest call to the node.
 	hasFailed atomic.Bool
 	// needsProbe makes the next request an empty one, which only obtains the head.
@@ -286,6 +288,7 @@ func (s *sender) sendEntries(ctx context.Context) {
 
 func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
 	request := newAppendRequest(s.guard.replica.ShardID(), s.head)
+	request.RecordedOpeningId = s.getRecordedOpeningID()
 	class := traffic.Revocation
 	if s.head != nil && !s.needsProbe {
 		var state *ledgerpb.State
@@ -298,8 +301,9 @@ func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
 			return nil
 		})
 		switch {
-		case err != nil || isCurrent:
+		case err != nil || isCurrent && request.RecordedOpeningId == s.reportedOpeningID:
 			return true, err
+		case isCurrent:
 		case request.Head != nil && compareHeads(request.Head, s.head) < 0: // The copy accepts the next position.
 			return true, nil
 		case request.Head == nil && !s.isNeededForMajority(state.LastIndex):
@@ -311,11 +315,11 @@ func (s *sender) sendBatch(ctx context.Context) (isCurrent bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return false, s.acceptHead(ctx, head, request.Head)
+	return false, s.acceptHead(ctx, head, request)
 }
 
-// acceptHead takes the node's reply to a request with the Head sent, which may be nil.
-func (s *sender) acceptHead(ctx context.Context, head, sent *ledgerpb.Head) error {
+// acceptHead takes the node's reply to request.
+func (s *sender) acceptHead(ctx context.Context, head *ledgerpb.Head, request *ledgerpb.AppendRequest) error {
 	relation, err := s.guard.compareCopy(head)
 	if err != nil {
 		return err
@@ -323,10 +327,12 @@ func (s *sender) acceptHead(ctx context.Context, head, sent *ledgerpb.Head) erro
 	s.needsProbe = false
 	s.recordProgress(func() {
 		previous := s.head
+		s.reportedOpeningID = request.RecordedOpeningId
 		if s.head = nil; relation == copyIsPrefix {
 			s.head = head
-			s.trackOpening(previous, sent)
-			s.renewReceipt(sent)
+			s.trackOpening(previous, request.Head)
+			s.wakeRecordedSenders()
+			s.renewReceipt(request.Head)
 		}
 	})
 	switch relation {

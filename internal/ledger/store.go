@@ -38,7 +38,6 @@ type Store struct {
 	// archiveName is the subdirectory for the copies that this process replaces.
 	archiveName  string
 	nodeID       shard.NodeID
-	openingID    uint64
 	logger       *slog.Logger
 	openDatabase func() (*database, error)
 	operations   chan storeOperation
@@ -48,6 +47,10 @@ type Store struct {
 	// appendSignals maps a shard ID to a channel that its next append closes.
 	appendSignals sync.Map
 	hasFailed     atomic.Bool
+	// openingID changes whenever the files are opened, because the directory may have been exchanged for a copy.
+	openingID atomic.Uint64
+	// recordedOpenings maps a shard ID to the latest recorded_opening_id.
+	recordedOpenings sync.Map
 	// copyTime is that of the latest request with reports_current_copy, or else when the store was opened.
 	copyTime atomic.Pointer[time.Time]
 
@@ -70,7 +73,7 @@ func OpenStore(fileSystem vfs.FS, directory string, nodeID shard.NodeID, logger 
 		return nil, fmt.Errorf("create the ledger directory: %w", err)
 	}
 	return startStore(&Store{
-		fileSystem: fileSystem, directory: directory, nodeID: nodeID, openingID: rand.Uint64() | 1, logger: logger,
+		fileSystem: fileSystem, directory: directory, nodeID: nodeID, logger: logger,
 		archiveName:  fmt.Sprint("replaced-", time.Now().UnixNano()),
 		openDatabase: func() (*database, error) { return openWritable(fileSystem, directory, logger) },
 	})
@@ -90,6 +93,7 @@ func startStore(s *Store) (_ *Store, err error) {
 	}
 	s.operations, s.closing, s.closeResult = make(chan storeOperation), make(chan struct{}), make(chan error)
 	s.copyTime.Store(new(time.Now()))
+	s.openingID.Store(rand.Uint64() | 1)
 	go func() { s.closeResult <- s.runOperations() }()
 	return s, nil
 }
@@ -128,6 +132,7 @@ func (s *Store) runOperations() error {
 
 func (s *Store) recordFailure(err error) {
 	s.database, s.reopenTime = nil, time.Now().Add(reopenDelay)
+	s.openingID.Store(rand.Uint64() | 1)
 	s.failure = fmt.Errorf("%w: ledger directory %s: %w", shard.ErrOutcomeUnknown, s.directory, err)
 }
 
@@ -247,7 +252,11 @@ func (s *Store) readEntries(request *ledgerpb.ReadRequest) (*ledgerpb.ReadRespon
 
 // AppendEntries makes the request durable and returns the copy's Head, which moves back only by archives_copy.
 func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest) (head *ledgerpb.Head, _ error) {
+	var openingID uint64
 	err := s.executeOperation(len(request.Entries) > 0, func(d *database) (err error) {
+		if openingID = s.openingID.Load(); request.RecordedOpeningId == openingID {
+			s.recordedOpenings.Store(shard.ID(request.ShardId), openingID)
+		}
 		if head, err = readHead(d, request.ShardId); err != nil {
 			return err
 		}
@@ -273,7 +282,7 @@ func (s *Store) AppendEntries(_ context.Context, request *ledgerpb.AppendRequest
 	if appended, isAwaited := s.appendSignals.LoadAndDelete(request.ShardId); isAwaited {
 		close(appended.(chan struct{}))
 	}
-	head.OpeningId = s.openingID
+	head.OpeningId = openingID
 	return head, nil
 }
 

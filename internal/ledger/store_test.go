@@ -226,3 +226,30 @@ func TestRelease020GetsASystemErrorFromTheStore(t *testing.T) {
 		}
 	}
 }
+
+// A failed volume may be mounted again from a copy.
+func TestStoreHasANewOpeningAfterAFailure(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		store := openStoreOn(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && isFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		defer store.Close()
+		before, err := store.AppendEntries(t.Context(), &ledgerpb.AppendRequest{})
+		requireNoError(t, err)
+		isFull.Store(true)
+		if appendTestEntry(t, store, 0, 1, 1) == nil {
+			t.Fatal("an append to a full volume succeeded")
+		}
+		isFull.Store(false)
+		time.Sleep(reopenDelay)
+		after, err := store.AppendEntries(t.Context(), &ledgerpb.AppendRequest{})
+		requireNoError(t, err)
+		if after.OpeningId == before.OpeningId {
+			t.Errorf("the opening ID is still %d, expected a new one", before.OpeningId)
+		}
+	})
+}

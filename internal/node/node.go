@@ -94,6 +94,7 @@ func Run(ctx context.Context, config *Config, environment *env.Environment) (err
 			return fmt.Errorf("ledger_directory: %w", err)
 		}
 		defer n.ledgers.Close()
+		n.guards.SetStore(n.ledgers)
 	}
 	if n.member, err = cluster.Start(n.buildClusterConfig()); err != nil {
 		return err

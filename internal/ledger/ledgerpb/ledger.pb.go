@@ -503,8 +503,10 @@ type AppendRequest struct {
 	ArchivesCopy bool `protobuf:"varint,7,opt,name=archives_copy,json=archivesCopy,proto3" json:"archives_copy,omitempty"`
 	// The request only sets Head.is_ahead_of_data.
 	ReportsRollback bool `protobuf:"varint,8,opt,name=reports_rollback,json=reportsRollback,proto3" json:"reports_rollback,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The copies of all other voters exclude the directories from before the opening with this Head.opening_id.
+	RecordedOpeningId uint64 `protobuf:"fixed64,9,opt,name=recorded_opening_id,json=recordedOpeningId,proto3" json:"recorded_opening_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -591,6 +593,13 @@ func (x *AppendRequest) GetReportsRollback() bool {
 		return x.ReportsRollback
 	}
 	return false
+}
+
+func (x *AppendRequest) GetRecordedOpeningId() uint64 {
+	if x != nil {
+		return x.RecordedOpeningId
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -1346,7 +1355,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fvoter_positions\x18\x0e \x03(\x04R\x0evoterPositions\x12\x1d\n" +
 	"\n" +
 	"opening_id\x18\x0f \x01(\x06R\topeningId\x12'\n" +
-	"\x10is_ahead_of_data\x18\x10 \x01(\bR\risAheadOfData\"\xd7\x02\n" +
+	"\x10is_ahead_of_data\x18\x10 \x01(\bR\risAheadOfData\"\x87\x03\n" +
 	"\rAppendRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -1357,7 +1366,8 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"firstIndex\x12,\n" +
 	"\x0fexpected_digest\x18\x06 \x01(\x06H\x00R\x0eexpectedDigest\x88\x01\x01\x12#\n" +
 	"\rarchives_copy\x18\a \x01(\bR\farchivesCopy\x12)\n" +
-	"\x10reports_rollback\x18\b \x01(\bR\x0freportsRollbackB\x12\n" +
+	"\x10reports_rollback\x18\b \x01(\bR\x0freportsRollback\x12.\n" +
+	"\x13recorded_opening_id\x18\t \x01(\x06R\x11recordedOpeningIdB\x12\n" +
 	"\x10_expected_digest\"\x9d\x01\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +

@@ -162,6 +162,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.FirstIndex = m.FirstIndex
 	r.ArchivesCopy = m.ArchivesCopy
 	r.ReportsRollback = m.ReportsRollback
+	r.RecordedOpeningId = m.RecordedOpeningId
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -919,6 +920,12 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordedOpeningId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordedOpeningId))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.ReportsRollback {
 		i--
@@ -1885,6 +1892,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	}
 	if m.ReportsRollback {
 		n += 2
+	}
+	if m.RecordedOpeningId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3558,6 +3568,16 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsRollback = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedOpeningId", wireType)
+			}
+			m.RecordedOpeningId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecordedOpeningId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
