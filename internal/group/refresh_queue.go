@@ -36,6 +36,8 @@ type refreshQueue struct {
 	holder      *waiter
 	// backlog is added to each turn.
 	backlog time.Duration
+	// No turn starts before suspensionEnd.
+	suspensionEnd time.Time
 }
 
 // waiter is a user's position. Its Arrival is the latest.
@@ -140,7 +142,7 @@ func (q *refreshQueue) advance(now time.Time) {
 		q.removeWaiters(func(w *waiter) bool { return w == expired })
 		q.waiters = append(q.waiters, expired)
 	}
-	if q.holder != nil {
+	if q.holder != nil || now.Before(q.suspensionEnd) {
 		return
 	}
 	q.removeWaiters(func(w *waiter) bool { return w.requestCount == 0 && !now.Before(w.deadline) })

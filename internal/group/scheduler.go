@@ -50,7 +50,8 @@ type Turn struct {
 
 // Scheduler holds everything for which a request waits in the leader of one group. In order of priority:
 //
-//  1. A refresh that has lost an epoch, or an invitation to commit Offers, holds the epoch.
+//  1. A refresh that has lost an epoch, or an invitation to commit Offers, holds the epoch. Once those have starved
+//     another commit, they are suspended for a bounded time.
 //  2. After a refused message, the epoch stays open for its sender's round trip.
 //  3. The other commits that have lost an epoch wait in one queue. One gets the turn and carries the rest.
 //     A repair takes the turn from any of them, for two epochs in succession.
@@ -76,6 +77,27 @@ type Scheduler struct {
 // After maxOvertakenCount epochs, ordinary commits no longer wait for an invited member, but race it. A steady stream
 // of revocations would otherwise starve them.
 const maxOvertakenCount = 3
+
+// An Update needs two round trips in one epoch, so it loses every race against a refresh, which needs one. When a
+// refresh passes an operation of starvationAge, the next ones wait for it, up to maxDeviceWait. They then have priority
+// for at least starvationAge, whatever age a device claims (P3). See journal/bug-refreshes-starved-leaf-updates.md.
+const starvationAge = 10 * time.Second
+
+// GetRefreshDelay returns for how long a refresh, or a commit of Replacements, must wait at most.
+func (s *Scheduler) GetRefreshDelay(now time.Time) time.Duration {
+	end := &s.refreshes.suspensionEnd
+	if now.Before(*end) && !s.hasStarvedOperation(now) {
+		*end = now
+		s.refreshes.version++
+	}
+	return max(end.Sub(now), 0)
+}
+
+func (s *Scheduler) hasStarvedOperation(now time.Time) bool {
+	return slices.ContainsFunc(s.ordinary.operations, func(o *operation) bool {
+		return o.isActive(now) && now.Sub(o.startTime) >= starvationAge
+	})
+}
 
 // GetInvitationDelay is [OfferSet.GetDelay] for the current epoch.
 func (s *Scheduler) GetInvitationDelay(refreshedUser string, now time.Time) time.Duration {
@@ -125,12 +147,18 @@ func (s *Scheduler) EndEpoch(key string, admission *Admission, now time.Time) {
 	for _, change := range admission.Command.Changes {
 		hasChanged[change.User] = isMembershipChange(change)
 	}
+	winner := s.ordinary.byKey[key]
+	hasPassedQueue := winner == nil || !winner.isGranted
 	s.ordinary.recordWinner(key)
 	s.ordinary.endEpoch(s.epoch, admission.summary.External, func(o *operation) bool {
 		return o.Key == key || o.Proposal != nil && slices.Contains(admission.Command.Proposers, o.User) ||
 			o.Edit != nil && (hasChanged[o.User] || slices.ContainsFunc(o.Edit.Users, func(user string) bool { return hasChanged[user] }))
 	})
 	s.refreshes.endEpoch(admission.Command.Changes)
+	// A refresh keeps its turn, because its user has only maxTurnCount.
+	if hasPassedQueue && s.refreshes.holder == nil && now.Sub(s.refreshes.suspensionEnd) >= starvationAge && s.hasStarvedOperation(now) {
+		s.refreshes.suspensionEnd = now.Add(maxDeviceWait)
+	}
 	s.Offers.EndEpoch(admission)
 	s.epoch, s.pause = s.epoch+1, commitPause{}
 }
@@ -153,7 +181,9 @@ func (s *Scheduler) Enter(arrival Arrival, memberCount int, now time.Time) bool 
 
 // Poll returns the turn of a request that has entered. It is zero once a commit has satisfied the request.
 func (s *Scheduler) Poll(arrival Arrival, now time.Time) Turn {
-	if arrival.IsRefresh {
+	if delay := s.GetRefreshDelay(now); arrival.IsRefresh && delay > 0 {
+		return Turn{PollAt: now.Add(delay)}
+	} else if arrival.IsRefresh {
 		return s.refreshes.poll(arrival.User, now)
 	}
 	s.refreshes.advance(now)

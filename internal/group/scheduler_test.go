@@ -24,7 +24,7 @@ import (
 //	defer, fail  the edit is refused in another's commit, or in its own
 //	lease    the user gets the repair lease
 //	invite, replace  a member is invited to commit Replacements, and does
-//	sleep, pause DURATION; paused -> DURATION; idle -> true | false
+//	sleep, pause DURATION; paused, suspended -> DURATION; idle -> true | false
 type schedulerScript struct {
 	Scheduler
 	now      time.Time
@@ -132,6 +132,8 @@ func (s *schedulerScript) executeLine(fields []string) string {
 		s.RequestPause(parseMilliseconds(name), s.now)
 	case "paused":
 		return fmt.Sprint(s.GetPause(s.now).Milliseconds())
+	case "suspended":
+		return fmt.Sprint(s.GetRefreshDelay(s.now).Milliseconds())
 	case "invite":
 		s.Offers.StartInvitation(s.epoch, nil, 0, s.now)
 	case "replace":
@@ -224,6 +226,15 @@ var schedulerScripts = map[string]string{
 		edit a +x; invite; poll a -> wait 300; replace; invite; replace; invite; poll a -> wait 300; replace
 		invite; poll a -> turn; commit a +x -> ok
 		edit b +y; invite; poll b -> wait 300`,
+	"refreshes wait for the commit that they have starved": `
+		update a; update b; sleep 9999; replace; suspended -> 0; sleep 1; replace; suspended -> 5000
+		refresh r; poll r -> wait 5000; poll a -> propose; poll b -> propose; propose a; propose b
+		poll a -> turn ~b; commit a ~b -> ok; suspended -> 0; poll r -> turn`,
+	"a claimed age suspends refreshes for a third of the time at most": `
+		update a waited=60000; suspended -> 0; replace; sleep 4999; replace; suspended -> 1
+		sleep 10000; replace; suspended -> 0; sleep 1; replace; suspended -> 5000`,
+	"a starved commit takes no turn from a refresh": `
+		update a waited=60000; refresh r; poll r -> turn; replace; suspended -> 0; commit r -> ok; suspended -> 5000`,
 	"one long absence only doubles the term of a device that reports its round trip": `
 		update a rtt=100; poll a -> turn; sleep 4000; commit b -> ok
 		update a rtt=100; foreign c; poll a -> turn; poll c -> wait 1150`,

@@ -50,3 +50,23 @@ func TestWaitForARepairContinuesTheWaitForSeals(t *testing.T) {
 		t.Errorf("WaitTime is %v after a repair and %v after a pause, expected 5s and 0s", continued, restarted)
 	}
 }
+
+func TestNoUserBecomesOverdueWhileRefreshesAreSuspended(t *testing.T) {
+	s := &schedulerScript{now: time.Unix(1000, 0), requests: map[string]Arrival{}}
+	poll := SealPoll{AwaitedUsers: []string{"kofi"}, Waited: time.Minute, MaxWait: 15 * time.Second}
+	pollFor := func(duration time.Duration) (isOverdue bool) {
+		for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(SealPollInterval) {
+			isOverdue = len(s.PollSeal(poll, s.now).OverdueUsers) > 0 || isOverdue
+		}
+		return isOverdue
+	}
+	s.enterRequest("update", "a", nil)
+	pollFor(starvationAge)
+	s.executeLine([]string{"replace"})
+	if pollFor(maxDeviceWait) {
+		t.Error("the user is overdue during the suspension")
+	}
+	if !pollFor(time.Second) {
+		t.Error("the user is not overdue after the suspension")
+	}
+}

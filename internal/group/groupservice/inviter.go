@@ -25,6 +25,10 @@ func (c *call) runInviter(coordinator *coordinator) {
 	c.invitationLoad.AddAwaitedCount(1)
 	defer c.invitationLoad.AddAwaitedCount(-1)
 	for failureCount := 0; coordinator.Offers.HasOffers() && c.ctx.Err() == nil; {
+		if delay := coordinator.GetRefreshDelay(time.Now()); delay > 0 {
+			coordinator.waitForChange(c.ctx, delay)
+			continue
+		}
 		plan := c.planInvitation(coordinator, c.refreshWorkers)
 		if plan == nil {
 			if !coordinator.Offers.HasNewOffer() {
@@ -159,7 +163,8 @@ func (c *call) buildPushRequests(plan *invitationPlan, invitees []string) []*ser
 func (c *call) inviteSender(coordinator *coordinator) *korvelv1.CommitInvitation {
 	isDue := func() bool {
 		offers, epoch := &coordinator.Offers, coordinator.GetEpoch()
-		return offers.HasOffers() && offers.GetRemainingTerm(epoch, time.Now()) == 0 && !slices.Contains(offers.ListInvitees(epoch), c.caller.User)
+		return offers.HasOffers() && offers.GetRemainingTerm(epoch, time.Now()) == 0 &&
+			!slices.Contains(offers.ListInvitees(epoch), c.caller.User) && coordinator.GetRefreshDelay(time.Now()) == 0
 	}
 	if !c.caller.HandlesDeposits || !isDue() { // Only this SDK knows the invitation.
 		return nil
@@ -173,15 +178,23 @@ func (c *call) inviteSender(coordinator *coordinator) *korvelv1.CommitInvitation
 	return plan.invitation
 }
 
-// yieldToInvitation waits for the invited member. The handshake then usually has lost its epoch.
+// yieldToInvitation waits for the invited member, or a refresh for a starved commit. The handshake then usually has
+// lost its epoch.
 func (c *handshakeCall) yieldToInvitation() {
 	for c.coordinator.GetEpoch() == c.epoch && c.ctx.Err() == nil {
-		delay := min(c.getInvitationDelay(), time.Until(c.waitEnd))
+		delay := min(c.getCommitDelay(), time.Until(c.waitEnd))
 		if delay <= 0 {
 			return
 		}
 		c.coordinator.waitForChange(c.ctx, delay)
 	}
+}
+
+func (c *handshakeCall) getCommitDelay() time.Duration {
+	if c.carriesReplacement || c.replacesStaleLeaf() {
+		return max(c.getInvitationDelay(), c.coordinator.GetRefreshDelay(time.Now()))
+	}
+	return c.getInvitationDelay()
 }
 
 // getInvitationDelay returns for how long the handshake would make an invited member lose its epoch.
