@@ -3,11 +3,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -18,16 +21,20 @@ const firstRelease = "169307f"
 // secondRelease is the commit of release 0.2.0.
 const secondRelease = "5203d39"
 
+// productDirectories has the packages outside faulttest whose TestFault functions share the harness of their other tests.
+var productDirectories = map[string]string{"simcluster": "./internal/simcluster", "device": "./device"}
+
 // buildTests builds the programs and test binaries into directory, and returns each test's PACKAGE/TEST name.
 func buildTests(ctx context.Context, directory string) (names []string, err error) {
 	const script = `chmod 755 "$1" # One test runs a node as another user.
 		go build -o "$1/korvel" ./cmd/korvel
-		go test -tags faulttest -c -o "$1/tests/" $(go list -tags faulttest ./faulttest/... | grep /faulttest/)
+		go test -tags faulttest -c -o "$1/tests/" $(go list -tags faulttest ./faulttest/... | grep /faulttest/) "${@:4}"
 		git archive --prefix=previous/ "$2" | tar -x -C "$1"
 		go build -C "$1/previous" -o "$1/korvel-previous" ./cmd/korvel
 		git archive --prefix=second/ "$3" | tar -x -C "$1"
 		go build -C "$1/second" -o "$1/korvel-second" ./cmd/korvel`
 	command := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script, "bash", directory, firstRelease, secondRelease)
+	command.Args = slices.AppendSeq(command.Args, maps.Values(productDirectories))
 	output, err := command.CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("build in the root of a git checkout: %w\n%s", err, output)
@@ -37,12 +44,16 @@ func buildTests(ctx context.Context, directory string) (names []string, err erro
 		return nil, err
 	}
 	for _, path := range paths {
-		listing, err := exec.CommandContext(ctx, path, "-test.list", "^Test").Output()
+		packageName, pattern := strings.TrimSuffix(filepath.Base(path), ".test"), "^Test"
+		if productDirectories[packageName] != "" {
+			pattern = "^TestFault"
+		}
+		listing, err := exec.CommandContext(ctx, path, "-test.list", pattern).Output()
 		if err != nil {
 			return nil, fmt.Errorf("list the tests of %s: %w", filepath.Base(path), err)
 		}
 		for test := range strings.FieldsSeq(string(listing)) {
-			names = append(names, strings.TrimSuffix(filepath.Base(path), ".test")+"/"+test)
+			names = append(names, packageName+"/"+test)
 		}
 	}
 	return names, nil
@@ -54,7 +65,7 @@ func runTest(ctx context.Context, binaryDirectory, name string) (string, error) 
 	const script = `mount -t proc proc /proc && ip link set lo up && "$@"; exit`
 	command := exec.CommandContext(ctx, "bash", "-c", script, "bash", filepath.Join(binaryDirectory, "tests", packageName+".test"),
 		"-test.v", "-test.run", "^"+test+"$", "-test.timeout", testTimeout.String())
-	command.Dir = filepath.Join("faulttest", packageName)
+	command.Dir = cmp.Or(productDirectories[packageName], filepath.Join("faulttest", packageName))
 	command.Env = append(command.Environ(), "KORVEL_BINARY="+filepath.Join(binaryDirectory, "korvel"),
 		"KORVEL_PREVIOUS_BINARY="+filepath.Join(binaryDirectory, "korvel-previous"),
 		"KORVEL_SECOND_RELEASE_BINARY="+filepath.Join(binaryDirectory, "korvel-second"))

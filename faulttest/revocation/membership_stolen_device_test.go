@@ -217,3 +217,37 @@ func TestFaultRemovedMemberLearnsCurrentEpoch(t *testing.T) {
 		}
 	})
 }
+
+// TestFaultDistantGenerationsDelayASend measures CPU time, which the machine's load does not change. The phone derives
+// 65,536 generations for each of the stolen device's commits before it can send.
+func TestFaultDistantGenerationsDelayASend(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isDistant bool) {
+		const commitCount, maxCPUTime = 24, 1500 * time.Millisecond
+		c := startCluster(t, "")
+		c.enrolUser("ama", "desktop").closeDevice()
+		phone := c.enrolUser("kofi", "phone")
+		laptop, group := phone.linkDevice("laptop"), phone.createGroup("ama")
+		phone.syncAndClose(group)
+		harness.RequireSuccess(t, "join", laptop.SyncGroup(laptop.createContext(), group))
+		stolen := laptop.openAPIClient()
+		laptop.closeDevice()
+		var generation uint32
+		if isDistant {
+			generation = virtualclient.MaxGenerations - 1
+		}
+		for range commitCount {
+			stolen.commitInNewDerivationEpoch(group, generation)
+		}
+		c.revokeAsAdministrator(laptop)
+
+		arguments := phone.buildCommandArguments("--timeout", "10m", "send", group.String(), "text")
+		command := exec.CommandContext(t.Context(), c.binary, arguments...)
+		output, err := command.CombinedOutput()
+		harness.RequireSuccess(t, fmt.Sprintf("korvel device send (%q)", output), err)
+		cpuTime := command.ProcessState.UserTime()
+		t.Log("CPU time:", cpuTime)
+		if cpuTime > maxCPUTime {
+			t.Errorf("the send took %v of CPU time after %d commits, expected at most %v", cpuTime, commitCount, maxCPUTime)
+		}
+	})
+}

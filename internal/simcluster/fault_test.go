@@ -1,0 +1,67 @@
+//go:build faulttest
+
+package simcluster
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/sim/check"
+	"korvel.example/korvel/internal/sim/report"
+)
+
+// TestFaultRevocationsInEachRoundTripBlockSends covers the limit on a sender's wait in a sealed group. Each seal
+// arrives before the commit that ends the previous one.
+func TestFaultRevocationsInEachRoundTripBlockSends(t *testing.T) {
+	for name, roundTrip := range map[string]time.Duration{"fault": time.Second, "control": 100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			stream := revocationStream{roundTrip: roundTrip, interval: 500 * time.Millisecond, callKind: "send"}
+			stream.checkDurations(t, maxSealedSendMs*time.Millisecond)
+		})
+	}
+}
+
+// runLoneRefresh has one phone upload 1.3 MB of commits. It fails for a violation of any promise but P3's bound.
+func runLoneRefresh(t *testing.T, phoneMbitPerSecond float64, schedule ...ScheduledFault) report.Revocation {
+	w := loadWorkload(t, "testdata/lone-phone.toml", 1, 1)
+	w.Revocations[0].SiblingMbitPerSecond = phoneMbitPerSecond
+	result := runScenario(t, Scenario{Workload: w, Schedule: schedule})
+	for _, violation := range result.Violations {
+		if !strings.HasSuffix(violation.Detail, "with a sibling online and a quorum") {
+			t.Fatalf("violation: %v", violation)
+		}
+	}
+	revocation := result.Revocations[0]
+	if len(result.Errors) > 0 || revocation.DoneMs == nil || revocation.VerifiedGroupCount != revocation.GroupCount {
+		t.Fatalf("errors %q and revocation %+v, expected every group refreshed", result.Errors, revocation)
+	}
+	t.Logf("sealed in %.0f ms, done in %.0f ms", *revocation.SealedMs, *revocation.DoneMs)
+	return revocation
+}
+
+func checkRefreshBound(t *testing.T, revocation report.Revocation) {
+	if duration := time.Duration(*revocation.DoneMs) * time.Millisecond; duration > check.RefreshBound {
+		t.Errorf("the refresh took %v, expected at most %v", duration, check.RefreshBound)
+	}
+}
+
+// TestFaultCommitsExceedThePhonesUplink covers P3. The groups are sealed meanwhile.
+func TestFaultCommitsExceedThePhonesUplink(t *testing.T) {
+	const maxSealedMs = 3000
+	for name, mbitPerSecond := range map[string]float64{"fault": 0.15, "control": 8} {
+		t.Run(name, func(t *testing.T) {
+			revocation := runLoneRefresh(t, mbitPerSecond)
+			if *revocation.SealedMs > maxSealedMs {
+				t.Fatalf("the seal took %.0f ms, expected at most %d", *revocation.SealedMs, maxSealedMs)
+			}
+			checkRefreshBound(t, revocation)
+		})
+	}
+}
+
+// TestFaultCommitsExceedTheNodesLinks covers P3. Each node must send about 6 MB, and is limited for 70 s. The
+// control of TestFaultCommitsExceedThePhonesUplink is the same run without that limit.
+func TestFaultCommitsExceedTheNodesLinks(t *testing.T) {
+	checkRefreshBound(t, runLoneRefresh(t, 8, ScheduledFault{1, 71, []uint32{1, 2, 3}, LimitBandwidth(0.6, 0)}))
+}
