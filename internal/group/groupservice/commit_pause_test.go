@@ -26,3 +26,23 @@ func TestPauseOutlastsALongRoundTripButNoRequestDoes(t *testing.T) {
 		f.commitProposals(committer)
 	})
 }
+
+func TestSealEndsAPause(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		sender, committer, owner := f.members[0], f.members[1], f.members[2]
+		late := sender.BuildMessage("late")
+		late.CommitPauseMs = 5000
+		f.sealMember(owner, 1, generateDeviceKey())
+		f.refreshMember(owner, 1)
+		f.requireError(sender, late, korvelv1.Error_WRONG_EPOCH)
+		f.syncMembers(committer)
+		start, expectedSequence := time.Now(), committer.Cursor+1
+		response := f.startRequest(committer, committer.BuildCommit(nil))
+		time.Sleep(time.Second)
+		f.sealMember(owner, 2, generateDeviceKey())
+		f.requireSequence(<-response, expectedSequence)
+		if elapsed := time.Since(start); elapsed < time.Second || elapsed > 1500*time.Millisecond {
+			f.Fatalf("the commit took %v, expected it to wait for 1s, until the seal", elapsed)
+		}
+	})
+}

@@ -83,17 +83,22 @@ func (c *call) pauseCommits(duration time.Duration) {
 }
 
 // yieldToSenders returns group.ErrConflict if the pause outlasts the request. A commit that is part of a revocation
-// does not wait, and neither does a repair without which the messages are refused.
+// does not wait, and neither does a repair without which the messages are refused. A seal ends the pause, because the
+// epoch accepts no further message.
 func (c *handshakeCall) yieldToSenders() error {
 	if len(c.removals) > 0 || c.isUrgent() || c.isRepair && c.needsRepair {
 		return nil
 	}
 	for pause := c.coordinator.GetPause(time.Now()); pause > 0; pause = c.coordinator.GetPause(time.Now()) {
+		if err := c.readGroup(); err != nil || c.staleLeafCount > 0 {
+			return err
+		}
 		remaining := time.Until(c.waitEnd)
 		if remaining <= 0 || c.ctx.Err() != nil {
 			return group.ErrConflict
 		}
-		_ = c.coordinator.runUnlocked(func() error { shard.SleepContext(c.ctx, min(pause, remaining)); return nil })
+		delay := min(pause, remaining, group.SealPollInterval)
+		_ = c.coordinator.runUnlocked(func() error { shard.SleepContext(c.ctx, delay); return nil })
 	}
 	return nil
 }
