@@ -60,6 +60,10 @@ func TestEraseRefusesAnApprovedUnfinishedLink(t *testing.T) {
 	runCommand("phone", "link", "kofi", "phone")
 	runCommand("phone", "revoke", "tablet")
 	runCommand("tablet", "erase")
+	if err := executeCommand(io.Discard, "unapproved", "erase"); err == nil || !strings.Contains(err.Error(), "can still be approved") {
+		t.Fatalf("erase returned %v, expected the refusal of a pending link request", err)
+	}
+	runCommand("phone", "revoke", "unapproved")
 	runCommand("unapproved", "erase")
 	runCommand("unapproved", "erase")
 }
