@@ -9,8 +9,11 @@ removed a colleague after the next restore.
 
 **Fix.** Both epochs are limited to the group's, and removals beyond its head are dropped. After a restore, one invented at an existing sequence cannot be
 told from a lost one. So the new device asks the service at once, and drops a removal whose user has been a member ever since.
-It keeps one that is dated before an earlier restore, or in a group that its user has left: neither can be checked, and dropping a real one would readmit a removed member (P9).
+The first fix kept a removal that was dated before an earlier restore, since that restore might have lost it. A thief could choose such a date. The approver now repeats lost
+removals before and after the link, and the new device keeps one only if a restore has followed the link's credential.
+It also drops the removals of a group that its user has left, which it cannot check. If the user is added again, the device knows as little as any new member.
 
-**Cost.** One request for each transferred group that has removals, or more for many. A link keeps only a group's newest 16,384.
+**Cost.** One request for each transferred group that has removals, or more for many. A link keeps only a group's newest 16,384. A restore between the export and the link's commit leaves its lost removals to the approver.
 
-**Test.** `TestRevocationAfterLinkByStolenApprover` and `TestLinkDropsARemovalThatTheLogContradicts`.
+**Tests.** `TestRevocationAfterLinkByStolenApprover`, `TestLinkDropsARemovalThatTheLogContradicts`, `TestLinkDropsTheRemovalsOfAGroupThatTheUserHasLeft`,
+`TestFaultForgedTransferFieldsOutliveRevocation`.

@@ -5,6 +5,7 @@ package scenarios
 import (
 	"context"
 	"math"
+	"os"
 	"testing"
 	"time"
 
@@ -19,20 +20,28 @@ import (
 // S2, B2, B5: a stolen approver forges one field of a group's transferred state. The control forges none.
 func TestFaultForgedTransferFieldsOutliveRevocation(t *testing.T) {
 	for name, forgeCursor := range map[string]func(*storepb.TransferredGroup){
-		"control":           func(*storepb.TransferredGroup) {},
-		"removed":           func(g *storepb.TransferredGroup) { g.IsRemoved = true },
-		"zero_sequence":     func(g *storepb.TransferredGroup) { g.Sequence = 0 },
-		"skipped_commit":    func(g *storepb.TransferredGroup) { g.Sequence++ },
-		"unconfirmed_epoch": func(g *storepb.TransferredGroup) { g.UnconfirmedEpoch = math.MaxInt64 },
-		"unrepaired_epoch":  func(g *storepb.TransferredGroup) { g.UnrepairedEpoch = math.MaxInt64 },
-		"proposals":         func(g *storepb.TransferredGroup) { g.Proposals = [][]byte{[]byte("text")} },
-		"seen_removals":     func(g *storepb.TransferredGroup) { g.SeenRemovals = map[string]uint64{"ama": 1 << 30} },
+		"control":                  func(*storepb.TransferredGroup) {},
+		"removed":                  func(g *storepb.TransferredGroup) { g.IsRemoved = true },
+		"zero_sequence":            func(g *storepb.TransferredGroup) { g.Sequence = 0 },
+		"skipped_commit":           func(g *storepb.TransferredGroup) { g.Sequence++ },
+		"unconfirmed_epoch":        func(g *storepb.TransferredGroup) { g.UnconfirmedEpoch = math.MaxInt64 },
+		"unrepaired_epoch":         func(g *storepb.TransferredGroup) { g.UnrepairedEpoch = math.MaxInt64 },
+		"proposals":                func(g *storepb.TransferredGroup) { g.Proposals = [][]byte{[]byte("text")} },
+		"seen_removals":            func(g *storepb.TransferredGroup) { g.SeenRemovals = map[string]uint64{"ama": 1 << 30} },
+		"removal_before_a_restore": func(g *storepb.TransferredGroup) { g.SeenRemovals = map[string]uint64{"ama": 2} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{})
 			laptop, ama := c.enrolUser("kofi", "laptop"), c.enrolUser("ama", "desktop")
 			group := ama.createGroup("kofi")
 			laptop.expectEvent(group, device.EventJoined)
+			if name == "removal_before_a_restore" {
+				c.backUpData()
+				c.restoreData()
+				harness.RequireSuccess(t, "delete the backup", os.RemoveAll(c.buildPath("backup")))
+				ama.sendMessages(group, "rebuilt")
+				laptop.expectMessages(group, "rebuilt")
+			}
 			s := laptop.stealDevice()
 			if name == "skipped_commit" {
 				ama.updateLeaf(group)
@@ -70,7 +79,7 @@ func TestFaultForgedTransferFieldsOutliveRevocation(t *testing.T) {
 			}
 			harness.ExpectSuccess(t, "revoke", c.runDeviceWithin(65*time.Second, "kofi-phone", "revoke", "laptop"))
 			c.logRevocationStatus("kofi", "laptop")
-			if name == "seen_removals" || name == "control" { // Only a restore makes a device repeat its seen removals.
+			if cursor.SeenRemovals != nil || name == "control" { // Only a restore makes a device repeat its seen removals.
 				c.backUpData()
 				c.restoreData()
 			}

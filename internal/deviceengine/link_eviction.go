@@ -83,6 +83,9 @@ func (d *Device) endUnreportedEvictions(ctx context.Context) error {
 		if isUnreported {
 			err = d.ResyncGroup(ctx, groups[index].id)
 		}
+		if err == nil { // The new device cannot tell a removal that a restore has lost from an invented one.
+			err = groups[index].repeatLostRemovals(ctx, groups[index].getView().Sequence)
+		}
 		if errors.Is(err, ErrNotMember) { // The removal is no eviction.
 			return nil
 		}

@@ -141,8 +141,10 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 	maps.DeleteFunc(cursor.SeenRemovals, func(_ string, sequence uint64) bool {
 		return sequence > max(cursor.Sequence, fetched.GetHeadSequence())
 	})
-	for _, user := range remainingUsers { // Only a restore can reverse a real removal.
-		if !isLaterIncarnation(fetched.GetHeadSequence(), cursor.SeenRemovals[user]) {
+	// Only a restore can reverse a real removal, and the approver has repeated those of the restores before the link.
+	linkEpoch := readLocked(g.device.account, func() uint64 { return g.device.account.stored.LinkCredentialEpoch })
+	for _, user := range remainingUsers {
+		if !isLaterIncarnation(fetched.GetHeadSequence(), max(cursor.SeenRemovals[user], linkEpoch)) {
 			delete(cursor.SeenRemovals, user)
 		}
 	}

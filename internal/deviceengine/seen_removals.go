@@ -109,12 +109,13 @@ func limitTransferredRemovals(seen map[string]uint64) {
 	}
 }
 
-// listRemainingUsers returns the users whose membership has outlasted their removal in seen.
+// listRemainingUsers returns the users whose membership has outlasted their removal in seen. A former member cannot
+// check that, and gets all users of seen.
 func (g *group) listRemainingUsers(ctx context.Context, seen map[string]uint64) (users []string, err error) {
 	for _, request := range buildRemovalQueries(seen) {
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
 		if errors.Is(err, ErrNotMember) {
-			break
+			return slices.Collect(maps.Keys(seen)), nil
 		} else if err != nil {
 			return nil, err
 		}

@@ -125,3 +125,21 @@ func TestLinkDropsARemovalThatTheLogContradicts(t *testing.T) {
 		t.Errorf("the store has %d removals to repeat after a restore, expected none", count)
 	}
 }
+
+func TestLinkDropsTheRemovalsOfAGroupThatTheUserHasLeft(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	group := h.createGroup(colleague, laptop)
+	thief := h.stealDevice(laptop, group)
+	position, err := colleague.RemoveMembers(h.ctx, group, laptop.User())
+	h.requireNoError(err)
+	forged := &storepb.TransferredGroup{Sequence: position.Sequence, IsRemoved: true, SeenRemovals: map[string]uint64{colleague.User(): 2}}
+	cursor, err := forged.MarshalVT()
+	h.requireNoError(err)
+	transfer := thief.Keyring.BeginTransfer()
+	transfer.AddGroupID(group[:], cursor)
+	phone := thief.approveNewDevice(thief.Inner, transfer)
+	if count, _ := h.measureStore(h.createStoreBackup(phone), "removal/"); count != 0 {
+		t.Errorf("the store has %d removals to repeat after a restore, expected none", count)
+	}
+}

@@ -67,6 +67,8 @@ type Account struct {
 	DeferredTransfers [][]byte `protobuf:"bytes,112,rep,name=deferred_transfers,json=deferredTransfers,proto3" json:"deferred_transfers,omitempty"`
 	// The latest derivation epochs that the device has skipped since a copy of its store or a rollback replaced its leaf.
 	MissedEpochIds [][]byte `protobuf:"bytes,113,rep,name=missed_epoch_ids,json=missedEpochIds,proto3" json:"missed_epoch_ids,omitempty"`
+	// The credential epoch of the inner commit that linked this device, or zero.
+	LinkCredentialEpoch uint64 `protobuf:"varint,114,opt,name=link_credential_epoch,json=linkCredentialEpoch,proto3" json:"link_credential_epoch,omitempty"`
 	// The own inner leaf's key pair before a resync, until a sibling has sent the missed epochs.
 	LostPrivateKey []byte `protobuf:"bytes,71,opt,name=lost_private_key,json=lostPrivateKey,proto3" json:"lost_private_key,omitempty"`
 	LostPublicKey  []byte `protobuf:"bytes,73,opt,name=lost_public_key,json=lostPublicKey,proto3" json:"lost_public_key,omitempty"`
@@ -301,6 +303,13 @@ func (x *Account) GetMissedEpochIds() [][]byte {
 		return x.MissedEpochIds
 	}
 	return nil
+}
+
+func (x *Account) GetLinkCredentialEpoch() uint64 {
+	if x != nil {
+		return x.LinkCredentialEpoch
+	}
+	return 0
 }
 
 func (x *Account) GetLostPrivateKey() []byte {
@@ -1470,7 +1479,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xc1\r\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xf5\r\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1505,7 +1514,8 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0fepoch_chain_key\x18n \x01(\fR\repochChainKey\x12.\n" +
 	"\x13resynced_device_key\x18o \x01(\fR\x11resyncedDeviceKey\x12-\n" +
 	"\x12deferred_transfers\x18p \x03(\fR\x11deferredTransfers\x12(\n" +
-	"\x10missed_epoch_ids\x18q \x03(\fR\x0emissedEpochIds\x12(\n" +
+	"\x10missed_epoch_ids\x18q \x03(\fR\x0emissedEpochIds\x122\n" +
+	"\x15link_credential_epoch\x18r \x01(\x04R\x13linkCredentialEpoch\x12(\n" +
 	"\x10lost_private_key\x18G \x01(\fR\x0elostPrivateKey\x12&\n" +
 	"\x0flost_public_key\x18I \x01(\fR\rlostPublicKey\x123\n" +
 	"\x16later_lost_private_key\x18P \x01(\fR\x13laterLostPrivateKey\x121\n" +

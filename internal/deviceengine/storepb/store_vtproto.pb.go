@@ -35,6 +35,7 @@ func (m *Account) CloneVT() *Account {
 	r.RecoveryCount = m.RecoveryCount
 	r.OwesEpochs = m.OwesEpochs
 	r.LacksCredential = m.LacksCredential
+	r.LinkCredentialEpoch = m.LinkCredentialEpoch
 	r.MayLackPoolSeeds = m.MayLackPoolSeeds
 	r.NeedsEscrowKey = m.NeedsEscrowKey
 	r.IsEnrolmentIncomplete = m.IsEnrolmentIncomplete
@@ -685,6 +686,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LinkCredentialEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkCredentialEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.MissedEpochIds) > 0 {
 		for iNdEx := len(m.MissedEpochIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2162,6 +2170,9 @@ func (m *Account) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LinkCredentialEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkCredentialEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3779,6 +3790,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			m.MissedEpochIds = append(m.MissedEpochIds, make([]byte, postIndex-iNdEx))
 			copy(m.MissedEpochIds[len(m.MissedEpochIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 114:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkCredentialEpoch", wireType)
+			}
+			m.LinkCredentialEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkCredentialEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
