@@ -175,6 +175,9 @@ func (d *Device) loadGroups(source store.Store) error {
 			var stored storepb.Progress
 			err := stored.UnmarshalVT(value)
 			g.handleEvent(groupstate.ProgressStored{Progress: groupstate.DecodeProgress(&stored)})
+			if view := g.getView(); view.IsActive() && isLaterIncarnation(view.Sequence, 0) {
+				g.handleEvent(groupstate.RestoreSurvived{}) // The store does not record whether the rebuild has finished.
+			}
 			return err
 		}),
 		scan(membershipPrefix, func(g *group, value []byte) error {

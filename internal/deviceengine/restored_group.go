@@ -242,7 +242,7 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 
 // defersEvictions reports whether the commit of plan omits the service's proposals, which the service then repeats.
 // A restored leaf may precede its user's recovery, so that no device has its escrow key. The rebuild must therefore
-// try a Welcome before any eviction (P7). NeedsRebuildCheck is not stored, so removals and replacements do not rely on it.
+// try a Welcome before any eviction (P7). A resync sets no NeedsRebuildCheck, so removals and replacements do not rely on it.
 func (t *transaction) defersEvictions(plan commitPlan) bool {
 	if !isLaterIncarnation(t.Sequence, 0) || plan.finishesRebuild || plan.onlyEndsEpoch {
 		return false
