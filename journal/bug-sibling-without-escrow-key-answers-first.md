@@ -11,6 +11,7 @@ whose escrow key it lacks. The new leaf has the key of the current credential.
 
 **Cost.** One inner commit of the holder, and one commit in each group, only in accounts with such a device.
 
-**Still open.** An eviction that precedes both the update and a holder's answer. Senders can verify no key but the leaf's, and waiting for a holder could block the group for ever.
+**Still open.** An eviction that precedes the update, if no holder answers (`TestFaultEvictionPrecedesTheRequestForTheEscrowKey`). There the device has run only 0.2.0, which discarded the key,
+and the only holder is revoked. Senders can verify no key but the leaf's, so any other recipient would be one that the service chose. Nor can they tell such a user from one who has the key.
 
 **Test.** `TestHolderOfTheEscrowKeyAnswersAfterASiblingThatLacksIt`, `TestLinkedDeviceReadsAnEvictedPeriodAlthoughNoHolderOfTheEscrowKeyConnects`.

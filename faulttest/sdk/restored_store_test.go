@@ -186,3 +186,28 @@ func TestFaultRestoredStoreWithOfflineSibling(t *testing.T) {
 		phone.expectMessages(group, "hello")
 	})
 }
+
+// S5: release 0.2.0 discards the escrow key of its link, and the only holder is revoked before the phone is upgraded. In
+// the control the current release links the phone.
+func TestFaultEvictionPrecedesTheRequestForTheEscrowKey(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t)
+		linker := *c
+		if hasTrigger {
+			linker.binary = os.Getenv("KORVEL_SECOND_RELEASE_BINARY")
+		}
+		ama, laptop := c.enrolDevice("ama", "desktop"), c.enrolDevice("kofi", "laptop")
+		group := laptop.createGroup("ama")
+		laptop.revokeDevice(laptop.linkDevice("first"))
+		laptop.syncDevice() // This deletes the first epoch, and retires its signing key.
+		linker.linkByCommand("kofi", "phone", func(code string) { laptop.requireCall(request{Operation: "approve", Text: code}) })
+		laptop.stopProcess()
+		_, err := c.runCommand("admin", "--profile", c.buildPath("profile.json"), "revoke", "kofi", "laptop")
+		harness.RequireSuccess(t, "revoke the laptop", err)
+		ama.sendMessage(group, "during the eviction")
+		phone := c.createDevice("kofi", "phone")
+		phone.openDevice()
+		phone.syncDevice()
+		phone.expectMessages(group, "during the eviction")
+	})
+}

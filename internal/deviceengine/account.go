@@ -70,9 +70,11 @@ type account struct {
 	epochsDeadline time.Time
 	// approvalCount is the number of running calls of ApproveLink.
 	approvalCount atomic.Int32
-	// hasCheckedEscrowKey is set once this process needs no escrowKeyTask. The mutex guards it.
+	// hasCheckedEscrowKey is set while the keyring needs no escrowKeyTask. The mutex guards it.
 	hasCheckedEscrowKey bool
 	escrowKeyTask       task
+	// epochsWithoutEscrowKey is nil, or has the credential epochs whose leaves scheduleEscrowKeyUpdate replaces.
+	epochsWithoutEscrowKey atomic.Pointer[[]uint64]
 }
 
 func (a *account) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {

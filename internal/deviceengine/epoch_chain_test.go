@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"korvel.example/korvel/device/store"
@@ -12,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -243,4 +245,32 @@ func TestLinkDeletesAnAdoptedCurrentLeaf(t *testing.T) {
 			t.Error("the phone's current leaf is a recipient of the linked device")
 		}
 	}
+}
+
+// The restored phone removes a revoked laptop before the tablet has answered its resync.
+func TestRemovalDuringTheWaitForATransferKeepsTheLostKey(t *testing.T) {
+	h := newHarness(t)
+	phone, member := h.enrolUser(), h.enrolUser()
+	group, tablet, laptop := h.createGroup(phone, member), h.linkDevice(phone), h.linkDevice(phone)
+	backup := h.createStoreBackup(phone)
+	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
+	h.requireSuccess(phone.UpdateLeaf(h.ctx, group))
+	position, err := member.Send(h.ctx, group, nil)
+	h.requireNoError(err)
+	h.requireMessageAt(tablet, position)
+	tablet.Disconnect()
+	h.requireNoError(phone.Close())
+	h.requireSuccess(laptop.Revoke(h.ctx, laptop.ID()))
+
+	p := h.startProxy()
+	var commitCount atomic.Int32
+	p.observeRequest.Store(new(func(request *korvelv1.Request) {
+		if request.GetInnerCommit() != nil {
+			commitCount.Add(1)
+		}
+	}))
+	phone = h.startDevice(openDevice, phone.User(), withStore(backup), p.configureDevice)
+	h.waitUntil("the resync and the removal", func() bool { return commitCount.Load() >= 2 })
+	tablet.Connect()
+	h.requireMessageAt(phone, position)
 }

@@ -57,7 +57,9 @@ func (a *account) listEpochsWithoutEscrowKey() (credentialEpochs []uint64) {
 // holders may never connect again (P7). That helps only if the device holds the key of the current credential.
 func (a *account) updateLeavesWithoutEscrowKey(ctx context.Context) error {
 	a.mutex.Lock()
-	epochs, holdsCurrentKey := a.listEpochsWithoutEscrowKey(), a.holdsEscrowKey(a.credential)
+	if a.hasCheckedEscrowKey = true; a.holdsEscrowKey(a.credential) {
+		a.epochsWithoutEscrowKey.Store(new(a.listEpochsWithoutEscrowKey()))
+	}
 	a.mutex.Unlock()
 	groups := a.device.getGroups()
 	err := runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
@@ -69,16 +71,23 @@ func (a *account) updateLeavesWithoutEscrowKey(ctx context.Context) error {
 		defer g.schedule()
 		defer g.logMutex.unlock()
 		return g.update(func(t *transaction) error {
-			if holdsCurrentKey && t.IsActive() && slices.Contains(epochs, t.CredentialEpoch) {
-				t.UpdateTime = t.computeDueTime(0)
+			if t.IsActive() {
+				t.scheduleEscrowKeyUpdate()
 			}
 			return nil
 		})
 	})
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.hasCheckedEscrowKey = err == nil
+	a.hasCheckedEscrowKey = a.hasCheckedEscrowKey && err == nil
 	return err
+}
+
+// scheduleEscrowKeyUpdate also follows each change of the own leaf, which may come from an earlier KeyPackage.
+func (t *transaction) scheduleEscrowKeyUpdate() {
+	if epochs := t.group.device.account.epochsWithoutEscrowKey.Load(); epochs != nil && slices.Contains(*epochs, t.CredentialEpoch) {
+		t.UpdateTime = t.computeDueTime(0)
+	}
 }
 
 // holdsOmittedEscrowKey reports that the sender of transfer lacks an escrow key which a leaf of the user may have and

@@ -60,7 +60,7 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (ne
 			replaced := a.buildReplacedLeaf(index, leaf)
 			stored.ReplacedLeaves = appendBounded(stored.ReplacedLeaves, replaced, maxReplacedLeaves)
 			newlyReplaced = append(newlyReplaced, a.buildReplacedLeaf(index, leaf)) // This copy gets no SealedEpochs.
-			if index == a.inner.Group().OwnIndex() {
+			if index == a.inner.Group().OwnIndex() && !time.Now().Before(a.epochsDeadline) { // A transfer may still come.
 				a.deleteLostKey()
 			}
 		case stored.LostPrivateKey == nil:
@@ -222,6 +222,8 @@ func (a *account) finishEpochTransfer() {
 	}
 	a.deleteLostKey()
 	a.stored.DeferredTransfers, a.stored.MayLackPoolSeeds, a.epochsDeadline = nil, false, time.Time{}
+	a.hasCheckedEscrowKey = false // A transfer can supply an escrow key, or epochs that have another.
+	a.epochsWithoutEscrowKey.Store(nil)
 }
 
 func (a *account) deleteLostKey() {

@@ -260,3 +260,40 @@ func TestLinkedDeviceReadsAnEvictedPeriodAlthoughNoHolderOfTheEscrowKeyConnects(
 	h.evictUser(group, colleague, phone, tablet)
 	h.requireOfflineDelivery(group, colleague, tablet)
 }
+
+// The user is added from a KeyPackage that precedes the link, after the linked device has checked its leaves.
+func TestLaterJoinUpdatesALeafWhoseEscrowKeyTheDeviceLacks(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	h.revokeDevice(laptop, h.linkDevice(laptop)) // This voids the KeyPackages of the first epoch.
+	h.requireNoError(laptop.Sync(h.ctx))
+	earlier := h.createGroup(laptop, colleague)
+	h.requireSuccess(laptop.DropEarlierEpochs())
+	phone := h.linkWithoutEscrowKey(laptop)
+	h.deleteRetiredSigningSeeds(phone, 3)
+	h.requireNoError(laptop.Close())
+	initialEpoch := h.getEpoch(colleague, earlier)
+	phone = h.reopenDevice(phone, phone.Config.Store)
+	h.waitUntil("the earlier leaf is updated", func() bool { return h.getEpoch(colleague, earlier) > initialEpoch })
+	group := h.createGroup(colleague, phone)
+	h.waitUntil("the later leaf is updated", func() bool { return h.getEpoch(colleague, group) > 1 })
+}
+
+// The upgraded phone can rejoin before the tablet has answered its request for the escrow key.
+func TestEvictedPeriodWaitsForTheEscrowKey(t *testing.T) {
+	h := newHarness(t)
+	laptop, colleague := h.enrolUser(), h.enrolUser()
+	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
+	h.requireSuccess(laptop.DropEarlierEpochs())
+	group, tablet := h.createGroup(laptop, colleague), h.linkDevice(laptop)
+	phone := h.linkWithoutEscrowKey(laptop)
+	h.deleteRetiredSigningSeeds(phone, 2)
+	h.evictUser(group, colleague, laptop, tablet)
+	position, err := colleague.Send(h.ctx, group, nil)
+	h.requireNoError(err)
+	tablet.Connect()
+	h.requireMessageAt(tablet, position)
+	h.requireNoError(tablet.Close())
+	h.startDevice(openDevice, tablet.User(), withStore(tablet.Config.Store), h.withRoundTrip(200*time.Millisecond))
+	h.requireMessageAt(h.reopenDevice(phone, phone.Config.Store), position)
+}
