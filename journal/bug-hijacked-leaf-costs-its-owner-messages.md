@@ -15,7 +15,16 @@ So whatever they do for a hijack, they must do after every commit that no siblin
 | Members keep the keys, and deposit after the report | Not built. No bound on that time is known, so no message would have forward secrecy |
 | A commit proves that siblings can derive its keys | Not built. The thief can also start the derivation epoch, and other implementations give no proof |
 
-Encrypting each epoch to short-lived keys of each device might deliver these messages, but it gives up one leaf for each user.
+**Why the list is complete.** Take a sibling that is offline from the hijack until after the message. Either the message is refused until it returns, or somebody
+keeps the message key for it, or the key is encrypted at once to a key that it holds.
+
+1. Refusing must follow every unverified commit, so one offline device stops the group with no bound. A sender may wait 60 s at most, even after a theft.
+2. Whoever keeps the key must do so after every such commit and until an unknown time. That breaks the deletion of message keys, and the service may not hold one at all.
+3. The thief can replace every key of the user that changes, so a sender can rely only on a long-lived key, or on a key of each device. The first opens the traffic of current
+   members to a later thief. The second gives up one leaf for each user, and with it the product's design.
+
+That leaves refusing the hijack itself. It takes a zero-knowledge proof of HKDF and HPKE in every outer and inner commit, which an OpenMLS sibling cannot give. Even that would
+not save the owner these messages: before the report a thief acts as the user, and can leave the group.
 
 The `malformed_commit` gaps are messages that a thief sends without the SDK. It can as well send random bytes, which the service cannot tell from a ciphertext.
 

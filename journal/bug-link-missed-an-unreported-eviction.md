@@ -12,6 +12,13 @@ is followed by a read of the devices that has the new one.
 **Cost.** `ApproveLink` reads all backlogs, and needs every group's shard.
 
 **Still open.** If the eviction is both proposed and committed during the call, the messages until that resync are a gap for the new device, not for its siblings.
-Closing that needs an intent in the account for each eviction, which is not built.
+`TestFaultEvictionDuringALinkCostsTheNewDeviceMessages` shows it. No option was built:
+
+| Option | Objection |
+|---|---|
+| The approver checks again just before its commit | The commit can still be delayed, as it is in the test |
+| Deposits are also encrypted to devices that have only requested a link | A thief who can sign in holds such a key and the escrow key, and so both layers of a deposit from after its revocation |
+| The approver passes the deposit on | A new inner message, and the new device cannot know whether to wait for one |
+| The account records an intent for each eviction, and a link waits for it | Sound, but a new protocol between shards, with its own recovery after a crash or restore |
 
 **Test.** `TestDeviceLinkedBeforeTheReportOfAnEvictionReadsTheLaterMessages`. Its proxy hides the report from the approver only, so it checks that the user has a leaf.

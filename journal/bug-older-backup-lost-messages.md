@@ -28,7 +28,14 @@ Some bound is necessary, since secrets that are kept for every possible backup a
 ## What stays open
 
 **No sibling online** (`TestFaultRestoredStoreWithOfflineSibling`). The missing epoch came from randomness that only the overwritten store drew. If the backup and the
-service sufficed to get it, a leaked backup and the log would yield every later epoch. So only a sibling can supply it. The device could wait longer, but events are
-ordered, and it cannot tell a sibling that will return from one that is lost: the group would deliver nothing meanwhile. Filling a gap afterwards would break that order.
+service sufficed to get it, a leaked backup and the log would yield every later epoch. So only a sibling can supply it, and in the test none returns.
+
+A sibling that returns later leaves three choices, since the device cannot tell it from one that is lost:
+
+| Option | Result |
+|---|---|
+| Keep the records and wait | Tried, with a timeout of an hour. `TestRestartContinuesTheWaitForATransfer` timed out: the device could not link another. It would also deliver nothing in the affected groups, so a lost sibling would stop it for good |
+| Resync, and deliver the old messages when the sibling answers | Not built. Events would leave log order and contradict a reported gap, and the store would keep old group secrets with no bound |
+| Wait for a bounded time, and report a gap | Built. Any bound leaves this case |
 
 **Running copies** with no sibling online are the same case. The copy that made the commit could seal the epoch for its twin at once, but that excludes no leaked copy.

@@ -13,4 +13,9 @@
 | Refuse messages until the recovery | One user without a device stops all their groups, for ever if they do not return |
 | A recovery secret that the user stores elsewhere | It is another surviving device, which the user may lose too |
 
+**Why the list is complete.** The recovering device starts with a sign-in and no secret. So an accepted message can reach it only through a party that can still
+decrypt it at the recovery. That is a revoked device, which must not; the service, which must not; or a member, who must have deleted the key, and who cannot tell a
+real recovery from one that the issuer has forged. Otherwise the message must not be accepted. A bounded delay only moves the gap, and an unbounded one breaks the
+promise that a sender waits at most 60 s for an eviction.
+
 **Test.** `TestFaultRecoveredUserLosesTheEvictedPeriod`, an expected failure.
