@@ -59,7 +59,7 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (ne
 		case index != a.inner.Group().OwnIndex() || !stored.InnerIsLost:
 			replaced := a.buildReplacedLeaf(index, leaf)
 			stored.ReplacedLeaves = appendBounded(stored.ReplacedLeaves, replaced, maxReplacedLeaves)
-			newlyReplaced = append(newlyReplaced, a.buildReplacedLeaf(index, leaf)) // This copy gets no SealedEpochs.
+			newlyReplaced = append(newlyReplaced, a.buildReplacedLeaf(index, leaf))          // This copy gets no SealedEpochs.
 			if index == a.inner.Group().OwnIndex() && !time.Now().Before(a.epochsDeadline) { // A transfer may still come.
 				a.deleteLostKey()
 			}
