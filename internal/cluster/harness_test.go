@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"korvel.example/korvel/internal/peer/peertest"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/traffic"
 )
 
 var logLevel = flag.Int("log-level", int(slog.LevelWarn), "slog level of the nodes under test")
@@ -177,6 +179,12 @@ func (c *testCluster) setBlocked(id shard.NodeID, outbound, inbound bool) {
 		c.getProxy(id, other).IsBlocked.Store(outbound)
 		c.getProxy(other, id).IsBlocked.Store(inbound)
 	}
+}
+
+// createSlowCallContext adds conditionTimeout to the router's timeout, which a large transfer exceeds on a loaded
+// machine. Such a call does not leave a partitioned leader.
+func (c *testCluster) createSlowCallContext() context.Context {
+	return traffic.WithHoldTime(c.t.Context(), conditionTimeout)
 }
 
 func (c *testCluster) getShardStatus(id shard.ID) ShardStatus {

@@ -199,9 +199,12 @@ func (w *workload) readCount(ctx context.Context, id shard.ID, h *history) error
 	return err
 }
 
+// progressAppendCount is the number of appends that each shard must make within conditionTimeout.
+const progressAppendCount = 10
+
 func (w *workload) waitForProgress() {
 	w.cluster.t.Helper()
-	w.waitForAppends(10)
+	w.waitForAppends(progressAppendCount)
 }
 
 // waitForTruncation waits until the shards have written several times the log retention.
@@ -210,6 +213,7 @@ func (w *workload) waitForTruncation() {
 	w.waitForAppends(150)
 }
 
+// waitForAppends requires steady progress, and no throughput, which depends on the machine's load.
 func (w *workload) waitForAppends(count uint64) {
 	w.cluster.t.Helper()
 	expected := map[shard.ID]uint64{}
@@ -217,10 +221,13 @@ func (w *workload) waitForAppends(count uint64) {
 		expected[id] = h.getMaxObserved() + count
 	}
 	for id, h := range w.histories {
-		waitUntil(w.cluster.t, "appends to shard "+id.String(), func() (bool, any) {
-			actual := h.getMaxObserved()
-			return actual >= expected[id], []any{actual, "of", expected[id], lazyStatus{w.cluster}}
-		})
+		for h.getMaxObserved() < expected[id] {
+			next := min(expected[id], h.getMaxObserved()+progressAppendCount)
+			waitUntil(w.cluster.t, "appends to shard "+id.String(), func() (bool, any) {
+				actual := h.getMaxObserved()
+				return actual >= next, []any{actual, "of", expected[id], lazyStatus{w.cluster}}
+			})
+		}
 	}
 }
 

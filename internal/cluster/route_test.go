@@ -7,7 +7,6 @@ import (
 
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/traffic"
 )
 
 // callAfterFailures calls the account shard, whose leader answers the first failureCount transmissions with failure.
@@ -23,7 +22,7 @@ func callAfterFailures(t *testing.T, failure error, failureCount int64) (transmi
 			leader.router.handleShardRequest(from, message, reply)
 		}
 	})
-	_, err = c.gateway.Router().Call(traffic.WithHoldTime(t.Context(), conditionTimeout), accountShard, ledgerCount, nil)
+	_, err = c.gateway.Router().Call(c.createSlowCallContext(), accountShard, ledgerCount, nil)
 	return count.Load(), err
 }
 

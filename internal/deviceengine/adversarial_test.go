@@ -187,6 +187,7 @@ func (c *compromisedDevice) exceedRevokedBytes() {
 	const maxRevokedBytes = 1 << 20
 	for byteCount := 0; byteCount <= maxRevokedBytes; {
 		byteCount += c.advanceInnerEpoch()
+		c.restartTimeout() // The 2,000 sequential commits only prepare the test, and take minutes on a loaded machine.
 	}
 }
 

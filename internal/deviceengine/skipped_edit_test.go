@@ -14,11 +14,18 @@ func TestEditSucceedsIfAResyncSkipsItsCarryingCommit(t *testing.T) {
 	for _, kind := range []deviceengine.MemberChangeKind{deviceengine.MemberRemoved, deviceengine.MemberAdded} {
 		t.Run(kind.String(), func(t *testing.T) {
 			h := newHarness(t)
-			// On a loaded machine, the edits can be queued in the other order, or not together.
+			// On a loaded machine, the edits may not be queued together.
 			for isCarried := false; !isCarried; {
 				isCarried = h.runSkippedEdit(kind)
 			}
 		})
+	}
+}
+
+// setRoundTrip replaces a commit's measured round trip. The shortest one gets the next turn, which lasts for two.
+func setRoundTrip(request *korvelv1.Request, roundTripMs uint32) {
+	if commit := request.GetCommit(); commit.GetRoundTripMs() > 0 {
+		commit.RoundTripMs = roundTripMs
 	}
 }
 
@@ -46,6 +53,7 @@ func (h *harness) runSkippedEdit(kind deviceengine.MemberChangeKind) bool {
 		}
 	})
 	observeAuthor := func(request *korvelv1.Request) {
+		setRoundTrip(request, 2000)
 		if request.GetGetGroupInfo() != nil {
 			corruptsCommits.Store(false)
 		}
@@ -58,6 +66,7 @@ func (h *harness) runSkippedEdit(kind deviceengine.MemberChangeKind) bool {
 		if request.GetCommit() == nil {
 			return
 		}
+		setRoundTrip(request, 750)
 		switch commitCount.Add(1) {
 		case 1:
 			committerErrors <- getError(committer.UpdateLeaf(h.ctx, group))
@@ -79,6 +88,7 @@ func (h *harness) runSkippedEdit(kind deviceengine.MemberChangeKind) bool {
 	isSubmitted := make(chan struct{})
 	reportSubmission := sync.OnceFunc(func() { close(isSubmitted) })
 	observeCommitter := func(request *korvelv1.Request) {
+		setRoundTrip(request, 1000)
 		if request.GetCommit() != nil {
 			reportSubmission()
 		}
