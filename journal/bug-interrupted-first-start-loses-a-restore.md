@@ -9,6 +9,4 @@
 **Fix.** It creates them as unverified, like a disk after a reboot, so each first needs the state of all other voters. The replicas' log records now also precede their
 states, because a state without one counts as an old disk.
 
-**Limit.** A new, empty cluster that is interrupted at that moment still does not form. Empty its data directories and start it again.
-
 **Test.** `TestRestoredClusterFormsAfterAnInterruptedFirstStart` in `internal/cluster`.

@@ -9,7 +9,8 @@ likewise waits for all its replicas. Nothing is lost.
 the other, that revocation never happened and node 2's disk is current. Nodes 1 and 2 have the same bytes in both. Serving in the second therefore reverses an
 acknowledged revocation in the first (I8).
 
-**Options considered.** A mark on the data or ledger volume is rolled back with the machine. A witness outside the shard would have to take part in every acknowledgement, which is
+**Options considered.** A mark on the data or ledger volume is rolled back with the machine. The commit marks and ledger copies are also only lower bounds: a replica
+acknowledges an entry before it writes either, so they can prove a disk old, but never current. A witness outside the shard would have to take part in every acknowledgement, which is
 a further replica. Five replicas do tolerate this: `TestRandomRebootBesideALostDisk` and `TestQuorumReadmitsUnverifiableReplica` in `internal/cluster`.
 
 **Test.** `TestFaultRebootBesideADownNodeStopsShards` in `faulttest/storage` is expected to fail.

@@ -268,17 +268,26 @@ func (n *Node) joinCluster() error {
 	if n.host == nil {
 		return nil
 	}
+	startHost := n.host.Start
 	if voters := n.listInterruptedVoters(n.topology.Load()); initialVoters == nil && voters != nil {
-		return n.host.StartInterruptedImport(voters)
+		startHost, initialVoters = n.host.StartInterruptedImport, voters
 	}
-	return n.host.Start(initialVoters)
+	err := startHost(initialVoters)
+	if err == nil {
+		n.config.deleteOfferedIDs()
+	}
+	return err
 }
 
-// listInterruptedVoters is listInitialVoters for a restored founder that has restarted before it created its replicas.
-// If a majority did, the cluster would otherwise never form. A later version of the topology shows that it has formed.
+// listInterruptedVoters is listInitialVoters for a founder that has restarted before it created its replicas.
+// If a majority did, the cluster would otherwise never form. A later version of a restored topology shows that it has formed.
 func (n *Node) listInterruptedVoters(topology *Topology) map[shard.ID][]rafthost.ReplicaID {
 	index := slices.IndexFunc(topology.Founders, func(f founder) bool { return f.ID == n.config.NodeID })
-	if index < 0 || topology.Version > 1 || topology.Origin == "" || topology.Origin != n.getOrigin() {
+	if index < 0 {
+		return nil
+	}
+	hasImport := topology.Version == 1 && topology.Origin != "" && topology.Origin == n.getOrigin()
+	if !hasImport && !slices.Contains(n.earlierOfferedIDs, topology.Founders[index].ReplicaID) {
 		return nil
 	}
 	return topology.listInitialVoters(topology.Founders[index].ReplicaID)

@@ -50,8 +50,10 @@ type Node struct {
 	closeOnce  func() error
 	speed      *speedMonitor
 	// initialReplicaID is this node's Raft ID if the cluster is created now. It
-	// is never stored beforehand, so no restored disk can claim it again (I8).
+	// is not stored in the data directory beforehand, so no restored disk can claim it again (I8).
 	initialReplicaID rafthost.ReplicaID
+	// earlierOfferedIDs are those of the processes that stopped before they had created their replicas.
+	earlierOfferedIDs []rafthost.ReplicaID
 
 	isCheckingSuccessor atomic.Bool
 
@@ -79,6 +81,7 @@ func Start(config Config) (*Node, error) {
 	if err := n.openStorage(); err != nil {
 		return nil, errors.Join(err, n.Close(), config.Listener.Close())
 	}
+	n.recordOfferedID()
 	n.registerHandlers()
 	n.transport.StartAccepting(config.Listener)
 	n.goroutines.Go(n.runMembership)
