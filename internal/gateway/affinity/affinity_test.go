@@ -118,3 +118,19 @@ func TestBusyOrganizationIsSpreadOverTheGatewayOnlyNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysThatStartTogetherEnterThePlanTogether(t *testing.T) {
+	c := newTestCluster(6, 1000)
+	gateways := c.gateways
+	c.gateways = gateways[:1]
+	c.reportFor(time.Minute)
+	for _, count := range []int{4, 5, 6, 6} {
+		c.gateways = gateways[:count]
+		if plannedCount := len(c.reportFor(reportInterval).Gateways); plannedCount != 1 && plannedCount != len(gateways) {
+			t.Fatalf("the plan has %d gateways, expected the previous one or all %d", plannedCount, len(gateways))
+		}
+	}
+	if plannedCount := len(c.reportFor(reportInterval).Gateways); plannedCount != len(gateways) {
+		t.Errorf("the plan has %d gateways, expected %d", plannedCount, len(gateways))
+	}
+}

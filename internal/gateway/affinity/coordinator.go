@@ -67,7 +67,7 @@ type coordinator struct {
 	plan       *servicepb.AffinityPlan
 	reports    map[uint64]receivedReport
 	peakCounts map[string]float64
-	// startTime is that of the first report, and updateTime that of the latest updatePlan.
+	// startTime is that of the latest report of an unknown gateway, or else of the first, and updateTime that of the latest updatePlan.
 	startTime, updateTime time.Time
 }
 
@@ -82,8 +82,12 @@ func (c *coordinator) applyReport(report *servicepb.GatewayReport, now time.Time
 	if c.plan.Version == 0 && report.Plan != nil {
 		c.adoptPlan(report.Plan, now)
 	}
+	if _, isKnown := c.reports[report.Gateway.GetNodeId()]; !isKnown {
+		c.startTime = now
+	}
 	c.reports[report.Gateway.GetNodeId()] = receivedReport{report, now}
-	// A new leader first hears every gateway, which may have the previous plan.
+	// A new leader first hears every gateway, which may have the previous plan. A new gateway also waits for those that
+	// start with it: the tiers of a partial plan would direct clients to other zones, where they would then stay.
 	if now.Sub(c.updateTime) >= reportInterval && now.Sub(c.startTime) >= 2*reportInterval {
 		c.updatePlan(now)
 	}
