@@ -38,6 +38,9 @@ const (
 	maxHoldCount = 16 * minHoldCount
 	// smoothingFactor is the weight of the latest check in the speeds that a node reports.
 	smoothingFactor = 0.25
+	// A busy resource reports at most maxReportedFactor, which is below speedFactor, times its latest speed. After a
+	// slowdown of all nodes, each would otherwise compare itself with the former speeds of the others.
+	maxReportedFactor = 2
 )
 
 // Speeds holds the work that each resource completes in one busy second. The unit depends on the resource.
@@ -79,6 +82,9 @@ func (d *Detector) CheckUsage(usage Usage, peers []Speeds) (verdict Verdict) {
 		}
 		state.recordCheck(own.isBusy() && fasterCount >= minPeerCount && 2*fasterCount > len(peers))
 		state.smoothedSpeed += (own.Speed - state.smoothedSpeed) * smoothingFactor
+		if own.isBusy() {
+			state.smoothedSpeed = min(state.smoothedSpeed, maxReportedFactor*own.Speed)
+		}
 		verdict.IsSlow[resource], verdict.Speeds[resource] = state.remainingCount > 0, state.smoothedSpeed
 		verdict.IsOverloaded[resource] = verdict.IsSlow[resource] && own.isBusy()
 	}

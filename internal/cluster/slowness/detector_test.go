@@ -157,3 +157,18 @@ func TestWorkReturnsRarelyToALastingFaultAndSoonAfterAShortOne(t *testing.T) {
 		t.Errorf("the node was slow for %v after a short fault, expected up to 30 s", slowDuration)
 	}
 }
+
+// The nodes share one storage system, whose syncs go from 1 ms to 110 ms. A peer's reply is one check old.
+func TestCommonSlowdownMakesNoNodeSlow(t *testing.T) {
+	var detector Detector
+	var peerSpeeds Speeds
+	for _, usage := range []Usage{{Disk: {0.25, 450}}, {Disk: {1, 9}}} {
+		for range 10 * time.Second / CheckInterval {
+			verdict := detector.CheckUsage(usage, []Speeds{peerSpeeds, peerSpeeds})
+			if verdict.HasSlowResource() {
+				t.Fatalf("the node is slow beside identical peers that report the speeds %v", peerSpeeds)
+			}
+			peerSpeeds = verdict.Speeds
+		}
+	}
+}
