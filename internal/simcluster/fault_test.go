@@ -26,6 +26,8 @@ func TestFaultRevocationsInEachRoundTripBlockSends(t *testing.T) {
 func runLoneRefresh(t *testing.T, phoneMbitPerSecond float64, schedule ...ScheduledFault) report.Revocation {
 	w := loadWorkload(t, "testdata/lone-phone.toml", 1, 1)
 	w.Revocations[0].SiblingMbitPerSecond = phoneMbitPerSecond
+	// The final status is read after the measured phase, so that lasts three uploads longer.
+	w.Duration.Duration += convertSeconds(3 * 1.3 * 8 / phoneMbitPerSecond).Duration
 	result := runScenario(t, Scenario{Workload: w, Schedule: schedule})
 	for _, violation := range result.Violations {
 		if !strings.HasSuffix(violation.Detail, "with a sibling online and a quorum") {
