@@ -10,7 +10,7 @@ encrypt to every leaf, which takes 82 bytes and one HPKE operation.
 | Case | Least time |
 |---|---|
 | 3,000 groups of 190 at 8 Mbit/s | 570,000 leaves are 47 MB, or 47 s. P3 fails beyond 730,000 leaves, or below 6.2 Mbit/s |
-| The test's 100 groups of 150 at 0.15 Mbit/s | 1.2 MB, or 66 s. 14 runs took 76 to 120 s |
+| The test's 100 groups of 150 at 0.15 Mbit/s | 1.2 MB, or 66 s. 14 runs took 76 to 120 s, because the model delivers 64 KB at a time, and 3.5 s of silence end a connection |
 | The same through nodes of 0.6 Mbit/s | Each node sends about 6 MB in a run without that limit, or 80 s |
 | A browser in 3,000 groups of 31 | 90,000 encryptions on one thread. The measured 70 to 77 s are 0.8 ms for each |
 
