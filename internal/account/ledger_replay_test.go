@@ -80,3 +80,15 @@ func TestReportOfADeviceThatARestoreRevokedHoldsRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayKeepsARecoveryWithTheKeyOfAnExpiredLinkRequest(t *testing.T) {
+	f := newFixture(t)
+	backup := f.store.Clone()
+	f.requireSuccess(f.requestLink("new", 0))
+	f.advanceDays(1)
+	f.requireSuccess(f.recoverAccount("new"))
+	f.restoreBackup(backup, 0)
+	if keys := f.getAccount().ActiveKeys; len(keys) != 1 || string(keys[0]) != "new" {
+		t.Fatalf("the active keys are %q, expected only the recovered device", keys)
+	}
+}
