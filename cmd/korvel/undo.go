@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -193,10 +194,17 @@ func (c *changeCommands) printChanges(changes []*korvelv1.MembershipChange, err 
 	if removalCount > 0 {
 		advice = append(advice, []any{fmt.Sprintf(`Users of emptied groups: %d. The command "undo" lets them rejoin.`, removalCount)})
 	}
-	if len(advice) == 1 {
+	if len(advice) == 1 && c.since.IsZero() && slices.ContainsFunc(changes, isSupersededAddition) {
+		advice = append(advice, []any{"A former member may still be able to read old messages. Give the time of the theft with --since."})
+	} else if len(advice) == 1 {
 		advice = append(advice, []any{"Nothing is left to undo."})
 	}
 	return c.printResult(&korvelv1.ListMembershipChangesResponse{Changes: changes}, append(rows, advice...))
+}
+
+// isSupersededAddition is true for the changes that a list with a time of theft may show as undoable.
+func isSupersededAddition(change *korvelv1.MembershipChange) bool {
+	return change.Kind == korvelv1.MembershipChange_ADDED && change.State == korvelv1.MembershipChange_SUPERSEDED
 }
 
 // adviceFormats take a group ID and a user.

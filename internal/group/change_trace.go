@@ -32,6 +32,13 @@ type changeTrace struct {
 	// reinstatedUsers holds the users whose removal through the device an undo has reversed. The value is false if
 	// that was the undo of another device.
 	reinstatedUsers map[string]bool
+	// readditions holds the additions of another origin that have followed a removal through the device. They supersede
+	// it unless an undo covers them.
+	readditions map[string][]*servicepb.ChangeLogEntry
+	// firstReadditions holds the sequence of the first of those since the user's latest removal through the device.
+	firstReadditions map[string]uint64
+	// lostReadditions holds the users for whom a restore has lost such an addition, and thus perhaps a later removal.
+	lostReadditions map[string]bool
 	changes         map[changeKey]*korvelv1.MembershipChange
 	// changesAtExclusion is nil unless the device's user is out of the group for an unrelated reason.
 	// That user sees no later change, and undoes none.
@@ -165,7 +172,8 @@ func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow)
 	trace := &changeTrace{
 		query: query, id: first.id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
 		changes: map[changeKey]*korvelv1.MembershipChange{}, firstAdditions: map[string]uint64{},
-		earlierRanges: map[string][]*servicepb.UndoneRange{},
+		earlierRanges: map[string][]*servicepb.UndoneRange{}, readditions: map[string][]*servicepb.ChangeLogEntry{},
+		firstReadditions: map[string]uint64{}, lostReadditions: map[string]bool{},
 	}
 	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(first.id))
 	v.reader.Scan(changeLogTable.buildNumberKey(first.id, first.number), end, func(_, value []byte) bool {
@@ -201,6 +209,7 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 			t.firstAdditions[user] = entry.Sequence
 		}
 		if entry.IsLost && (!isTraced || user == t.query.User) { // It reverses no removal.
+			t.lostReadditions[user] = t.lostReadditions[user] || !isTraced
 			t.endAddition(entry, user, korvelv1.MembershipChange_SUPERSEDED)
 		} else {
 			t.applyAddition(entry, user, isTraced)
@@ -229,7 +238,12 @@ func (t *changeTrace) applyAddition(entry *servicepb.ChangeLogEntry, user string
 		return
 	}
 	t.endAddition(entry, user, korvelv1.MembershipChange_SUPERSEDED)
-	t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
+	if entry.Sequence == 0 { // An entry of release 0.2.0 identifies no membership.
+		t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
+	} else if t.settleRemovals(user, korvelv1.MembershipChange_NEEDS_ADD) { // compareWithMembers decides.
+		t.readditions[user] = append(t.readditions[user], entry)
+		t.firstReadditions[user] = cmp.Or(t.firstReadditions[user], entry.Sequence)
+	}
 	if change := t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}]; change != nil {
 		change.State = korvelv1.MembershipChange_SUPERSEDED
 	}
@@ -292,16 +306,30 @@ func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced
 	switch isAdded := t.addedUsers[user]; {
 	case isTraced && (!isAdded || !t.hasTheftTime() && key.kind == korvelv1.MembershipChange_REMOVED):
 		t.setChange(actor, key, korvelv1.MembershipChange_NEEDS_ADD)
+		delete(t.firstReadditions, user)
+		delete(t.lostReadditions, user)
 	case isTraced && t.changes[key] == nil:
 		t.setChange(actor, key, korvelv1.MembershipChange_SUPERSEDED)
 	case actor == nil && isAdded:
 		t.changes[changeKey{user, korvelv1.MembershipChange_ADDED}].State = korvelv1.MembershipChange_UNDONE
-	case !isTraced: // No undo reverses this removal.
-		t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
+	case !isTraced:
+		if !t.retractsReaddition(actor, user) { // No undo reverses this removal.
+			t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
+		}
 		if user == t.query.User && !t.query.IsAdministrator {
 			t.changesAtExclusion = maps.Clone(t.changes)
 		}
 	}
+}
+
+// retractsReaddition reports that the latest addition of user is among readditions, and that actor is the device which
+// made it, or nil for an undo.
+func (t *changeTrace) retractsReaddition(actor *servicepb.Actor, user string) bool {
+	if t.firstReadditions[user] == 0 {
+		return false
+	}
+	author := t.readditions[user][len(t.readditions[user])-1].Actor
+	return actor == nil || actor.User == author.User && bytes.Equal(actor.DeviceKey, author.DeviceKey)
 }
 
 func (t *changeTrace) setChange(actor *servicepb.Actor, key changeKey, state korvelv1.MembershipChange_State) {
@@ -323,12 +351,17 @@ func (t *changeTrace) findAddedSpan(user string, member *grouppb.Member) *groupp
 	return nil
 }
 
-// wasUndoneBefore reports that the undo of another device covers the membership which user had before any addition
-// through this one. member is the user's row or nil. [changeTrace.isExcluded] covers the device's own user.
-func (t *changeTrace) wasUndoneBefore(user string, member *grouppb.Member) bool {
+// isRemovalSuperseded examines the latest membership of user that stems neither from the device nor from an undone
+// readdition. It reports that this follows the removal, or that the undo of another device covers it.
+// member is the user's row or nil. [changeTrace.isExcluded] covers the device's own user.
+func (t *changeTrace) isRemovalSuperseded(user string, member *grouppb.Member) bool {
 	for _, span := range slices.Backward(member.GetSpans()) {
-		if !t.addedUsers[user] || span.FirstSequence < t.firstAdditions[user] {
-			return span.IsUndone && user != t.query.User
+		isUndoneReaddition := slices.ContainsFunc(t.readditions[user], func(entry *servicepb.ChangeLogEntry) bool {
+			return entry.Sequence == span.FirstUndoneSequence
+		})
+		if !isUndoneReaddition && (!t.addedUsers[user] || span.FirstSequence < t.firstAdditions[user]) {
+			first := t.firstReadditions[user]
+			return first != 0 && span.FirstSequence >= first || span.IsUndone && user != t.query.User
 		}
 	}
 	return false
@@ -358,9 +391,10 @@ func (t *changeTrace) compareWithMembers(v *View) {
 			change.State = korvelv1.MembershipChange_UNDOABLE
 		case isAddition && !isMember && span.GetIsUndone():
 			change.State = korvelv1.MembershipChange_UNDONE
-		case isUndoable && !isMember, needsAdd && (isMember || t.wasUndoneBefore(change.User, member)):
+		case isUndoable && !isMember, needsAdd && (isMember || t.isRemovalSuperseded(change.User, member)):
 			change.State = korvelv1.MembershipChange_SUPERSEDED
-		case needsAdd && isEmptied && t.hasTheftTime() && member != nil: // A restore can lose the whole membership.
+		case needsAdd && isEmptied && t.hasTheftTime() && member != nil && !t.lostReadditions[change.User]:
+			// A restore can lose the whole membership, so member can be nil.
 			change.State = korvelv1.MembershipChange_UNDOABLE
 		case needsAdd && isEmpty:
 			change.State = korvelv1.MembershipChange_GROUP_EMPTY
