@@ -15,6 +15,7 @@ encrypt to every leaf, which takes 82 bytes and one HPKE operation.
 | A browser in 3,000 groups of 31 | 90,000 encryptions on one thread. The measured 70 to 77 s are 0.8 ms for each |
 
 **A thief's flood** is no longer a cause by itself. It added 48 s in 0.2.0, and [at most 4.4 s](quotas.md#larger-groups) since the quotas and the limit on replays.
+Two further runs of the worst flood, on 14 shared cores without priority, took 57 s at a load average of 74 to 113, and 70 s at 140 beside other tests on those cores.
 
 **Nodes that are slower than the phone** do worse than their links demand. At 1 Mbit/s and below, the phone's 8 Mbit/s filled a node's incoming link, it repeated over 1,300 commits, and in half of 14 runs no seal was
 reported until the limit ended. At 2 and 4 Mbit/s the seal took 0.3 s, and the refresh 28 and 8 s.
