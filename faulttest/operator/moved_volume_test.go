@@ -15,15 +15,23 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// remountFailedVolume leaves the volume unmounted for 2 s, as for a file system check.
-func (c *cluster) remountFailedVolume(id int, causeWrite func()) {
+// The arguments of ext4's shutdown request.
+const shutdownAfterJournalCommit, shutdownWithoutFlush = 1, 2
+
+func (c *cluster) shutDownLedgerVolume(id, mode int) {
 	directory := c.getLedgerDirectory(id)
 	runShell(c.t, "mountpoint -q %s", directory)
 	root, err := os.Open(directory)
 	harness.RequireSuccess(c.t, "open the volume", err)
-	const ioctlShutdown, flushesLog = 0x8004587d, 1
-	err = unix.IoctlSetPointerInt(int(root.Fd()), ioctlShutdown, flushesLog)
+	const ioctlShutdown = 0x8004587d
+	err = unix.IoctlSetPointerInt(int(root.Fd()), ioctlShutdown, mode)
 	harness.RequireSuccess(c.t, "shut the volume down", errors.Join(err, root.Close()))
+}
+
+// remountFailedVolume leaves the volume unmounted for 2 s, as for a file system check.
+func (c *cluster) remountFailedVolume(id int, causeWrite func()) {
+	directory := c.getLedgerDirectory(id)
+	c.shutDownLedgerVolume(id, shutdownAfterJournalCommit)
 	causeWrite()
 	harness.RequireSuccess(c.t, "unmount", retryCall(20*time.Second, func() error { return syscall.Unmount(directory, 0) }))
 	time.Sleep(2 * time.Second)

@@ -30,11 +30,16 @@ func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) {
 // A copy by hand that loses only the last second of messages must be fenced, or a sequence is used twice (P7, O14).
 func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) { rollBackLastSecond(t, false) }
 
-// The commit marks are not synced, so a power loss before that copy can lose them.
+// A power loss before that copy discards the unsynced writes of the ledger volumes.
 func TestFaultRollbackAfterAPowerLossReusesASequence(t *testing.T) { rollBackLastSecond(t, true) }
 
-func rollBackLastSecond(t *testing.T, losesCommitMarks bool) {
+func rollBackLastSecond(t *testing.T, losesPower bool) {
 	c := startCluster(t, clusterOptions{shardCount: 1})
+	if losesPower {
+		for _, id := range c.listNodes() {
+			c.mountLedgerVolume(id)
+		}
+	}
 	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
 	group := ama.createGroup("bob")
 	bob.expectMessage(group, ama.sendMessages(group, "first")[0])
@@ -57,8 +62,9 @@ func rollBackLastSecond(t *testing.T, losesCommitMarks bool) {
 	for _, id := range c.listNodes() {
 		copyDirectory(t, c.buildPath("copy-%d", id), c.getDataDirectory(id))
 		harness.RequireSuccess(t, "reboot", os.RemoveAll(c.buildPath("primary/runtime-%d", id)))
-		if losesCommitMarks {
-			harness.RequireSuccess(t, "lose the unsynced writes", os.Truncate(c.getLedgerDirectory(id)+"/commit-marks", 0))
+		if losesPower {
+			c.shutDownLedgerVolume(id, shutdownWithoutFlush)
+			runShell(t, "umount %[1]s; mount -o loop %[1]s.img %[1]s", c.getLedgerDirectory(id))
 		}
 	}
 	c.startNodes(c.listNodes()...)

@@ -26,6 +26,8 @@ type applyBatch struct {
 	changes      []*raftpb.ConfChange
 	state        appliedState // after the batch
 	commandCount int
+	// needsDurableMark means that clients may see the entries once they are applied.
+	needsDurableMark bool
 }
 
 // collectCommittedEntries adds a MsgStorageApply to r.nextBatch.
@@ -55,6 +57,7 @@ func (r *replica) dispatchBatch() {
 	}
 	batch := r.nextBatch
 	r.nextBatch, r.dispatchedIndex = applyBatch{}, batch.entries[len(batch.entries)-1].GetIndex()
+	batch.needsDurableMark = r.role == raft.StateLeader
 	if leadership := r.leadership.Load(); leadership != nil {
 		count := 0
 		for ; count < len(leadership.appended) && leadership.appended[count].index <= r.dispatchedIndex; count++ {
