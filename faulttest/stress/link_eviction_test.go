@@ -31,18 +31,19 @@ func TestFaultEvictionDuringALinkCostsTheNewDeviceMessages(t *testing.T) {
 				}
 			}))
 			id, session := e.group(colleague, phone), e.OpenSession(colleague.User(), colleague.PrivateKey())
-			var repairErr, sendErr error
+			var repairErr, syncErr, sendErr error
 			go func() {
 				defer close(isReleased)
 				if <-isDelayed; isEvicted {
 					request := &kv.LeaseRepairRequest{UnrepairedEpoch: 1, SkippedUsers: []string{phone.User()}}
 					_, repairErr = session.Call(e.ctx, &kv.Request{GroupId: id[:], Body: &kv.Request_LeaseRepair{LeaseRepair: request}})
 				}
+				syncErr = colleague.SyncGroup(e.ctx, id) // With the proposal, Send first commits the eviction.
 				_, sendErr = colleague.Send(e.ctx, id, []byte("during the link"))
 			}()
 			tablet := e.link(phone, "tablet")
 			<-isReleased
-			e.ok(errors.Join(repairErr, sendErr))
+			e.ok(errors.Join(repairErr, syncErr, sendErr))
 			e.send(colleague, id, "after the link")
 			e.expectTexts(phone, id, "during the link", "after the link")
 			e.expectTexts(tablet, id, "after the link")
