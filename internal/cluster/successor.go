@@ -17,6 +17,9 @@ const successorFileName = "superseded.json"
 // ErrSuperseded stops a node that has missed a restore. Such nodes would serve revoked devices as a second cluster (P9).
 var ErrSuperseded = errors.New("a restore has replaced this node's cluster")
 
+// ErrRejoinable accompanies ErrSuperseded if the node has run in a restored cluster. Its next start may rebuild it.
+var ErrRejoinable = errors.New("the data directory is older than this node's membership of a restored cluster")
+
 // successor describes a node of a restored cluster that has answered at the address of a peer.
 type successor struct {
 	Address     string    `json:"address"`
@@ -59,6 +62,10 @@ func (n *Node) stopUnlessMoved(address string, restoreUnixMs int64) {
 	var err error
 	if !n.config.GatewayOnly {
 		err = durable.WriteJSON(n.config.DataFS, n.config.DataFS.PathJoin(n.config.DataDirectory, successorFileName), found)
+		record, _ := n.config.readRuntimeRecord()
+		if err == nil && max(record.RestoreUnixMs, n.config.readRestoreRecord().RestoreUnixMs) > current.RestoreUnixMs {
+			err = ErrRejoinable
+		}
 	}
 	n.fail(errors.Join(found.buildError(), err))
 }

@@ -62,7 +62,18 @@ type node struct {
 
 // Run runs a node until ctx ends or the node fails. It logs JSON, and reloads certificates and keys
 // on request.
-func Run(ctx context.Context, config *Config, environment *env.Environment) (err error) {
+func Run(ctx context.Context, config *Config, environment *env.Environment) error {
+	err := runOnce(ctx, config, environment)
+	if errors.Is(err, cluster.ErrRejoinable) && ctx.Err() == nil {
+		// The restored cluster was unreachable at the first start, and the data can be moved aside only before it is opened.
+		return runOnce(ctx, config, environment)
+	}
+	return err
+}
+
+func runOnce(ctx context.Context, config *Config, environment *env.Environment) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	reloads := make(chan os.Signal, 1)
 	stopReloads := environment.NotifyReloads(reloads)
 	defer stopReloads()
