@@ -1,8 +1,7 @@
-# Two recoveries need another step (open)
+# A recovery needs another step (open)
 
-**Found by** an independent model tester of the ledger fixes. Neither loses data, and no fix has been tried.
+**Found by** an independent model tester of the ledger fixes. It loses no data, and no fix has been tried.
 
 | Symptom | Cause | Expected failure |
 |---|---|---|
 | After a mistaken start on old data directories, the right ones are fenced until `resume` | By reading: `is_ahead_of_data` stays in the ledger, and does not say which entry was missing | `TestFaultRightVolumesAreFencedAfterAStartOnOldOnes` |
-| A node with a disk from before a restore exits if its peers were unreachable at its start. A second start rebuilds it | `isClusterRunning` asks only once, before the storage opens | `TestFaultDiskFromBeforeARestoreBesidePausedPeers` |
