@@ -10,7 +10,7 @@
   2. Clients move to their homes during the run. A client moved only with no call in flight, which is rare on an overloaded gateway, and
      that gateway still admitted moves. So clients moved only towards it. The rate of new records follows the median node, and did not fall.
 - **Why only some runs.** After a slow set-up, some gateways are in the plan when the devices connect, and redirect theirs at once. The others do so over 100 s.
-  Runs that began with even sessions passed.
+  Runs that began with even sessions passed. The [partial plans](bug-partial-plan-moved-clients-between-zones.md) of that moment were a further fault.
 - **Fix.** Each queue is divided among connections by start-time fair queueing. A gateway refuses moves while catch-up has waited 2 s for its link.
   A client postpones its move only for a revocation.
 - **Wrong guesses.** Segments copied twice, and repeated reads: the bulk lane carried 58 of 1,700 MB, most of it the outage's log entries, and no segment is written within the run.

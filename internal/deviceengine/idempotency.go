@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine/persist"
 	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/internal/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -21,6 +23,8 @@ const (
 	maxIdempotencyKeyBytes = 255
 	idempotencyKeyLifetime = 7 * 24 * time.Hour
 	sendLogCleanupInterval = 24 * time.Hour
+	// startTimeLifetime is the longest wait of a message in a gateway.
+	startTimeLifetime = time.Minute
 )
 
 // SendWithKey is Send, but the calls with one group and key log one message.
@@ -29,13 +33,49 @@ func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, 
 		return Position{}, fmt.Errorf("%w: idempotency key has %d bytes, expected 1 to %d",
 			ErrInvalidArgument, len(key), maxIdempotencyKeyBytes)
 	}
-	return d.sendMessage(ctx, id, plaintext, &idempotentSend{device: d, key: key})
+	call := keyedCall{id, key}
+	startTime := d.sendLog.findStartTime(ctx, call)
+	position, err := d.sendMessage(transport.WithStartTime(ctx, startTime), id, plaintext, &idempotentSend{device: d, key: key})
+	if err != nil {
+		d.sendLog.keepStartTime(call, startTime)
+	}
+	return position, err
+}
+
+// keyedCall identifies the calls of SendWithKey that log one message.
+type keyedCall struct {
+	group GroupID
+	key   string
+}
+
+// keepStartTime lets a repetition of call, which has failed, keep its position in a congested gateway's queue.
+func (l *sendLog) keepStartTime(call keyedCall, startTime time.Time) {
+	_, wasKept := l.startTimes.LoadOrStore(call, startTime)
+	if !wasKept {
+		time.AfterFunc(startTimeLifetime, func() { l.startTimes.Delete(call) })
+	}
+}
+
+// findStartTime returns the argument of transport.WithStartTime for call.
+func (l *sendLog) findStartTime(ctx context.Context, call keyedCall) time.Time {
+	kept, isKept := l.startTimes.Load(call)
+	if !isKept {
+		return time.Now()
+	}
+	age := time.Since(kept.(time.Time))
+	// A gateway drops a waiting request before its deadline, by a part of its age. That must leave it time to wait.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < age {
+		age = min(age, max(time.Until(deadline), 0)*traffic.ExpiryMarginDivisor/2)
+	}
+	return time.Now().Add(-age)
 }
 
 // sendLog holds a storepb.IdempotentSend for each idempotency key.
 type sendLog struct {
 	// lockedKeys maps the store keys in use to channels that are closed on release.
-	lockedKeys  sync.Map
+	lockedKeys sync.Map
+	// startTimes maps each keyedCall that has recently failed to the time.Time of its first call.
+	startTimes  sync.Map
 	cleanupTask task
 	writerOnce  sync.Once
 	writer      *persist.Writer

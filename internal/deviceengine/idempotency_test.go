@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 )
@@ -97,5 +99,27 @@ func TestIdempotencyKeyIsDeletedAfterSevenDays(t *testing.T) {
 		if keyCount, _ := h.measureStore(sender.Config.Store, "sent/"); keyCount != test.expectedKeyCount {
 			t.Errorf("the store has %d keys after %d days, expected %d", keyCount, test.dayCount, test.expectedKeyCount)
 		}
+	}
+}
+
+func TestRepeatedSendWithKeyReportsTheAgeOfItsFirstCall(t *testing.T) {
+	const repeatDelay = time.Second
+	h := newHarness(t)
+	var waitedMs atomic.Int64
+	sender := h.enrolUser(h.withTransport(transport.Config{Observe: func(attempt transport.Attempt) {
+		if attempt.Request.GetSend() != nil {
+			waitedMs.Store(int64(attempt.Request.WaitedMs))
+		}
+	}}))
+	group := h.createGroup(sender, h.enrolUser())
+	sender.Disconnect()
+	if _, err := sendWithKey(h.ctx, sender, group); !errors.Is(err, deviceengine.ErrOffline) {
+		t.Fatalf("the first call returned %v, expected %v", err, deviceengine.ErrOffline)
+	}
+	time.Sleep(repeatDelay)
+	sender.Connect()
+	h.requireSuccess(sendWithKey(h.ctx, sender, group))
+	if waitedMs.Load() < repeatDelay.Milliseconds() {
+		t.Errorf("the repeated request has waited_ms %d, expected at least %d", waitedMs.Load(), repeatDelay.Milliseconds())
 	}
 }
