@@ -28,6 +28,8 @@ type groupService struct {
 	recentSenders *recentValues[group.ID, string]
 	// resumedShards holds the account shards that have called methodRepeatReports.
 	resumedShards *coalescer[shard.ID, reasonSet]
+	// unreportedUsers holds the recipients whose report has failed.
+	unreportedUsers *coalescer[string, reasonSet]
 }
 
 // WrapGroupFactory returns a factory whose services act on ObserveGroupEvents.
@@ -36,6 +38,7 @@ func (h *Hook) WrapGroupFactory(factory shard.ServiceFactory) shard.ServiceFacto
 		service := &groupService{
 			factory(replica, router), replica, router, newCoalescer[group.ID](min(groupInterval, h.config.Interval), mergeSenders),
 			newRecentValues[group.ID](h.config.Interval, mergeSenders), newCoalescer[shard.ID](0, mergeReasons),
+			newCoalescer[string](retryDelay, mergeReasons),
 		}
 		h.groupServices.Store(replica.ShardID(), service)
 		return service
@@ -95,17 +98,21 @@ func (s *groupService) reportRecipients(ctx context.Context) {
 		s.senders.addValue(id, sender)
 	}
 	for shard.SleepContext(ctx, flushInterval) {
-		s.sendReports(ctx, s.senders.takeDue(), func(shard.ID) bool { return true })
+		recipients := s.findRecipients(s.senders.takeDue())
+		for user := range s.unreportedUsers.takeDue() {
+			recipients[user] = struct{}{}
+		}
+		s.sendReports(ctx, recipients, func(shard.ID) bool { return true })
 		if resumed := s.resumedShards.takeDue(); len(resumed) > 0 {
-			s.sendReports(ctx, s.recentSenders.listValues(), func(id shard.ID) bool { return resumed[id] != 0 })
+			s.sendReports(ctx, s.findRecipients(s.recentSenders.listValues()), func(id shard.ID) bool { return resumed[id] != 0 })
 		}
 	}
 }
 
-// sendReports reports the recipients of the messages of senders to the account shards for which isSelected is true.
-func (s *groupService) sendReports(ctx context.Context, senders map[group.ID]string, isSelected func(shard.ID) bool) {
+// sendReports reports recipients to the account shards for which isSelected is true.
+func (s *groupService) sendReports(ctx context.Context, recipients map[string]struct{}, isSelected func(shard.ID) bool) {
 	usersByShard := map[shard.ID][]string{}
-	for user := range s.findRecipients(senders) {
+	for user := range recipients {
 		if id := servicepb.LocateAccount(s.router.Layout(), user); isSelected(id) {
 			usersByShard[id] = append(usersByShard[id], user)
 		}
@@ -113,17 +120,23 @@ func (s *groupService) sendReports(ctx context.Context, senders map[group.ID]str
 	for id, users := range usersByShard {
 		for batch := range slices.Chunk(users, maxUsersPerReport) {
 			payload, _ := json.Marshal(batch)
-			// The router follows a leader change. A report to a shard without a quorum is dropped.
-			s.router.CallAsync(ctx, id, methodReportMessages, payload, func([]byte, error) {})
+			s.router.CallAsync(ctx, id, methodReportMessages, payload, func(_ []byte, err error) {
+				if err == nil {
+					return
+				}
+				for _, user := range batch {
+					s.unreportedUsers.addValue(user, reasonMessage)
+				}
+			})
 		}
 	}
 }
 
 func (s *groupService) findRecipients(senders map[group.ID]string) map[string]struct{} {
-	if len(senders) == 0 {
-		return nil
-	}
 	recipients := map[string]struct{}{}
+	if len(senders) == 0 {
+		return recipients
+	}
 	// The group service reports unreadable state.
 	_ = s.replica.ViewSnapshot(func(reader shard.Reader) error {
 		return group.ReadSnapshot(reader, func(view *group.View) error {
