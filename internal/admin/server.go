@@ -30,7 +30,7 @@ type Config struct {
 }
 
 const (
-	maxRequestBytes = 1 << 10
+	maxRequestBytes = 2 << 10
 	// maxConcurrentLists bounds the calls that hold a page of every shard.
 	maxConcurrentLists = 4
 )

@@ -18,6 +18,7 @@ import (
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
 	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
@@ -101,6 +102,20 @@ func TestInvalidRequestsGetTypedErrors(t *testing.T) {
 				t.Errorf("request %d has code %s, expected %s", index, code, expected)
 			}
 		}
+	}
+}
+
+func TestLargestUndoFitsTheRequestLimit(t *testing.T) {
+	request := &korvelv1.UndoMembershipChangesRequest{
+		User: strings.Repeat("x", korvelv1.MaxNameBytes), DeviceKey: make([]byte, 32), SinceUnixMs: time.Time{}.UnixMilli(), All: true,
+	}
+	for range korvelv1.MaxChangesPerUndo {
+		request.GroupIds = append(request.GroupIds, make([]byte, korvelv1.GroupIDBytes))
+		request.ChangeIds = append(request.ChangeIds, servicepb.BuildChangeID(make([]byte, 32), time.Now().UnixMilli()))
+	}
+	client, ctx := korvelgrpc.NewAdminClient(dialNode(t)), newSignedInContext(t, signin.DevelopmentAdministrator)
+	if _, err := client.UndoMembershipChanges(ctx, request); status.Code(err) != codes.NotFound {
+		t.Errorf("the undo for an unknown user returned %v, expected code NotFound", err)
 	}
 }
 

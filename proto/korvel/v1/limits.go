@@ -32,7 +32,7 @@ const (
 // MessageEpochWindow is the number of epochs by which an application message may lag its group.
 const MessageEpochWindow = 3
 
-// MaxChangesPerUndo bounds group_ids and change_ids, so that an UndoMembershipChangesRequest fits the Admin API's 1 KiB.
+// MaxChangesPerUndo bounds group_ids and change_ids, so that an UndoMembershipChangesRequest fits the Admin API's 2 KiB.
 const MaxChangesPerUndo = 24
 
 // MaxPingDelay bounds ServerFrame.ping_delay_ms. It leaves an idle sibling 35 s of a revocation's minute.
