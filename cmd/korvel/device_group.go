@@ -46,11 +46,19 @@ func (s *deviceSession) newSendCommand() (command *cobra.Command) {
 	const keyFlag = "idempotency-key"
 	var key string
 	command = s.newCommand("send GROUP TEXT", "Send a message", cobra.ExactArgs(2),
-		s.withGroup(func(ctx context.Context, group device.GroupID, text []string) error {
-			if command.Flags().Changed(keyFlag) {
-				return s.printPosition(s.device.SendWithKey(ctx, group, []byte(text[0]), key))
+		s.withDevice(func(ctx context.Context, arguments []string) error {
+			group, err := device.ParseGroupID(arguments[0])
+			if err != nil {
+				return err
 			}
-			return s.printPosition(s.device.Send(ctx, group, []byte(text[0])))
+			err = s.device.SyncGroup(ctx, group)
+			// After a removal, SendWithKey still returns the position of an earlier call's message.
+			if command.Flags().Changed(keyFlag) && (err == nil || errors.Is(err, device.ErrNotMember)) {
+				return s.printPosition(s.device.SendWithKey(ctx, group, []byte(arguments[1]), key))
+			} else if err != nil {
+				return err
+			}
+			return s.printPosition(s.device.Send(ctx, group, []byte(arguments[1])))
 		}))
 	command.Flags().StringVar(&key, keyFlag, "", "repeating the command with this key within 7 days sends no second message")
 	return command
