@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -134,6 +135,19 @@ func (c *changeCommands) listChanges(ctx context.Context, arguments []string) er
 }
 
 func (c *changeCommands) undoChanges(ctx context.Context, arguments []string) error {
+	var ids [][]byte
+	for _, text := range arguments[len(c.targetNames):] {
+		id, err := hex.DecodeString(text)
+		if err != nil {
+			return newUnknownChangeError(text)
+		}
+		ids = append(ids, id)
+	}
+	// The service reports a conflict of ids, for which theftUnixMs is zero.
+	theftUnixMs, _ := servicepb.ResolveTheftTime(c.since.UnixMilli(), ids)
+	if theftUnixMs > 0 && !c.since.IsZero() {
+		c.since = time.UnixMilli(theftUnixMs)
+	}
 	client, err := c.openClient(ctx, arguments, c.since)
 	if err != nil {
 		return err
@@ -145,21 +159,49 @@ func (c *changeCommands) undoChanges(ctx context.Context, arguments []string) er
 	if err != nil {
 		return err
 	}
+	changesByID := indexChanges(changes)
+	var selected []*korvelv1.MembershipChange
+	for _, id := range ids {
+		change := changesByID[servicepb.GetChangeDigest(id)]
+		if change == nil {
+			return newUnknownChangeError(hex.EncodeToString(id))
+		}
+		change.Id = id // It has the time of the list that showed it.
+		selected = append(selected, change)
+	}
+	changes, err = client.UndoChanges(ctx, selected)
+	if err == nil && theftUnixMs > 0 && c.since.IsZero() {
+		err = c.updateChanges(ctx, arguments, changes, time.UnixMilli(theftUnixMs))
+	}
+	return c.printChanges(changes, err)
+}
+
+func newUnknownChangeError(id string) error {
+	return newAdminError(adminExitNotFound, "no change has the ID %q; nothing was undone", id)
+}
+
+// indexChanges maps the digests of the IDs to changes.
+func indexChanges(changes []*korvelv1.MembershipChange) map[string]*korvelv1.MembershipChange {
 	changesByID := map[string]*korvelv1.MembershipChange{}
 	for _, change := range changes {
 		changesByID[servicepb.GetChangeDigest(change.Id)] = change
 	}
-	var selected []*korvelv1.MembershipChange
-	for _, id := range arguments[len(c.targetNames):] {
-		decoded, err := hex.DecodeString(id)
-		change := changesByID[servicepb.GetChangeDigest(decoded)]
-		if err != nil || change == nil {
-			return newAdminError(adminExitNotFound, "no change has the ID %q; nothing was undone", id)
-		}
-		change.Id = decoded // It has the time of the list that showed it.
-		selected = append(selected, change)
+	return changesByID
+}
+
+// updateChanges replaces the elements of changes that the list from since on has too. That list alone can lack
+// the thief's changes in other groups, because an ID has the time of its own group's first change.
+func (c *changeCommands) updateChanges(ctx context.Context, arguments []string, changes []*korvelv1.MembershipChange, since time.Time) error {
+	client, err := c.openClient(ctx, arguments, since)
+	if err != nil {
+		return err
 	}
-	return c.printChanges(client.UndoChanges(ctx, selected))
+	laterChanges, err := client.ListChanges(ctx)
+	changesByID := indexChanges(laterChanges)
+	for index, change := range changes {
+		changes[index] = cmp.Or(changesByID[servicepb.GetChangeDigest(change.Id)], change)
+	}
+	return err
 }
 
 // printChanges prints the list, and then what remains to be done.
@@ -211,7 +253,7 @@ func isSupersededAddition(change *korvelv1.MembershipChange) bool {
 var adviceFormats = map[korvelv1.MembershipChange_State]string{
 	korvelv1.MembershipChange_NEEDS_ADD:           "A member of group %x must add %q again.",
 	korvelv1.MembershipChange_GROUP_EMPTY:         "Group %x has no member who could add %q again. Give the time of the theft with --since.",
-	korvelv1.MembershipChange_NEEDS_ADMINISTRATOR: "You are no longer in group %x. Ask the help desk to undo the change of %q.",
+	korvelv1.MembershipChange_NEEDS_ADMINISTRATOR: "The owner is no longer in group %x. Ask a member, or the help desk, to undo the change of %q.",
 }
 
 // describeChangeCount takes a status that was requested with count_changes.

@@ -41,6 +41,22 @@ func (t *transaction) saveDeactivations(entries []*servicepb.DirectoryEntry) {
 	}
 }
 
+// SelectDeactivatedUsers returns a set that has the deactivated ones of users, who may belong to any shard. It scans
+// all copies, because their keys have the latest name and not the ID.
+func SelectDeactivatedUsers(reader shard.Reader, users []string) map[string]bool {
+	isDeactivated := map[string]bool{}
+	for _, user := range users {
+		isDeactivated[user] = GetAccount(reader, user).GetDeactivated()
+	}
+	scanRows(reader, tableDeactivation.buildKey(tableName.buildKey(nil)), nil, func(entry *servicepb.DirectoryEntry) bool {
+		if _, isSelected := isDeactivated[entry.User]; isSelected {
+			isDeactivated[entry.User] = true
+		}
+		return true
+	})
+	return isDeactivated
+}
+
 func lookUpDeactivations(reader shard.Reader, request *servicepb.LookupRequest) (entries []*servicepb.DirectoryEntry) {
 	prefixes := [][]byte{buildNamePrefix(request.Name)}
 	for _, digest := range request.SubjectDigests {

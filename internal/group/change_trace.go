@@ -43,6 +43,9 @@ type changeTrace struct {
 	// changesAtExclusion is nil unless the device's user is out of the group for an unrelated reason.
 	// That user sees no later change, and undoes none.
 	changesAtExclusion map[changeKey]*korvelv1.MembershipChange
+	// These describe the latest membership of the device's user: an added user has started it, and a user outside
+	// the trace has ended it.
+	isOwnerAddedByTrace, isOwnerRemovedByColleague bool
 }
 
 // ListChanges answers servicepb.ListChanges.
@@ -168,7 +171,64 @@ func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []s
 	return sequences
 }
 
+// replayChanges gives an administrator only the owner's rights in a group from which a colleague has removed the owner,
+// unless query.ForeignUsers is false for every user of the trace.
 func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
+	trace := v.replayEntries(query, first)
+	for _, user := range trace.listUsersToAuthorize(v) {
+		if isForeign, isKnown := query.ForeignUsers[user]; isForeign || !isKnown {
+			query = query.CloneVT()
+			query.IsAdministrator = false
+			return v.replayEntries(query, first)
+		}
+	}
+	return trace
+}
+
+// ListUsersToLookUp returns the users whom query.ForeignUsers lacks, for the group of query.Undo or else for all groups
+// from query.Cursor on.
+func (v *View) ListUsersToLookUp(query *servicepb.ChangeQuery) (users []string) {
+	if len(query.Organizations) == 0 {
+		return nil
+	}
+	firstGroupID := query.Cursor[:min(len(query.Cursor), len(ID{}))]
+	if query.Undo != nil {
+		firstGroupID = query.Undo.GroupIds[0]
+	}
+	for {
+		row, found := v.findFirstChange(query, firstGroupID)
+		if !found || query.Undo != nil && !bytes.Equal(row.id[:], query.Undo.GroupIds[0]) {
+			slices.Sort(users)
+			return slices.Compact(users)
+		}
+		for _, user := range v.replayEntries(query, row).listUsersToAuthorize(v) {
+			if _, isKnown := query.ForeignUsers[user]; !isKnown {
+				users = append(users, user)
+			}
+		}
+		firstGroupID = append(row.id[:], 0xff)
+	}
+}
+
+// listUsersToAuthorize returns the users of an administrator's trace if a colleague has excluded the owner. It ignores
+// the exclusions that an added user can cause, and the owner's own leave, so that adding a foreign user evades no undo.
+func (t *changeTrace) listUsersToAuthorize(v *View) (users []string) {
+	if len(t.query.Organizations) == 0 {
+		return nil
+	}
+	owner := v.GetMember(t.id, t.query.User)
+	spans := owner.GetSpans()
+	isUndoneByColleague := len(spans) > 0 && spans[len(spans)-1].IsUndone && !t.isOwnerAddedByTrace
+	if hasMembership(owner) || !t.isOwnerRemovedByColleague && !isUndoneByColleague {
+		return nil
+	}
+	for key := range t.changes {
+		users = append(users, key.user)
+	}
+	return users
+}
+
+func (v *View) replayEntries(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
 	trace := &changeTrace{
 		query: query, id: first.id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
 		changes: map[changeKey]*korvelv1.MembershipChange{}, firstAdditions: map[string]uint64{},
@@ -221,7 +281,8 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 func (t *changeTrace) applyAddition(entry *servicepb.ChangeLogEntry, user string, isTraced bool) {
 	actor := entry.Actor
 	if user == t.query.User {
-		t.changesAtExclusion = nil
+		t.changesAtExclusion, t.isOwnerRemovedByColleague = nil, false
+		t.isOwnerAddedByTrace = isTraced || actor == nil && t.isOwnerAddedByTrace
 	} else if isTraced {
 		t.addedUsers[user] = true
 		t.setChange(actor, changeKey{user, korvelv1.MembershipChange_ADDED}, korvelv1.MembershipChange_UNDOABLE)
@@ -315,6 +376,9 @@ func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced
 	case !isTraced:
 		if !t.retractsReaddition(actor, user) { // No undo reverses this removal.
 			t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
+		}
+		if user == t.query.User {
+			t.isOwnerRemovedByColleague = actor.GetUser() != user && (actor != nil || !t.isOwnerAddedByTrace)
 		}
 		if user == t.query.User && !t.query.IsAdministrator {
 			t.changesAtExclusion = maps.Clone(t.changes)

@@ -21,6 +21,9 @@ var (
 	UndoChanges = NewStub[ChangeQuery, UndoResult](FirstServiceMethod + 26).WithClass(traffic.Revocation)
 )
 
+// LookUpAccounts reads the directory of an account shard.
+var LookUpAccounts = NewStub[LookupRequest, LookupResponse](FirstServiceMethod + 18)
+
 // A change ID is a digest, followed by a varint if the list has since_unix_ms: the time of the group's first listed entry.
 const changeDigestBytes = 8
 
@@ -36,18 +39,17 @@ func BuildChangeID(digest []byte, sinceUnixMs int64) []byte {
 // GetChangeDigest returns the part of id that is the same in every list.
 func GetChangeDigest(id []byte) string { return string(id[:min(len(id), changeDigestBytes)]) }
 
-// ResolveTheftTime returns sinceUnixMs if it is set, or else the earliest time in changeIDs.
+// ResolveTheftTime returns the earliest time of sinceUnixMs, if it is set, and those in changeIDs.
 func ResolveTheftTime(sinceUnixMs int64, changeIDs [][]byte) (int64, error) {
-	if sinceUnixMs > 0 {
-		return sinceUnixMs, nil
-	}
+	isSet := sinceUnixMs > 0
 	for index, id := range changeIDs {
 		listedUnixMs, _ := binary.Varint(id[min(len(id), changeDigestBytes):]) // It is zero if absent or malformed.
-		if index > 0 && (listedUnixMs > 0) != (sinceUnixMs > 0) {
+		switch {
+		case isSet && listedUnixMs <= 0:
+		case index > 0 && (listedUnixMs > 0) != (sinceUnixMs > 0):
 			return 0, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
 				"the change IDs %x and %x are from lists with and without a time; give the time of the theft", changeIDs[0], id)
-		}
-		if index == 0 || listedUnixMs < sinceUnixMs {
+		case index == 0 && !isSet || listedUnixMs < sinceUnixMs:
 			sinceUnixMs = listedUnixMs
 		}
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	lookUp = servicepb.NewStub[servicepb.LookupRequest, servicepb.LookupResponse](servicepb.FirstServiceMethod + 18)
+	lookUp = servicepb.LookUpAccounts
 	// reassignName records that another user has signed in with name, which user held.
 	reassignName = servicepb.NewStub[servicepb.LookupRequest, servicepb.Empty](servicepb.FirstServiceMethod + 19)
 )

@@ -29,6 +29,9 @@ func (c deviceCall) authorizeChangeQuery(deviceKey []byte, sinceUnixMs int64) (*
 	query := &servicepb.ChangeQuery{
 		User: c.caller.User, DeviceKey: deviceKey, SinceUnixMs: sinceUnixMs, IsAdministrator: c.caller.Administrator != "",
 	}
+	if query.IsAdministrator {
+		query.Organizations = c.config.Partners.ListReachable(c.caller.Organization)
+	}
 	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*servicepb.ChangeQuery, error) {
 		query.ActiveRevocationCount = state.GetRevocationCount()
 		request := &korvelv1.GetRevocationRequest{DeviceKey: deviceKey}
@@ -108,7 +111,34 @@ func (c deviceCall) listChanges(request *korvelv1.ListMembershipChangesRequest) 
 		merged.Changes = merged.Changes[:servicepb.MaxChangesPerPage]
 		merged.NextCursor = servicepb.BuildChangeCursor(merged.Changes[len(merged.Changes)-1])
 	}
+	err = c.supersedeDeactivatedUsers(merged.Changes)
+	if err != nil {
+		return nil, err
+	}
 	return &korvelv1.Response{Body: &korvelv1.Response_MembershipChanges{MembershipChanges: merged}}, nil
+}
+
+// supersedeDeactivatedUsers keeps changes from asking for the addition of a deactivated user, whose ID may have become
+// another person's name. It needs no other shard.
+func (c deviceCall) supersedeDeactivatedUsers(changes []*korvelv1.MembershipChange) error {
+	var users []string
+	for _, change := range changes {
+		if change.State == korvelv1.MembershipChange_NEEDS_ADD {
+			users = append(users, change.User)
+		}
+	}
+	if len(users) == 0 {
+		return nil
+	}
+	deactivatedUsers, err := readThrough(c.replica.ViewSnapshot, func(reader shard.Reader) (map[string]bool, error) {
+		return account.SelectDeactivatedUsers(reader, users), nil
+	})
+	for _, change := range changes {
+		if change.State == korvelv1.MembershipChange_NEEDS_ADD && deactivatedUsers[change.User] {
+			change.State = korvelv1.MembershipChange_SUPERSEDED
+		}
+	}
+	return err
 }
 
 func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) (*korvelv1.Response, error) {

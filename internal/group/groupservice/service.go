@@ -160,7 +160,7 @@ func (s *service) HandleRequest(request shard.Request) {
 	case servicepb.CountChanges.Method:
 		servicepb.CountChanges.ServeInGoroutine(request, newScanHandler(s, (*group.View).CountChanges))
 	case servicepb.ListChanges.Method:
-		servicepb.ListChanges.ServeInGoroutine(request, newScanHandler(s, (*group.View).ListChanges))
+		servicepb.ListChanges.ServeInGoroutine(request, s.listChanges)
 	case servicepb.FindSentMessages.Method:
 		servicepb.FindSentMessages.ServeInGoroutine(request, newScanHandler(s, (*group.View).FindSentMessages))
 	case servicepb.UndoChanges.Method:

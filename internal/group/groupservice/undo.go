@@ -7,12 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
+
+const maxConcurrentLookups = 32
 
 func (c *call) buildActor() *servicepb.Actor {
 	return &servicepb.Actor{User: c.caller.User, DeviceKey: c.caller.DeviceKey, UnixMs: time.Now().UnixMilli()}
@@ -31,6 +35,56 @@ func newScanHandler[In, Out any](s *service, read func(*group.View, *In) *Out) f
 	}
 }
 
+// listChanges reads again after each lookup, because the trace can have gained users.
+func (s *service) listChanges(ctx context.Context, query *servicepb.ChangeQuery) (*korvelv1.ListMembershipChangesResponse, error) {
+	var users []string
+	readPage := newScanHandler(s, func(view *group.View, query *servicepb.ChangeQuery) *korvelv1.ListMembershipChangesResponse {
+		if users = view.ListUsersToLookUp(query); len(users) > 0 {
+			return nil
+		}
+		return view.ListChanges(query)
+	})
+	for {
+		page, err := readPage(ctx, query)
+		if err != nil || len(users) == 0 {
+			return page, err
+		}
+		err = s.lookUpOrganizations(ctx, query, users)
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lookUpOrganizations adds users to query.ForeignUsers. A user whose account a restore has lost is not foreign.
+func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.ChangeQuery, users []string) error {
+	isForeign := make([]bool, len(users))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentLookups)
+	for index, user := range users {
+		calls.Go(func() error {
+			id := servicepb.LocateAccount(s.router.Layout(), user)
+			response, err := servicepb.LookUpAccounts.Call(ctx, s.router, id, &servicepb.LookupRequest{User: user})
+			if err != nil { // The identity of err says nothing about this shard.
+				return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "look up an organization in shard %s: %v", id, err)
+			}
+			isForeign[index] = len(response.Entries) > 0 && !slices.Contains(query.Organizations, response.Entries[0].Organization)
+			return nil
+		})
+	}
+	err := calls.Wait()
+	if err != nil {
+		return err
+	}
+	if query.ForeignUsers == nil {
+		query.ForeignUsers = map[string]bool{}
+	}
+	for index, user := range users {
+		query.ForeignUsers[user] = isForeign[index]
+	}
+	return nil
+}
+
 // undoChanges holds the group's lock from the trace to the expulsion, so no added user commits in between.
 func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery) (*servicepb.UndoResult, error) {
 	id, err := group.ParseID(slices.Concat(query.Undo.GetGroupIds()...)) // The account sends one group at a time.
@@ -46,7 +100,14 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	if len(query.ActorDeviceKey) > 0 {
 		c.caller = &servicepb.Caller{User: query.User, DeviceKey: query.ActorDeviceKey, ActiveRevocationCount: query.ActiveRevocationCount}
 	}
-	response.RemovedUsers, err = c.undoAdditions(query)
+	var users []string
+	err = c.readSnapshot(func(view *group.View) error { users = view.ListUsersToLookUp(query); return nil })
+	if err == nil {
+		err = s.lookUpOrganizations(ctx, query, users)
+	}
+	if err == nil {
+		response.RemovedUsers, err = c.undoAdditions(query)
+	}
 	if err == nil {
 		err = c.suspectFormerMembers(query)
 	}

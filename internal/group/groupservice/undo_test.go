@@ -158,6 +158,39 @@ func TestUserWhomAColleagueRemovedNeedsAnAdministrator(t *testing.T) {
 	})
 }
 
+func TestOnlyAColleaguesRemovalConfinesAnAdministrator(t *testing.T) {
+	for name, test := range map[string]struct {
+		excludeOwner  func(f *fixture, accomplice *grouptest.Member)
+		expectedCount uint32
+	}{
+		"removal by a colleague": {func(f *fixture, _ *grouptest.Member) {
+			f.commitProposals(f.members[1], f.members[0].BuildRemove())
+		}, 0},
+		"removal by the added user": {func(f *fixture, accomplice *grouptest.Member) {
+			f.commitProposals(accomplice, f.members[0].BuildRemove())
+		}, 2},
+		"undo by the added user": {func(f *fixture, accomplice *grouptest.Member) {
+			f.commitProposals(accomplice, f.members[0].BuildRemove())
+			f.commitProposals(accomplice, f.members[0].BuildAdd())
+			f.requireUndo(&servicepb.ChangeQuery{
+				User: accomplice.User, DeviceKey: []byte(accomplice.User), ActorDeviceKey: []byte("sibling"), SinceUnixMs: 1,
+			}, 1)
+			f.commitServiceProposals(accomplice)
+		}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithGroup(t, 2, func(f *fixture) {
+				accomplice, query := f.addAccomplice()
+				test.excludeOwner(f, accomplice)
+				f.addMembers(accomplice, f.authority.NewMember("foreign"))
+				query.IsAdministrator, query.Organizations = true, []string{"home"}
+				query.ForeignUsers = map[string]bool{"foreign": true, accomplice.User: false, f.members[0].User: false}
+				f.requireUndo(query, test.expectedCount)
+			})
+		})
+	}
+}
+
 func TestOnlyAgeDeletesAChange(t *testing.T) {
 	runWithGroup(t, 1, func(f *fixture) {
 		_, query := f.addAccomplice()

@@ -145,7 +145,7 @@ func (MembershipChange_State) EnumDescriptor() ([]byte, []int) {
 // one for each group, user and kind.
 type MembershipChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A digest of group_id, user and kind. If the list has since_unix_ms, a time follows, which an undo uses if it has none.
+	// A digest of group_id, user and kind. If the list has since_unix_ms, a time follows, which an undo uses unless its own is earlier.
 	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	GroupId []byte                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	User    string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
