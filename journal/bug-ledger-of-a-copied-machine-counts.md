@@ -18,5 +18,14 @@ volume alone, because a rebooted replica waits for all others. That node's direc
 before the move, so `resume` cannot tell. Acknowledgements could wait until the absent node has the record, but a store cannot tell its copy from a restart:
 every restart beside a dead node would stop revocations, and the rebuild of that node too.
 
+Those two directories must therefore be refused also after a plain stop, or the revocation must not be acknowledged also after a plain restart. So each fix gives up
+a `resume` from a majority, or revocations on a majority:
+
+| Option | Result |
+|---|---|
+| `resume` needs the copy of every voter | Built, not kept. The restore tests of `internal/e2e` passed, and the one of `internal/ledger` that expects a majority to suffice failed. After the loss of any one node, every restore and unsafe recovery would need `--trust-ledger`, which readmits the same device and also ignores receipts |
+| Bind a store to its directory's inode | Not built. A snapshot of the volume keeps the inode, and intact ledgers that are copied off a dead machine would stop counting |
+| Both other copies record that an absent one does not count, until it returns | Not built. If it returns while one of them is down, revocations wait although a majority runs |
+
 **Tests.** `TestFormerDirectoryOfAMovedLedgerDoesNotCount` in `internal/ledger`, and `TestFaultLedgerOfACopiedMachineHidesARevocation`.
 `TestFaultLedgerMovedBesideADownNodeHidesARevocation` is expected to fail.

@@ -1,10 +1,12 @@
 package restore
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"time"
 
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -24,4 +26,11 @@ func chooseIncarnation(highestKnown uint64, now time.Time) (incarnation uint64, 
 			now.Format(time.RFC3339), incarnation, limit)
 	}
 	return incarnation, now.Add(incarnationPeriod - elapsed%incarnationPeriod), nil
+}
+
+// waitForUnusedPeriod waits for the next period if highestKnown is the number of the present one. Interrupted runs would
+// otherwise raise the incarnation faster than the clock. It returns false if ctx ends.
+func waitForUnusedPeriod(ctx context.Context, highestKnown uint64) bool {
+	elapsed := max(0, time.Since(incarnationOrigin))
+	return highestKnown != uint64(elapsed/incarnationPeriod) || shard.SleepContext(ctx, incarnationPeriod-elapsed%incarnationPeriod)
 }

@@ -10,11 +10,19 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
-// replayLedgers changes no shard until it has judged the copies of all, so a run that fails because a copy is missing
-// can be repeated with one.
+// checkLedgers changes no shard, so a run that fails because a copy is missing can be repeated with one.
+func (r *resumption) checkLedgers(ctx context.Context) error {
+	return r.visitRolledBack(ctx, r.planReplay, r.checkPlan)
+}
+
 func (r *resumption) replayLedgers(ctx context.Context) error {
+	return r.visitRolledBack(ctx, r.replayLedger, r.advanceShard)
+}
+
+// visitRolledBack finishes each of steps for all rolled-back shards before it starts the next.
+func (r *resumption) visitRolledBack(ctx context.Context, steps ...func(context.Context, shard.ID) error) error {
 	ids := r.listRolledBack(shard.KindAccount, shard.KindGroup)
-	for _, step := range []func(context.Context, shard.ID) error{r.planReplay, r.checkPlan, r.replayLedger, r.advanceShard} {
+	for _, step := range steps {
 		if err := visitShards(ids, func(id shard.ID) error { return step(ctx, id) }); err != nil {
 			return err
 		}

@@ -99,7 +99,7 @@ func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation 
 		return 0, nil
 	}
 	for _, step := range []func(context.Context) error{
-		r.printCopyAges, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
+		r.printCopyAges, r.checkLedgers, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
 		r.rebuildIndexes, r.restoreAccounts, r.liftFences, r.waitForCopies,
 	} {
 		if err := step(ctx); err != nil {
@@ -201,6 +201,9 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if !waitForUnusedPeriod(ctx, r.incarnation) {
+		return ctx.Err()
 	}
 	if r.incarnation, r.openTime, err = chooseIncarnation(r.incarnation, time.Now()); err != nil {
 		return err
