@@ -197,3 +197,7 @@ which had a higher priority for 0.2.0.
 | 0.3.0 | 0; 0 | 4.3 s | **74**, where the test allows 70 |
 
 **So the test does not reproduce the loop.** It lacks the noisy gateway, and its users resume 20 groups instead of 150.
+
+Nor did single runs in virtual time with 150 groups a user. A lost zone with a noisy gateway, 720 connections and survivors that were 88% busy made 1.2 handshakes for each connection on the gateways,
+and was normal 4 s after the return. A restart of all nodes does show its stall there: the slowest delivery took 17, 23, 25 and 30 s with gateways that were 47, 67, 76 and 84% busy, after one handshake or two for each
+connection. `TestFaultRestartOfBusyGatewaysStopsPushes` is the last of those, and gave 30.0 to 31.0 s in eight runs, against 1.1 to 1.4 s without the restart. No fix was tried.

@@ -20,6 +20,8 @@ Each reconnection then sent the whole backlog again. The emulator on one machine
 | `OVERLOADED` discards a session's saved tokens | 88 to 92 | 1.0 to 1.3 s |
 
 The protection is in the SDK. A node cannot defend its incoming link against clients that lack it.
+Reading such a connection more slowly was considered and not built: the client can open another, and an SDK whose first uploads are refused would take the node for silent.
+In `TestFaultRepeatedUploadsDelayARevocation`, 320 such connections to each node of 8 Mbit/s make a revocation take 9.6 to 12.9 s instead of 0.04 s (eight runs in virtual time).
 
 ## Links
 
