@@ -7,5 +7,6 @@
 **Cause.** The failed command had already rotated, so the second skipped an authority. `rotate-issuer-key` had the same order.
 
 **Fix.** A rotation is refused while a directory has the files of an earlier one. The error names the command that finishes it.
+A second tester showed that this misses a last node whose files are all absent, so the command now also writes every node's files once before it rotates.
 
 **Test.** `TestRepeatOfAFailedRotationDoesNotRotateAgain` in `internal/deployment`.

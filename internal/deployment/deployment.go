@@ -171,13 +171,22 @@ func (d Directory) RenewSecrets(rotate func(pki.Directory) error) error {
 	for _, config := range configs {
 		nodeDirectories = append(nodeDirectories, filepath.Dir(d.GetConfigPath(config.NodeID)))
 	}
-	if rotate != nil {
-		if slices.ContainsFunc(append(nodeDirectories, string(d)), d.GetSecrets().HasOutdatedExport) {
-			return fmt.Errorf("an earlier rotation of %s is unfinished: run \"korvel cluster renew-certificates\", and install its files", d)
-		} else if err := rotate(d.GetSecrets()); err != nil {
-			return err
-		}
+	if rotate == nil {
+		return d.exportSecrets(nodeDirectories)
+	} else if slices.ContainsFunc(append(nodeDirectories, string(d)), d.GetSecrets().HasOutdatedExport) {
+		return fmt.Errorf("an earlier rotation of %s is unfinished: run \"korvel cluster renew-certificates\", and install its files", d)
 	}
+	err = d.exportSecrets(nodeDirectories) // A missing or read-only file fails before the rotation.
+	if err == nil {
+		err = rotate(d.GetSecrets())
+	}
+	if err != nil {
+		return err
+	}
+	return d.exportSecrets(nodeDirectories)
+}
+
+func (d Directory) exportSecrets(nodeDirectories []string) error {
 	for _, directory := range nodeDirectories {
 		if err := d.GetSecrets().ExportNodeSecrets(directory, nil); err != nil {
 			return err

@@ -84,11 +84,13 @@ func TestRepeatOfAFailedRotationDoesNotRotateAgain(t *testing.T) {
 	for name, rotate := range map[string]func(pki.Directory) error{"authority": pki.Directory.RotateAuthority, "issuer": pki.Directory.RotateIssuer} {
 		directory := createDirectory(t)
 		before, path := loadNodeSecrets(t, directory, 1), directory.joinPath("node-2", pki.NodeFile)
-		if err := os.Rename(path, path+".moved"); err != nil || directory.RenewSecrets(rotate) == nil {
-			t.Fatalf("%s: Rename returned %v, and the rotation had to fail", name, err)
+		err := errors.Join(os.Rename(path, path+".moved"), os.Remove(directory.joinPath("node-2", pki.ServiceKeysFile)))
+		if err != nil || directory.RenewSecrets(rotate) == nil || directory.RenewSecrets(rotate) == nil {
+			t.Fatalf("%s: moving the files returned %v, and both rotations had to fail", name, err)
 		}
-		if err := os.Rename(path+".moved", path); err != nil || directory.RenewSecrets(rotate) == nil {
-			t.Errorf("%s: Rename returned %v, and the repeated rotation had to be refused", name, err)
+		// This rotation is interrupted before its first export.
+		if err := errors.Join(os.Rename(path+".moved", path), rotate(directory.GetSecrets())); err != nil || directory.RenewSecrets(rotate) == nil {
+			t.Errorf("%s: the interrupted rotation returned %v, and its repeat had to be refused", name, err)
 		}
 		if err := directory.RenewSecrets(nil); err != nil {
 			t.Fatal(err)
