@@ -6,7 +6,7 @@
 
 **Cause.** Only the ledger's position showed a rollback, and it rises at most once a second.
 
-**Fix.** Before a replica applies a batch, it writes the last entry's term and index to `commit-marks` in the ledger directory. Verification after
+**Fix.** Before a replica applies a batch, it writes the last entry's term and index to `commit-marks` in the ledger directory, without a sync. Verification after
 a reboot already reads every voter's log tail, and now reads its mark too. A mark beyond all tails proves the loss of a committed entry. The replica then flags
 a majority of the ledger's copies before it takes part, so the next leader fences the shard. Without a reboot, the runtime directory already stops old disks.
 
@@ -20,9 +20,9 @@ a majority of the ledger's copies before it takes part, so the next leader fence
 **Cost.** One write of 32 bytes to the page cache for each applied batch. A ledger volume that hangs now stalls its node's replicas, like a data volume that hangs.
 After a mistaken start on old data directories, the right ones need `resume` too.
 
-**After a power loss.** The marks were at first never synced, so a power loss of all nodes hid such a rollback again. The copy can be from any instant, so every
+**Still open.** A power loss of all nodes discards the marks, and hides such a rollback again. The copy can be from any instant, so every
 acknowledgement needs a durable write outside the data directory. That write must follow the commit: a mark that is synced in parallel with the log can be ahead of it
-after an ordinary power loss, which would fence the shard. Only a leader exposes entries, so only a leader syncs, and a node's shards share each sync.
+after an ordinary power loss, which would fence the shard. Only a leader exposes entries, so in 3eab717 only a leader synced, and a node's shards shared each sync. That passed the test, and was reverted.
 
 `benchmarks/throughput -groups 10000 -rates 500,40000,0 -duration 5s -warmup 1s` on an idle machine of 32 cores, three alternating runs:
 
@@ -32,10 +32,12 @@ after an ordinary power loss, which would fence the shard. Only a leader exposes
 | The same at 40,000 | 10.8, 8.8, 8.8 | 9.9, 9.5, 9.2 |
 | Messages a second in a closed loop | 182,000, 257,000, 267,000 | 220,000, 236,000, 245,000 |
 
-The host was busy in the first pair of runs. On a slower disk, each write takes one whole sync longer. The detection of slow nodes does not measure this sync.
+The host was busy in the first pair of runs. On a slower disk, each write takes one whole sync longer.
 
-**Limit.** The power loss and the rollback go unnoticed if the leader's ledger directory has failed or is lost as well.
+**Why it was reverted.** An independent model tester delayed each sync of one node's ledger volume by 1.4 s. That node kept its leaderships, and a revocation in 3,000 groups
+had 1,001 unsealed after 60 s. Without the sync it was done in 2.8 s. One slow volume is far likelier than this rollback. The fix needs the detection of slow nodes to measure
+this sync too, also while the node leads nothing, or it would take its leaderships back. That is not built.
 
-**Tests.** `TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry` in `internal/cluster`, `TestRecordedRollbackFencesTheShard` in `internal/ledger`,
-`TestFaultRollbackOfTheLastSecondReusesASequence` and `TestFaultRollbackAfterAPowerLossReusesASequence`. The last one used to truncate the marks, which also deletes synced ones.
-It now shuts the ledger volumes down without a flush.
+**Tests.** `TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry` in `internal/cluster`, `TestRecordedRollbackFencesTheShard` in `internal/ledger`, and
+`TestFaultRollbackOfTheLastSecondReusesASequence`. `TestFaultRollbackAfterAPowerLossReusesASequence` is expected to fail. It shuts the ledger volumes down without a flush,
+because truncating the marks would also delete synced ones.

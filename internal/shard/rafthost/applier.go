@@ -84,9 +84,6 @@ func (r *replica) applyEntries(batch *applyBatch) {
 	a := &r.applier
 	last := batch.entries[len(batch.entries)-1]
 	r.host.writeCommitMark(r.id, a.state.ReplicaID, EntryID{last.GetTerm(), last.GetIndex()})
-	if batch.needsDurableMark {
-		r.host.commitMarks.syncWrites()
-	}
 	if !r.mutateState(func() error { return r.executeBatch(batch) }) {
 		r.failProposals(batch.proposals, errLeadershipLost)
 		return

@@ -26,8 +26,6 @@ type applyBatch struct {
 	changes      []*raftpb.ConfChange
 	state        appliedState // after the batch
 	commandCount int
-	// needsDurableMark means that clients may see the entries once they are applied.
-	needsDurableMark bool
 }
 
 // collectCommittedEntries adds a MsgStorageApply to r.nextBatch.
@@ -57,7 +55,6 @@ func (r *replica) dispatchBatch() {
 	}
 	batch := r.nextBatch
 	r.nextBatch, r.dispatchedIndex = applyBatch{}, batch.entries[len(batch.entries)-1].GetIndex()
-	batch.needsDurableMark = r.role == raft.StateLeader
 	if leadership := r.leadership.Load(); leadership != nil {
 		count := 0
 		for ; count < len(leadership.appended) && leadership.appended[count].index <= r.dispatchedIndex; count++ {

@@ -6,20 +6,18 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"korvel.example/korvel/internal/iolock"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/durable"
 )
 
 // A commit mark is the last entry that a replica has begun to apply. It is outside the data directory and survives a
-// reboot, so verification notices a committed entry that all voters have lost. Only a leader syncs it, because only
-// a leader exposes entries. An old or missing mark is still a lower bound. See journal/bug-rollback-of-the-last-second.md.
+// reboot, so verification notices a committed entry that all voters have lost. It is never synced: an old or missing
+// mark is still a lower bound. See journal/bug-rollback-of-the-last-second.md.
 
 const (
 	commitMarksName = "commit-marks"
@@ -37,21 +35,6 @@ type commitMarkFile struct {
 	// mutex is held for reading during a write, so that file is not closed meanwhile.
 	mutex sync.RWMutex
 	file  vfs.File
-	// syncMutex is held during a sync, and is acquired before mutex. syncCount counts the syncs that have started.
-	syncMutex iolock.Mutex
-	syncCount atomic.Uint64
-}
-
-// syncWrites returns once the preceding writes are durable, unless the volume has failed. Concurrent calls share a sync.
-func (f *commitMarkFile) syncWrites() {
-	earlierCount := f.syncCount.Load()
-	f.syncMutex.Lock()
-	defer f.syncMutex.Unlock()
-	f.mutex.RLock()
-	defer f.mutex.RUnlock()
-	if f.file != nil && f.syncCount.CompareAndSwap(earlierCount, earlierCount+1) {
-		_ = f.file.SyncData() // As in writeCommitMark.
-	}
 }
 
 // replaceFile closes the present file. next may be nil.
@@ -76,9 +59,6 @@ func (h *Host) openCommitMarks() error {
 	file, err := h.config.LedgerFS.OpenReadWrite(h.getLedgerPath(commitMarksName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("open the commit marks: %w", err)
-	}
-	if info, err := file.Stat(); err == nil && info.Size() == 0 {
-		_ = durable.SyncDirectory(h.config.LedgerFS, h.config.LedgerDirectory) // As in writeCommitMark.
 	}
 	h.commitMarks.replaceFile(file)
 	return nil
