@@ -5,9 +5,10 @@
 **Symptom.** After `MemberEvicted`, members get no event when that user is removed. An application that follows only events shows a reader who has no access.
 `ListMembers` asks the service, and omits the user.
 
-**Cause.** Events come from commits and deposits. An evicted user has no leaf, so a removal, undo or deactivation changes only a row of the group shard.
+**Cause.** `listMemberChanges` reports changes of leaves, and an evicted user has none. `RemoveMembers` names the user in a commit's authenticated data, which only
+`recordEvictions` reads. An undo, a deactivation and `cancel_rejoin` make no commit.
 
-**Not fixed.** An event needs a new kind of record, or must be inferred from the recipients of the device's next deposit, which a device that only reads never makes.
-Neither was tried. The error shows one reader too many, never one too few.
+**Not fixed, and not tried.** For `RemoveMembers`, `recordEvictions` could report the stored evictions that the commit ends; the models of events in the checkers must follow.
+The other cases need a new kind of record. The error shows one reader too many, never one too few.
 
-**Test.** `TestFaultRemovalOfAnEvictedUserHasNoEvent` in `faulttest/history`, an expected failure.
+**Test.** `TestFaultRemovalOfAnEvictedUserHasNoEvent` in `faulttest/history`, an expected failure. It covers `RemoveMembers`; the other cases were only read.
