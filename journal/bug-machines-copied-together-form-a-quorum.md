@@ -22,4 +22,8 @@ Their disks, runtime directories and received messages are the same in both runs
 second run, so they serve in the first. Waiting for the third node after each restart of a majority would give that up, and still miss a copy of all three nodes, or of two that keep running.
 The new machines cannot refuse either: they see a reboot with new addresses.
 
-**Tests.** `TestFaultMachinesCopiedTogetherFormASecondQuorum` and `TestFaultSecondQuorumOutlastsAPartition`. `TestFaultIsolatedFormerMachinesFormASecondQuorum` is expected to fail.
+**Still open.** Another model tester drained node 1 after the move. It then has no replica and no epoch, so it does not object. It could name the shard's present nodes, but the former
+copies would also need their addresses, and a drained node is normally stopped. That is not built.
+
+**Tests.** `TestFaultMachinesCopiedTogetherFormASecondQuorum` and `TestFaultSecondQuorumOutlastsAPartition`. `TestFaultIsolatedFormerMachinesFormASecondQuorum` and
+`TestFaultFormerMachinesFormAQuorumBesideADrainedNode` are expected to fail.

@@ -165,6 +165,23 @@ func TestFaultIsolatedFormerMachinesFormASecondQuorum(t *testing.T) {
 	s.expectFailedSend()
 }
 
+// Node 1 is drained after the move. It keeps running, but has deleted its replicas and their epochs (P5, P6, I8).
+func TestFaultFormerMachinesFormAQuorumBesideADrainedNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 1})
+	spare := c.addNode()
+	s := c.revokeAfterMove(true)
+	c.startNodes(spare)
+	harness.RequireSuccess(t, "drain node 1", retryCall(callTimeout, func() error {
+		_, err := c.runOperator("membership", "drain", "1")
+		return err
+	}))
+	time.Sleep(5 * time.Second) // Node 1 deletes its replicas.
+	c.startNodes(2, 3)
+	time.Sleep(5 * time.Second)
+	s.expectFailedSend()
+}
+
 // Node 2 stops once membership status has passed after node 3's move (P9, O15). In the control, it stops 15 s later.
 func TestFaultHealthyStatusPrecedesTheRecordOfAMove(t *testing.T) {
 	runWithControl(t, func(t *testing.T, stopsAtOnce bool) {
