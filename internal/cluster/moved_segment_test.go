@@ -31,6 +31,7 @@ func TestFormerMemberKeepsAndServesSegmentsThatReplicasLack(t *testing.T) {
 	for _, id := range others {
 		c.startNode(id)
 	}
+	c.findLeader(placementShard)
 	requireNoError(t, c.gateway.callPlacement(t.Context(), placementEditNode, nodeEdit{ID: former, Draining: true}, new(int)))
 	waitUntil(t, "the replacement of the stopped node", func() (bool, any) {
 		status := c.getShardStatus(accountShard)
@@ -70,6 +71,7 @@ func TestFormerMemberKeepsAndServesSegmentsThatReplicasLack(t *testing.T) {
 	for _, id := range nodes {
 		c.startNode(id)
 	}
+	c.findLeader(placementShard)
 	requireNoError(t, c.gateway.DrainNode(t.Context(), former))
 	c.waitUntilHealthy()
 	for _, id := range others {
