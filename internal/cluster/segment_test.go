@@ -73,8 +73,12 @@ func (s *ledgerService) serveSegmentRequest(ctx context.Context, method shard.Me
 
 func (c *testCluster) callForSegments(method shard.Method, numbers ...byte) {
 	c.t.Helper()
+	ctx := c.t.Context()
+	if method == ledgerAddSegment { // It only prepares a test.
+		ctx = c.createSlowCallContext()
+	}
 	for _, number := range numbers {
-		reply, err := c.gateway.Router().Call(c.createSlowCallContext(), accountShard, method, []byte{number})
+		reply, err := c.gateway.Router().Call(ctx, accountShard, method, []byte{number})
 		requireNoError(c.t, err)
 		if method == ledgerReadSegment && !bytes.Equal(reply, buildSegmentValue(uint64(number))) {
 			c.t.Fatalf("segment %d has a wrong value of %d bytes", number, len(reply))
