@@ -25,6 +25,7 @@ func checkHistory(h *history) *checker {
 		history: h, logs: map[device.GroupID]*groupLog{}, copies: map[string][]*attempt{}, revocations: map[device.ID]*revocation{},
 		events: map[*client]map[device.GroupID][]*delivery{}, counts: map[string]int{}, violations: map[string][]string{},
 	}
+	k.markReaddedUsersUndone()
 	k.buildLogs()
 	k.buildRevocations()
 	k.checkWrites()
@@ -42,6 +43,11 @@ func checkHistory(h *history) *checker {
 	k.checkCalls()
 	for id, r := range k.revocations {
 		k.checkRevocation(id, r)
+	}
+	for user, account := range h.accounts {
+		for _, status := range account.Revocations {
+			k.expect("P3 each revocation is done at the end", status.Done || account.Deactivated, "%s %v", user, status)
+		}
 	}
 	k.checkAuditLog()
 	for _, entry := range h.undos {
@@ -67,7 +73,7 @@ func (k *checker) checkWrites() {
 			case a.getSequence() != 0:
 				isPossiblyApplied = true
 				if k.isUnreadable(a.getGroup(), a.getSequence(), a.client.user, a.interval) || sequence == 0 && k.isHiddenByUndo(a.getGroup(), a.getSequence(), a.client.user, copies[0].start) {
-					if a.request.GetSend() != nil && k.overlapsFault("restore", a.interval) {
+					if a.request.GetSend() != nil && k.overlapsFault("restore", a.interval) && !k.isHiddenByUndo(a.getGroup(), a.getSequence(), a.client.user, copies[0].start) {
 						k.lostSends = append(k.lostSends, a)
 					}
 					continue
@@ -112,7 +118,7 @@ func (k *checker) mayBeExpelled(user string, id device.GroupID, now time.Duratio
 		return true
 	}
 	isProposed := false
-	for _, entry := range k.logs[id].entries {
+	for _, entry := range k.logs[id].replayedEntries {
 		if entry.start > now {
 			break
 		}
@@ -132,17 +138,20 @@ func (k *checker) checkReads() {
 		for index, record := range records {
 			k.expect("D3 sequences have no holes", index == 0 || record.Sequence == records[index-1].Sequence+1, "%s", a)
 			entry := k.findEntry(a.getGroup(), record.Sequence)
-			if k.isUnreadable(a.getGroup(), record.Sequence, user, interval{a.start, never}) || k.isHiddenByUndo(a.getGroup(), record.Sequence, user, a.start) {
+			if k.isUnreadable(a.getGroup(), record.Sequence, user, a.interval) || k.isHiddenByUndo(a.getGroup(), record.Sequence, user, a.start) {
 				continue
 			}
 			name := map[bool]string{true: "D8 pushes cover only memberships", false: "D3 reads cover only memberships"}[a.address == pushAddress]
-			if k.expect("P5 every read agrees with the final log", entry != nil && (record.Body == nil || bytes.Equal(entry.Body, record.Body)), "%s, sequence %d", a, record.Sequence) && log.entries != nil {
-				k.expect(name, hasLeaf(entry.before, user) || hasLeaf(entry.after, user) || entry.evicted[user] || k.overlapsFault("restore", interval{a.start, never}), "%s, sequence %d", a, record.Sequence)
+			if k.expect("P5 every read agrees with the final log", entry != nil && (record.Body == nil || bytes.Equal(entry.Body, record.Body)), "%s, sequence %d", a, record.Sequence) && log.isReplayed(record.Sequence) {
+				k.expect(name, hasLeaf(entry.before, user) || hasLeaf(entry.after, user) || entry.evicted[user] || k.mayHaveLostRejoin(log, entry, user, a.interval), "%s, sequence %d", a, record.Sequence)
 			}
 		}
-		if log != nil && log.entries != nil && (a.response.GetTree() != nil || a.response.GetEscrow() != nil) && !k.overlapsFault("restore", interval{0, never}) {
+		// Between a backup and its restore, an epoch number may mean an epoch that the final log lacks.
+		if log != nil && log.entries != nil && (a.response.GetTree() != nil || a.response.GetEscrow() != nil) && !k.overlapsFault("restore", a.interval) {
 			epoch := max(a.request.GetGetTree().GetEpoch(), a.request.GetGetEscrow().GetEpoch())
-			k.expect("S6 trees and deposits go only to members and rejoined users", slices.ContainsFunc(log.entries, func(e *logEntry) bool {
+			last := log.entries[len(log.entries)-1]
+			isHidden := epoch > last.Epoch && k.isHiddenByUndo(log.id, max(last.Sequence+1, korvelv1.ComputeIncarnationStart(k.lastIncarnation)), user, a.start)
+			k.expect("S6 trees and deposits go only to members and rejoined users", isHidden || slices.ContainsFunc(log.entries, func(e *logEntry) bool {
 				return (e.Epoch == epoch || e.Kind == korvelv1.Record_COMMIT && e.Epoch+1 == epoch) && (hasLeaf(e.after, user) || e.Epoch == epoch && e.evicted[user])
 			}), "%s epoch=%d", a, epoch)
 		}
@@ -234,8 +243,9 @@ func (k *checker) followsFinalRead(write *attempt) (follows bool) {
 func (k *checker) isUndone(user string, log *groupLog, entry *logEntry) bool {
 	return slices.ContainsFunc(k.undos, func(u *undo) bool {
 		return entry.start < u.end && slices.ContainsFunc(u.after, func(change *korvelv1.MembershipChange) bool {
-			return device.GroupID(change.GroupId) == log.id && change.User == user && change.State == korvelv1.MembershipChange_UNDONE
-		}) && !slices.ContainsFunc(log.entries, func(later *logEntry) bool {
+			return device.GroupID(change.GroupId) == log.id && change.User == user && change.Kind == korvelv1.MembershipChange_ADDED &&
+				change.State == korvelv1.MembershipChange_UNDONE
+		}) && !slices.ContainsFunc(log.replayedEntries, func(later *logEntry) bool {
 			return later.Sequence > entry.Sequence && later.end < u.start && slices.Contains(later.changes, device.MemberChange{User: user, Kind: device.MemberAdded})
 		})
 	})
@@ -264,16 +274,13 @@ func (k *checker) explainGap(c *client, log *groupLog, entry *logEntry) string {
 			recoveryCount = max(recoveryCount, a.response.GetAccount().RevocationCount)
 		}
 	}
-	if recoveryCount > 0 && !slices.ContainsFunc(log.entries, func(e *logEntry) bool { return e.Sequence < entry.Sequence && e.after[c.user] >= recoveryCount }) {
+	isLaterMessage := entry.Kind == korvelv1.Record_MESSAGE && entry.start > c.readyTime
+	if recoveryCount > 0 && !isLaterMessage && !slices.ContainsFunc(log.replayedEntries, func(e *logEntry) bool { return e.Sequence < entry.Sequence && e.after[c.user] >= recoveryCount }) {
 		return "recovery"
 	} else if k.isUndone(c.user, log, entry) {
 		return "undone membership"
-	} else if entry.submitter != nil && entry.start < c.startTime {
-		return "sent before the link"
-	} else if entry.submitter != nil && entry.start < c.readyTime && slices.ContainsFunc(k.attempts, func(a *attempt) bool {
-		return a.client == c && a.start < c.readyTime+time.Second && a.getGroup() == log.id && a.request.GetGetTree() != nil && a.response.GetError().GetCode() == korvelv1.Error_NOT_MEMBER
-	}) {
-		return "TestFaultRemovalWithoutCommitHidesLastEpoch"
+	} else if c.origin == "link" && entry.start < c.startTime && k.overlapsFault("restore", interval{c.startTime, c.readyTime}) {
+		return "sent before a link whose transferred state a restore has lost"
 	}
 	return ""
 }
@@ -281,19 +288,22 @@ func (k *checker) explainGap(c *client, log *groupLog, entry *logEntry) string {
 // classifyGap returns the cause of gap, also if it holds no message for the user, or "".
 func (k *checker) classifyGap(c *client, log *groupLog, gap *delivery) string {
 	last := log.bySequence[gap.LastSequence]
-	isRebuilt := slices.ContainsFunc(log.entries, func(e *logEntry) bool {
+	isRebuilt := slices.ContainsFunc(log.fetchedEntries, func(e *logEntry) bool {
 		return e.Kind == korvelv1.Record_MESSAGE && e.Sequence <= gap.Sequence && korvelv1.GetIncarnation(e.Sequence) == korvelv1.GetIncarnation(gap.LastSequence+1)
 	})
 	switch {
-	case log.entries == nil:
-		return "log unreadable after a deactivation"
+	case log.entries == nil && !log.isReplayed(gap.LastSequence):
+		return "unchecked, after a hidden period"
 	case (last == nil || !isRebuilt && korvelv1.GetIncarnation(gap.LastSequence) > 0) && k.overlapsFault("restore", interval{0, never}):
 		return "restore"
+	case last == nil && k.isHiddenByUndo(log.id, gap.LastSequence, c.user, log.findMembershipStart(c.user, gap.Sequence)):
+		return "undone membership"
 	case last == nil:
 		return ""
 	case k.explainGap(c, log, last) != "":
 		return k.explainGap(c, log, last)
-	case !hasLeaf(last.before, c.user) && !last.evicted[c.user]:
+	case !last.evicted[c.user] && !hasLeaf(last.before, c.user) && log.followsServiceRemoval(last, c.user) &&
+		k.hasRemovalRequest(log.id, c.user, interval{log.findMembershipStart(c.user, last.Sequence), gap.time}):
 		return "removed while evicted"
 	case last.Kind != korvelv1.Record_MESSAGE && len(k.undos) > 0 && k.mayBeExpelled(c.user, log.id, gap.time):
 		return "undo"
@@ -331,9 +341,9 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 			cause := k.classifyGap(c, log, event)
 			k.counts["(gap events: "+cause+")"]++
 			k.expect("P7 a gap event has a known cause", cause != "", "%s %s", c, text)
-		case entry == nil || log.entries == nil:
+		case !log.isReplayed(event.Sequence):
 		case event.Kind == device.EventMessage:
-			k.expect("P7 only members get a message", entry.Kind == korvelv1.Record_MESSAGE && entry.User == event.Sender && (hasLeaf(entry.before, c.user) || entry.evicted[c.user] || k.overlapsFault("restore", interval{event.time, never})), "%s %s", c, text)
+			k.expect("P7 only members get a message", entry.Kind == korvelv1.Record_MESSAGE && entry.User == event.Sender && (hasLeaf(entry.before, c.user) || entry.evicted[c.user] || k.mayHaveLostRejoin(log, entry, c.user, interval{entry.start, event.time})), "%s %s", c, text)
 			if window := (interval{event.time - pushTimeout, event.time}); !k.overlapsFault("", window) &&
 				!slices.ContainsFunc(c.connectTimes, func(t time.Duration) bool { return window.start < t && t < window.end+22*time.Second }) {
 				k.expect("D8 an online device gets a message within 6 s", entry.end > window.start || entry.evicted[c.user], "%s %s sent=%.3f received=%.3f", c, text, entry.end.Seconds(), event.time.Seconds())
@@ -345,7 +355,7 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 			k.expect("C7 a membership event matches its commit", len(event.Changes) > 0 && containsAll(entry.changes, event.Changes) && isAuthor(entry, event.Event), "%s %s, expected %v", c, text, entry.changes)
 		}
 	}
-	for _, entry := range log.entries {
+	for _, entry := range log.replayedEntries {
 		hasStarted := entry.start > c.readyTime || len(events) > 0 && entry.Sequence > events[0].Sequence
 		if !hasStarted || c.finalDigest == nil && entry.Sequence >= cursor || !hasLeaf(entry.before, c.user) && !entry.evicted[c.user] {
 			continue
@@ -388,7 +398,7 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 		}
 	}
 	state, isListed := c.finalGroups[log.id]
-	if last := log.entries[len(log.entries)-1]; isListed || hasLeaf(last.after, c.user) && last.Kind != korvelv1.Record_PROPOSAL && !k.mayBeExpelled(c.user, log.id, never) && !k.overlapsFault("restore", interval{0, never}) {
+	if last := log.entries[len(log.entries)-1]; isListed || hasLeaf(last.after, c.user) && last.Kind != korvelv1.Record_PROPOSAL && !k.mayBeExpelled(c.user, log.id, never) && !k.mayHaveRepeatedRemoval(log, c.user, last.Sequence+1, never) {
 		k.expect("B9 a device reaches the head of each group", hasLeaf(last.after, c.user) && !state.NeedsResync && state.Sequence >= log.findKnownEntry(k.calls[len(k.calls)-1].start-time.Second).Sequence, "%s %s sequence=%d head=%d is_listed=%t", c, log, state.Sequence, last.Sequence, isListed)
 	} else if len(events) > 0 {
 		k.expect("C7 a removed device reports EventRemoved", isRemovedBefore(events, cursor+1), "%s %s", c, log)
@@ -408,12 +418,13 @@ func isRemovedBefore(events []*delivery, sequence uint64) bool {
 func (k *checker) checkLog(log *groupLog) {
 	var epoch, firstMessageEpoch uint64
 	joinTimes := map[string]time.Duration{}
-	for _, entry := range log.entries {
+	for _, entry := range log.replayedEntries {
 		switch entry.Kind {
 		case korvelv1.Record_MESSAGE:
 			k.expect("D4 a message lags at most 3 epochs, and no refresh or membership change", entry.Epoch >= firstMessageEpoch && entry.Epoch+3 >= epoch, "%s sequence=%d", log, entry.Sequence)
 		case korvelv1.Record_COMMIT:
 			epoch++
+			k.checkEvictions(log, entry)
 			for user, count := range entry.after {
 				if len(entry.changes) > 0 || count > entry.before[user] {
 					firstMessageEpoch = epoch
@@ -425,13 +436,28 @@ func (k *checker) checkLog(log *groupLog) {
 			}
 		case korvelv1.Record_PROPOSAL:
 			user, since := entry.removedUser, joinTimes[entry.removedUser]
-			hasCause := k.accounts[user].Deactivated || k.overlapsFault("restore", interval{0, entry.end}) ||
+			hasCause := k.accounts[user].Deactivated || !log.isRebuiltAt(entry.Sequence) ||
 				slices.ContainsFunc(k.calls, func(c *call) bool {
 					return c.client.user == user && c.start < entry.end && (c.kind == "leave" && c.group == log.id && (c.end > since || c.err != nil) ||
 						c.kind == "revoke" && k.revocations[c.client.id] != nil && k.revocations[c.client.id].count > entry.before[user] || c.kind == "recover" && c.end+callTimeout > since)
 				}) || slices.ContainsFunc(k.undos, func(u *undo) bool { return u.start < entry.end && u.end > since })
 			k.expect("D7 a proposed removal has a cause", hasCause, "%s sequence=%d user=%s", log, entry.Sequence, user)
 		}
+	}
+}
+
+// checkEvictions requires a rejoin after each leaf that commit removes for the service, unless the membership has ended.
+// It does not rely on the service's own classification of the removal.
+func (k *checker) checkEvictions(log *groupLog, commit *logEntry) {
+	for _, change := range commit.changes {
+		if change.Kind != device.MemberRemovedByService || log.entries == nil {
+			continue
+		}
+		span, hasRejoined := interval{log.findMembershipStart(change.User, commit.Sequence), never}, false
+		if index := slices.IndexFunc(log.entries, func(e *logEntry) bool { return e.Sequence > commit.Sequence && hasLeaf(e.after, change.User) }); index >= 0 {
+			span.end, hasRejoined = log.entries[index].end, slices.Contains(log.entries[index].rejoinedUsers, change.User)
+		}
+		k.expect("S5 an evicted user rejoins", hasRejoined || k.hasRemovalRequest(log.id, change.User, span), "%s sequence=%d user=%s", log, commit.Sequence, change.User)
 	}
 }
 
@@ -447,8 +473,17 @@ func (k *checker) checkCalls() {
 			positions[text] = append(positions[text], position)
 		}
 	}
+	isPlainSend := map[string]bool{}
+	for _, c := range k.calls {
+		isPlainSend[c.argument] = c.kind == "send"
+	}
 	for _, c := range k.clients {
+		sequences := map[string]uint64{}
 		for _, event := range c.deliveries {
+			if text := string(event.Plaintext); event.Kind == device.EventMessage && isPlainSend[text] {
+				sequences[text] = cmp.Or(sequences[text], event.Sequence)
+				k.expect("P7 one Send arrives once, also across a restore", sequences[text] == event.Sequence, "%s %s and sequence=%d", c, formatEvent(event.Event), sequences[text])
+			}
 			if event.Kind == device.EventMessage {
 				addPosition(event.Group, string(event.Plaintext), device.Position{Sequence: event.Sequence, Epoch: event.Epoch})
 			}
@@ -470,7 +505,7 @@ func (k *checker) checkCalls() {
 			k.expect("C6 a key refuses another plaintext", errors.Is(c.err, device.ErrInvalidArgument) || c.client.isReported.Load() && c.err != nil, "%s", c)
 			continue
 		}
-		k.expect("C9 a call fails only with a documented error", c.err == nil || c.argument == c.client.user || slices.ContainsFunc(refusals, func(target error) bool { return errors.Is(c.err, target) }), "%s", c)
+		k.expect("C9 a call fails only with a documented error", c.err == nil || c.argument == c.client.user && errors.Is(c.err, device.ErrInvalidArgument) || slices.ContainsFunc(refusals, func(target error) bool { return errors.Is(c.err, target) }), "%s", c)
 		known := k.logs[c.group].findKnownEntry(c.start)
 		switch {
 		case isSend && c.err == nil:
@@ -519,7 +554,7 @@ func (k *checker) checkRevocation(id device.ID, r *revocation) {
 	name := fmt.Sprintf("user=%s count=%d recorded=%.3f", r.user, r.count, r.recordedTime.Seconds())
 	for _, read := range r.reads {
 		status := read.status
-		k.expect("H3 acknowledged and sealed never turn false", (status.Acknowledged || read.start < r.acknowledgedTime || status.ReopenedIncarnation > 0) && (status.Sealed || read.start < r.sealedTime), "%s at %.3f: %v", name, read.start.Seconds(), status)
+		k.expect("H3 acknowledged and sealed never turn false", (status.Acknowledged || read.start < r.acknowledgedTime) && (status.Sealed || read.start < r.sealedTime), "%s at %.3f: %v", name, read.start.Seconds(), status)
 		k.expect("H3 only a restore undoes done", status.Done || read.start < r.doneTime || status.ReopenedIncarnation > 0, "%s at %.3f: %v", name, read.start.Seconds(), status)
 		k.expect("H2 a status is consistent", (!status.Done || status.Sealed && status.Acknowledged && status.PendingCount == 0) && status.RevocationCount == r.count, "%s: %v", name, status)
 		for _, pending := range status.Pending {
@@ -536,11 +571,12 @@ func (k *checker) checkRevocation(id device.ID, r *revocation) {
 	}
 	for _, log := range k.logs {
 		isStale := func(members map[string]uint64) bool { return hasLeaf(members, r.user) && members[r.user] < r.count }
-		for _, entry := range log.entries {
+		for _, entry := range log.replayedEntries {
 			if entry.Kind == korvelv1.Record_MESSAGE && hasLeaf(entry.before, r.user) && entry.start > min(r.sealedTime, cmp.Or(r.groupSealTimes[log.id], never)) {
 				k.expect("P8 a sealed group takes no message for a stale leaf", !isStale(entry.before), "%s %s sequence=%d", name, log, entry.Sequence)
-			} else if isStale(entry.before) && !isStale(entry.after) && !k.overlapsFault("restore", interval{0, entry.start}) {
-				k.expect("B7 done follows the last stale leaf", entry.start < r.doneTime || k.mayBeExpelled(r.user, log.id, entry.start), "%s %s sequence=%d", name, log, entry.Sequence)
+			} else if isStale(entry.before) && !isStale(entry.after) {
+				k.expect("B7 done follows the last stale leaf", entry.start < k.findDoneTime(r, entry.start) || k.mayBeExpelled(r.user, log.id, entry.start) ||
+					k.mayHaveRepeatedRemoval(log, r.user, entry.Sequence, entry.start), "%s %s sequence=%d", name, log, entry.Sequence)
 			}
 		}
 	}
@@ -572,19 +608,22 @@ func (k *checker) checkAuditLog() {
 		indexes[key] = append(indexes[key], index)
 		k.expect("H5 entries are newest first", index == 0 || entry.UnixMs <= k.auditLog[index-1].UnixMs && bytes.Compare(entry.Cursor, k.auditLog[index-1].Cursor) < 0, "%v", entry)
 	}
-	if k.overlapsFault("restore", interval{0, never}) { // A restore is known to erase entries.
-		return
-	}
 	for _, sample := range k.auditSamples {
-		k.expect("H5 no entry disappears or changes", slices.ContainsFunc(k.auditLog, func(entry *korvelv1.AuditEntry) bool {
-			return bytes.Equal(entry.Cursor, sample.Cursor) && entry.Action == sample.Action
+		sampleTime := time.UnixMilli(sample.UnixMs).Sub(k.origin)
+		isProgress := sample.Action == korvelv1.AuditEntry_REVOCATION_ACKNOWLEDGED || sample.Action == korvelv1.AuditEntry_REVOCATION_DONE ||
+			sample.Action == korvelv1.AuditEntry_EVICTION_PROPOSED
+		k.expect("H5 no entry disappears or changes", isProgress && k.overlapsFault("stop_for_restore", interval{sampleTime, sampleTime}) || slices.ContainsFunc(k.auditLog, func(entry *korvelv1.AuditEntry) bool {
+			// A restore keeps the time of a replayed entry, but may change the counter in its cursor.
+			return entry.Action == sample.Action && entry.UnixMs == sample.UnixMs && entry.User == sample.User && bytes.Equal(entry.DeviceKey, sample.DeviceKey) &&
+				(bytes.Equal(entry.Cursor, sample.Cursor) || k.overlapsFault("restore", interval{sampleTime, sampleTime}))
 		}), "%v", sample)
 	}
 	expectStages := func(user string, key []byte, actions ...korvelv1.AuditEntry_Action) {
 		previous := len(k.auditLog)
 		for _, action := range actions {
 			found := indexes[fmt.Sprint(action, user, string(key))]
-			if k.expect("H5 each stage has one entry", len(found) == 1, "%s device=%.4x %v has %d entries", user, key, action, len(found)) {
+			isDoneAgain := len(found) > 1 && action == korvelv1.AuditEntry_REVOCATION_DONE && k.overlapsFault("restore", interval{0, never})
+			if k.expect("H5 each stage has one entry", len(found) == 1 || isDoneAgain, "%s device=%.4x %v has %d entries", user, key, action, len(found)) {
 				k.expect("H5 stages are in order", found[0] < previous, "%s device=%.4x %v", user, key, action)
 				previous = found[0]
 			}
@@ -615,7 +654,7 @@ func (k *checker) checkAuditLog() {
 
 // checkRemoval examines the messages after removal, up to the next addition of user.
 func (k *checker) checkRemoval(name string, id device.GroupID, user string, removal interval) {
-	for _, entry := range cmp.Or(k.logs[id], &groupLog{}).entries {
+	for _, entry := range cmp.Or(k.logs[id], &groupLog{}).replayedEntries {
 		if entry.end > removal.start && slices.Contains(entry.changes, device.MemberChange{User: user, Kind: device.MemberAdded}) {
 			return
 		} else if entry.Kind == korvelv1.Record_MESSAGE && entry.start > removal.end {

@@ -102,7 +102,7 @@ func reportResults(t *testing.T, k *checker) {
 	}
 	slices.SortStableFunc(files["timeline"], func(a, b string) int { return strings.Compare(a[:8], b[:8]) })
 	for _, log := range k.logs {
-		for _, e := range log.entries {
+		for _, e := range log.replayedEntries {
 			addLine("logs", "%s sequence=%d %v epoch=%d %v sent=%.3f %v %s %v", log, e.Sequence, e.Kind, e.Epoch, e.submitter, e.start.Seconds(), e.changes, e.removedUser, e.after)
 		}
 	}

@@ -29,6 +29,8 @@ type checker struct {
 	lostSends  []*attempt
 	counts     map[string]int
 	violations map[string][]string
+	// lastIncarnation is the highest in any final log.
+	lastIncarnation uint64
 }
 
 type groupLog struct {
@@ -37,6 +39,8 @@ type groupLog struct {
 	bySequence map[uint64]*logEntry
 	// fetchedEntries equals entries, which is nil if the chain cannot be checked.
 	fetchedEntries []*logEntry
+	// replayedEntries equals entries, or is the part before a period that no user can fetch.
+	replayedEntries []*logEntry
 }
 
 type logEntry struct {
@@ -108,7 +112,76 @@ func (k *checker) findEntry(id device.GroupID, sequence uint64) *logEntry {
 
 // isUnreadable reports a record that no surviving user may fetch, or that a restore may have lost.
 func (k *checker) isUnreadable(id device.GroupID, sequence uint64, user string, span interval) bool {
-	return k.findEntry(id, sequence) == nil && (k.accounts[user].Deactivated || k.overlapsFault("restore", span))
+	return k.findEntry(id, sequence) == nil &&
+		(k.accounts[user].Deactivated && !k.hasReader(id, sequence) || k.overlapsFault("restore", span) && k.precedesRollback(id, sequence))
+}
+
+// precedesRollback reports whether the group's next fetched record is of a later incarnation than sequence. If there is
+// none, the restore may have ended all memberships, so any group's record counts.
+func (k *checker) precedesRollback(id device.GroupID, sequence uint64) bool {
+	for _, entry := range cmp.Or(k.logs[id], &groupLog{}).fetchedEntries {
+		if entry.Sequence > sequence {
+			return korvelv1.GetIncarnation(entry.Sequence) > korvelv1.GetIncarnation(sequence)
+		}
+	}
+	return k.lastIncarnation > korvelv1.GetIncarnation(sequence)
+}
+
+// isReplayed reports whether the members at sequence are known.
+func (l *groupLog) isReplayed(sequence uint64) bool {
+	return l.bySequence[sequence] != nil && len(l.replayedEntries) > 0 && sequence <= l.replayedEntries[len(l.replayedEntries)-1].Sequence
+}
+
+// followsServiceRemoval reports whether user has no leaf at entry because of a proposal of the service.
+func (l *groupLog) followsServiceRemoval(entry *logEntry, user string) bool {
+	for _, earlier := range slices.Backward(l.replayedEntries) {
+		if earlier.Sequence <= entry.Sequence && (hasLeaf(earlier.before, user) || hasLeaf(earlier.after, user)) {
+			return slices.Contains(earlier.changes, device.MemberChange{User: user, Kind: device.MemberRemovedByService})
+		}
+	}
+	return false
+}
+
+// mayHaveLostRejoin reports that a restore may have lost a rejoin, after which user could read entry during span.
+func (k *checker) mayHaveLostRejoin(log *groupLog, entry *logEntry, user string, span interval) bool {
+	return k.overlapsFault("restore", span) && log.followsServiceRemoval(entry, user)
+}
+
+// isRebuiltAt reports whether a message of the incarnation of sequence is at or before it.
+func (l *groupLog) isRebuiltAt(sequence uint64) bool {
+	return korvelv1.GetIncarnation(sequence) == 0 || slices.ContainsFunc(l.fetchedEntries, func(e *logEntry) bool {
+		return e.Kind == korvelv1.Record_MESSAGE && e.Sequence <= sequence && korvelv1.GetIncarnation(e.Sequence) == korvelv1.GetIncarnation(sequence)
+	})
+}
+
+// hasRemovalRequest reports whether a deactivation, or a call or undo that may have taken effect during span, ends a
+// membership of user.
+func (k *checker) hasRemovalRequest(id device.GroupID, user string, span interval) bool {
+	return k.accounts[user].GetDeactivated() || slices.Contains(k.listUndoneUsers(id, span.start), user) || slices.ContainsFunc(k.calls, func(c *call) bool {
+		isInSpan := c.start < span.end && (c.err == nil && c.end > span.start || c.err != nil && isPossiblyApplied(c.err))
+		return c.group == id && (c.kind == "leave" && c.client.user == user || c.kind == "remove" && c.argument == user) && isInSpan
+	})
+}
+
+// findMembershipStart returns when the commit was sent that began the membership of user at sequence.
+func (l *groupLog) findMembershipStart(user string, sequence uint64) (start time.Duration) {
+	for _, entry := range l.replayedEntries {
+		if entry.Sequence < sequence && !hasLeaf(entry.before, user) && hasLeaf(entry.after, user) && !slices.Contains(entry.rejoinedUsers, user) {
+			start = entry.start
+		}
+	}
+	return start
+}
+
+// mayHaveRepeatedRemoval reports that a restore before now may have ended the membership that user has at sequence.
+// The leaf then stays until the rebuild.
+func (k *checker) mayHaveRepeatedRemoval(log *groupLog, user string, sequence uint64, now time.Duration) bool {
+	return slices.ContainsFunc(k.faults, func(f *fault) bool {
+		return f.kind == "restore" && f.start < now && k.hasRemovalRequest(log.id, user, interval{log.findMembershipStart(user, sequence), f.end}) &&
+			!slices.ContainsFunc(log.replayedEntries, func(e *logEntry) bool {
+				return e.Kind == korvelv1.Record_MESSAGE && e.Sequence <= sequence && e.start > f.end
+			})
+	})
 }
 
 // isHiddenByUndo reports a record that nobody may fetch after an undo of user that ended after since.
@@ -116,13 +189,17 @@ func (k *checker) isHiddenByUndo(id device.GroupID, sequence uint64, user string
 	return k.findEntry(id, sequence) == nil && slices.Contains(k.listUndoneUsers(id, since), user) && !k.hasReader(id, sequence)
 }
 
-// hasReader reports whether a member at the last fetched record before sequence is neither undone nor deactivated.
+// hasReader reports whether a member at the last fetched record before sequence is neither undone nor deactivated,
+// nor removed by a restore between the two.
 func (k *checker) hasReader(id device.GroupID, sequence uint64) bool {
 	joinTimes := map[string]time.Duration{}
+	var lastSequence uint64
+	var lastStart time.Duration
 	for _, entry := range cmp.Or(k.logs[id], &groupLog{}).fetchedEntries {
 		if entry.Sequence >= sequence {
 			break
 		}
+		lastSequence, lastStart = entry.Sequence, max(lastStart, entry.start)
 		maps.DeleteFunc(joinTimes, func(user string, _ time.Duration) bool {
 			return !hasLeaf(entry.after, user) || user == entry.removedUser
 		})
@@ -132,7 +209,12 @@ func (k *checker) hasReader(id device.GroupID, sequence uint64) bool {
 			}
 		}
 	}
+	restoreIndex := slices.IndexFunc(k.faults, func(f *fault) bool { return f.kind == "restore" && f.end > lastStart })
+	isRestored := restoreIndex >= 0 && korvelv1.GetIncarnation(sequence) > korvelv1.GetIncarnation(lastSequence)
 	for user, joinTime := range joinTimes {
+		if isRestored && k.hasRemovalRequest(id, user, interval{joinTime, k.faults[restoreIndex].end}) {
+			continue
+		}
 		if !k.accounts[user].GetDeactivated() && !slices.Contains(k.listUndoneUsers(id, joinTime), user) {
 			return true
 		}
@@ -150,6 +232,23 @@ func (k *checker) listUndoneUsers(id device.GroupID, since time.Duration) (users
 		}
 	}
 	return users
+}
+
+// markReaddedUsersUndone corrects the list after each undo by the audit log, because an addition may have superseded
+// the undo before that list was read.
+func (k *checker) markReaddedUsersUndone() {
+	for _, u := range k.undos {
+		u.after = slices.Clone(u.after)
+		for index, change := range u.after {
+			if change.Kind == korvelv1.MembershipChange_ADDED && change.State == korvelv1.MembershipChange_SUPERSEDED && slices.ContainsFunc(k.auditLog, func(entry *korvelv1.AuditEntry) bool {
+				return entry.Action == korvelv1.AuditEntry_ADDITIONS_UNDONE && bytes.Equal(entry.DeviceKey, u.client.id[:]) &&
+					bytes.Equal(entry.GroupId, change.GroupId) && slices.Contains(entry.AffectedUsers, change.User)
+			}) {
+				u.after[index] = change.CloneVT()
+				u.after[index].State = korvelv1.MembershipChange_UNDONE
+			}
+		}
+	}
 }
 
 func (k *checker) buildLogs() {
@@ -176,10 +275,16 @@ func (k *checker) buildLogs() {
 		holeIndex := slices.IndexFunc(log.entries, func(e *logEntry) bool {
 			return e.Kind != korvelv1.Record_CREATION && e.Kind != korvelv1.Record_RESTORE && log.bySequence[e.Sequence-1] == nil
 		})
-		hasHoles := holeIndex >= 0 && (len(k.listUndoneUsers(id, 0)) > 0 && !k.hasReader(id, log.entries[holeIndex].Sequence) ||
-			slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" }))
-		if hasHoles || !k.expect("P4 the log is one chain of valid commits", err == nil, "%s: %v", log, err) {
-			log.entries = nil
+		k.lastIncarnation = max(k.lastIncarnation, korvelv1.GetIncarnation(log.entries[len(log.entries)-1].Sequence))
+		hasHiddenUser := len(k.listUndoneUsers(id, 0)) > 0 || slices.ContainsFunc(k.calls, func(c *call) bool { return c.kind == "deactivate" })
+		if log.replayedEntries = log.entries; holeIndex >= 0 && hasHiddenUser && !k.hasReader(id, log.entries[holeIndex].Sequence) {
+			log.replayedEntries, log.entries = log.entries[:holeIndex], nil
+			k.counts["(logs with a hidden period)"]++
+			k.counts["(unchecked records after a hidden period)"] += len(log.fetchedEntries) - holeIndex
+		}
+		isValid := !slices.ContainsFunc(log.replayedEntries, func(e *logEntry) bool { return e.after == nil })
+		if !k.expect("P4 the log is one chain of valid commits", isValid, "%s: %v", log, err) {
+			log.replayedEntries, log.entries = nil, nil
 		}
 	}
 	for _, a := range k.attempts {
@@ -189,10 +294,13 @@ func (k *checker) buildLogs() {
 		if entry := k.findEntry(a.getGroup(), a.response.GetFetch().GetHeadSequence()); entry != nil {
 			entry.end = min(entry.end, a.end)
 		}
-		if join := a.response.GetJoin(); join.GetEvictionSequence() != 0 && k.findEntry(a.getGroup(), join.Sequence) != nil {
-			rejoin := k.findEntry(a.getGroup(), join.Sequence)
-			rejoin.rejoinedUsers = append(rejoin.rejoinedUsers, a.client.user)
-			for _, entry := range k.logs[a.getGroup()].entries {
+		if join := a.response.GetJoin(); join.GetEvictionSequence() != 0 && k.logs[a.getGroup()] != nil {
+			if rejoin := k.findEntry(a.getGroup(), join.Sequence); rejoin != nil {
+				rejoin.rejoinedUsers = append(rejoin.rejoinedUsers, a.client.user)
+			} else if k.overlapsFault("restore", a.interval) || !k.isHiddenByUndo(a.getGroup(), join.Sequence, a.client.user, a.start) {
+				continue
+			}
+			for _, entry := range k.logs[a.getGroup()].replayedEntries {
 				if join.EvictionSequence < entry.Sequence && entry.Sequence < join.Sequence {
 					entry.evicted[a.client.user] = true
 				}
@@ -200,8 +308,8 @@ func (k *checker) buildLogs() {
 		}
 	}
 	for _, log := range k.logs {
-		for index := len(log.entries) - 2; index >= 0; index-- {
-			log.entries[index].end = min(log.entries[index].end, log.entries[index+1].end)
+		for index := len(log.fetchedEntries) - 2; index >= 0; index-- {
+			log.fetchedEntries[index].end = min(log.fetchedEntries[index].end, log.fetchedEntries[index+1].end)
 		}
 	}
 }
@@ -324,6 +432,23 @@ func (k *checker) buildRevocations() {
 			}
 		}
 	}
+}
+
+// findDoneTime returns when r first read as done after the restores that began before now. Each may reopen r.
+func (k *checker) findDoneTime(r *revocation, now time.Duration) time.Duration {
+	var restoreEnd time.Duration
+	for _, f := range k.faults {
+		if f.kind == "restore" && f.start < now {
+			restoreEnd = max(restoreEnd, f.end)
+		}
+	}
+	doneTime := never
+	for _, read := range r.reads {
+		if read.status.Done && read.start >= restoreEnd {
+			doneTime = min(doneTime, read.end)
+		}
+	}
+	return doneTime
 }
 
 // getAcknowledgedCount returns the highest revocation count of user that was acknowledged before now.

@@ -55,7 +55,7 @@ func cloneEntries[T any](entries []*T, update func(*T)) (copies []*T) {
 }
 
 func cloneHistory(source *history) *history {
-	h, clients := &history{accounts: source.accounts, auditSamples: source.auditSamples}, map[*client]*client{}
+	h, clients := &history{origin: source.origin, accounts: source.accounts, auditSamples: source.auditSamples}, map[*client]*client{}
 	cloneClient := func(field **client) {
 		if c := *field; clients[c] == nil {
 			clients[c] = &client{
@@ -197,7 +197,17 @@ var mutations = map[string]func(*history){
 		c.deliveries = slices.DeleteFunc(c.deliveries, func(event *delivery) bool { return event.Kind == device.EventRemoved || rand.N(4) == 0 })
 	}),
 	"repeated_events": mutateClients(func(c *client) { c.deliveries = append(c.deliveries, c.deliveries[:len(c.deliveries)/20]...) }),
-	"own_messages":    mutateClients(func(c *client) { c.deliversOwnMessages = false }),
+	"resent_messages": mutateClients(func(c *client) {
+		c.deliveries = append(c.deliveries, cloneEntries(c.deliveries[:len(c.deliveries)/2], func(event *delivery) { event.Sequence++ })...)
+	}),
+	"pending_at_the_end": func(h *history) {
+		h.accounts = maps.Clone(h.accounts)
+		for user, account := range h.accounts {
+			h.accounts[user] = account.CloneVT()
+			h.accounts[user].Revocations = append(h.accounts[user].Revocations, &korvelv1.RevocationStatus{})
+		}
+	},
+	"own_messages": mutateClients(func(c *client) { c.deliversOwnMessages = false }),
 	"events_of_other_user": func(h *history) {
 		mutateClients(func(c *client) { c.deliveries = drawElement(h.clients).deliveries })(h)
 	},

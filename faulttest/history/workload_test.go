@@ -378,6 +378,7 @@ func (w *workload) runDeviceAction(ctx context.Context, user, action string) {
 		}
 		if action == "recover" {
 			w.addDevice(user, "recover", w.recoverWithApproval)
+			w.watchAbandonedDevices(user)
 			return
 		}
 		c.recordCall("deactivate", device.GroupID{}, "", callTimeout, func(context.Context) (device.Position, error) {
@@ -435,6 +436,8 @@ func (w *workload) revokeDevice(c *client, usesAdmin bool) {
 	}
 }
 
+const revocationPollTimeout = 90 * time.Second
+
 // watchRevocation polls the status on all nodes, and uses the device's key on each node until that refuses it.
 func (w *workload) watchRevocation(c *client) {
 	var id device.GroupID
@@ -442,7 +445,7 @@ func (w *workload) watchRevocation(c *client) {
 		id = drawElement(i.ListGroups())
 	}
 	c.isReported.Store(true)
-	ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), revocationPollTimeout)
 	for _, address := range w.addresses {
 		w.background.Go(func() {
 			session, closeSession := c.openSession(address)
@@ -459,21 +462,42 @@ func (w *workload) watchRevocation(c *client) {
 	time.Sleep(50 * time.Millisecond)
 	w.background.Go(func() {
 		defer cancel()
-		var doneCount atomic.Int32
-		for count := 1; doneCount.Load() < 5 && sleepContext(ctx, min(time.Duration(count)*10*time.Millisecond, 300*time.Millisecond)); count++ {
-			w.background.Go(func() {
-				start := w.history.getTime()
-				status, err := callAdmin(w.cluster, korvelgrpc.AdminClient.GetRevocation, &korvelv1.GetDeviceRevocationRequest{User: c.user, DeviceKey: c.id[:], ListPending: true})
-				if err == nil {
-					appendEntry(w.history, &w.history.statuses, &statusRead{interval{start, w.history.getTime()}, c.user, status})
-				}
-				if status.GetDone() {
-					doneCount.Add(1)
-				}
-			})
-		}
+		w.pollRevocation(ctx, c.user, c.id)
 		c.stopInstance(false)
 	})
+}
+
+// pollRevocation records the status until it is done or ctx ends.
+func (w *workload) pollRevocation(ctx context.Context, user string, id device.ID) {
+	var doneCount atomic.Int32
+	for count := 1; doneCount.Load() < 5 && sleepContext(ctx, min(time.Duration(count)*10*time.Millisecond, 300*time.Millisecond)); count++ {
+		w.background.Go(func() {
+			start := w.history.getTime()
+			status, err := callAdmin(w.cluster, korvelgrpc.AdminClient.GetRevocation, &korvelv1.GetDeviceRevocationRequest{User: user, DeviceKey: id[:], ListPending: true})
+			if err == nil {
+				appendEntry(w.history, &w.history.statuses, &statusRead{interval{start, w.history.getTime()}, user, status})
+			}
+			if status.GetDone() {
+				doneCount.Add(1)
+			}
+		})
+	}
+}
+
+// watchAbandonedDevices polls the revoked devices of user that have no client, because their link has failed.
+func (w *workload) watchAbandonedDevices(user string) {
+	account, err := retryAdmin(w.cluster, korvelgrpc.AdminClient.GetAccount, &korvelv1.GetAccountRequest{User: user})
+	harness.ExpectSuccess(w.t, "GetAccount", err)
+	for _, listed := range account.GetDevices() {
+		id := device.ID(listed.Key)
+		if listed.State == korvelv1.Device_REVOKED && !slices.ContainsFunc(copyEntries(w.history, &w.history.clients), func(c *client) bool { return c.id == id }) {
+			w.background.Go(func() {
+				ctx, cancel := context.WithTimeout(context.Background(), revocationPollTimeout)
+				defer cancel()
+				w.pollRevocation(ctx, user, id)
+			})
+		}
+	}
 }
 
 func (w *workload) undoChanges(c *client) {
@@ -514,6 +538,11 @@ func (w *workload) injectFault(kind string) (err error) {
 	kill, start, pause, resume := (*node).killProcess, (*node).startProcess, (*node).pauseProcess, (*node).resumeProcess
 	rebootSometimes := drawElement([]func(*node) error{(*node).clearRuntimeDirectory, func(*node) error { return nil }})
 	holdFault := func() error { time.Sleep(500*time.Millisecond + rand.N(6*time.Second)); return nil }
+	recordStop := func() error { // The audit log may lose the progress entries of the last second. The kill takes time too.
+		now := w.history.getTime()
+		appendEntry(w.history, &w.history.faults, &fault{interval{now - time.Second, now + time.Second}, "stop_for_restore"})
+		return nil
+	}
 	cutLinks := func(isCut func(from, to *node) bool) {
 		w.isCut.Store(new(func(from, to int) bool { return isCut(w.nodes[from], w.nodes[to]) }))
 		_ = holdFault()
@@ -561,12 +590,12 @@ func (w *workload) injectFault(kind string) (err error) {
 	case "restore":
 		var directory string
 		if directory, err = w.createBackup(); err == nil {
-			err = errors.Join(holdFault(), w.restoreBackup(directory))
+			err = errors.Join(holdFault(), recordStop(), w.restoreBackup(directory))
 		}
 		defer time.Sleep(8 * time.Second)
 	case "unsafe_recovery": // One replica lags, and two others lose their data.
 		entry.kind = "restore"
-		err = errors.Join(dataNodes[0].killProcess(), holdFault(), applyToNodes(dataNodes[1:3], kill, (*node).deleteData), applyToNodes(dataNodes[:3], start), w.recoverUnsafely())
+		err = errors.Join(dataNodes[0].killProcess(), holdFault(), recordStop(), applyToNodes(dataNodes[1:3], kill, (*node).deleteData), applyToNodes(dataNodes[:3], start), w.recoverUnsafely())
 		defer time.Sleep(8 * time.Second)
 	case "kill_until_dead":
 		err = applyToNodes(minority, kill)
