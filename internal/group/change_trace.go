@@ -257,7 +257,7 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 	}
 	isTraced := t.isDevice(actor) || t.addedUsers[actor.GetUser()]
 	for _, user := range entry.RemovedUsers {
-		t.applyRemoval(actor, user, isTraced)
+		t.applyRemoval(actor, user, isTraced, entry.UndoingActor != nil)
 	}
 	for _, user := range entry.LeavingUsers {
 		if change := t.changes[changeKey{user, korvelv1.MembershipChange_REMOVED}]; isTraced && change != nil {
@@ -359,13 +359,13 @@ func (t *changeTrace) settleRemovals(user string, state korvelv1.MembershipChang
 func (t *changeTrace) hasTheftTime() bool { return t.query.SinceUnixMs > 0 }
 
 // applyRemoval leaves user in addedUsers, because one who has only asked to leave can still commit.
-func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced bool) {
+func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced, isUndo bool) {
 	key := changeKey{user, korvelv1.MembershipChange_REMOVED}
 	if user == actor.GetUser() {
 		key.kind = korvelv1.MembershipChange_LEFT
 	}
 	switch isAdded := t.addedUsers[user]; {
-	case isTraced && (!isAdded || !t.hasTheftTime() && key.kind == korvelv1.MembershipChange_REMOVED):
+	case isTraced && (!isAdded || !t.hasTheftTime() && !isUndo && key.kind == korvelv1.MembershipChange_REMOVED):
 		t.setChange(actor, key, korvelv1.MembershipChange_NEEDS_ADD)
 		delete(t.firstReadditions, user)
 		delete(t.lostReadditions, user)
@@ -418,8 +418,8 @@ func (t *changeTrace) findAddedSpan(user string, member *grouppb.Member) *groupp
 // isRemovalSuperseded examines the latest membership of user that stems neither from the device nor from an undone
 // readdition. It reports that this follows the removal, or that the undo of another device covers it.
 // member is the user's row or nil. [changeTrace.isExcluded] covers the device's own user.
-func (t *changeTrace) isRemovalSuperseded(user string, member *grouppb.Member) bool {
-	for _, span := range slices.Backward(member.GetSpans()) {
+func (t *changeTrace) isRemovalSuperseded(v *View, user string, member *grouppb.Member) bool {
+	for span := range v.iterateSpansBackward(t.id, user, member) {
 		isUndoneReaddition := slices.ContainsFunc(t.readditions[user], func(entry *servicepb.ChangeLogEntry) bool {
 			return entry.Sequence == span.FirstUndoneSequence
 		})
@@ -455,7 +455,7 @@ func (t *changeTrace) compareWithMembers(v *View) {
 			change.State = korvelv1.MembershipChange_UNDOABLE
 		case isAddition && !isMember && span.GetIsUndone():
 			change.State = korvelv1.MembershipChange_UNDONE
-		case isUndoable && !isMember, needsAdd && (isMember || t.isRemovalSuperseded(change.User, member)):
+		case isUndoable && !isMember, needsAdd && (isMember || t.isRemovalSuperseded(v, change.User, member)):
 			change.State = korvelv1.MembershipChange_SUPERSEDED
 		case needsAdd && isEmptied && t.hasTheftTime() && member != nil && !t.lostReadditions[change.User]:
 			// A restore can lose the whole membership, so member can be nil.

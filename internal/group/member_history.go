@@ -1,6 +1,9 @@
 package group
 
 import (
+	"cmp"
+	"iter"
+	"maps"
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
@@ -82,6 +85,43 @@ func (v *View) findReadableSpans(id ID, user string, current *grouppb.Member, cu
 			return version.Spans
 		}
 		sequence = version.Joins[0].Sequence + 1
+	}
+}
+
+// iterateSpansBackward yields the spans of user's row current, which may be nil, and then those that only its archived
+// versions have. The latest span is first.
+func (v *View) iterateSpansBackward(id ID, user string, current *grouppb.Member) iter.Seq[*grouppb.Span] {
+	return func(yield func(*grouppb.Span) bool) {
+		for _, span := range slices.Backward(current.GetSpans()) {
+			if !yield(span) {
+				return
+			}
+		}
+		if len(current.GetSpans()) < maxSpans {
+			return
+		}
+		archived, start := map[uint64]*grouppb.Span{}, buildMemberHistoryKey(id, 0, "")
+		v.reader.Scan(start, buildMemberHistoryKey(id, current.Joins[0].Sequence, ""), func(key, value []byte) bool {
+			if string(key[len(start):]) == user {
+				for _, span := range decodeRow[grouppb.Member](v, value).Spans {
+					archived[span.FirstSequence] = span // A later version replaces an earlier one.
+				}
+			}
+			return true
+		})
+		next := current.Spans[0]
+		for _, sequence := range slices.Backward(slices.Sorted(maps.Keys(archived))) {
+			if sequence >= next.FirstSequence {
+				continue
+			}
+			span := archived[sequence]
+			if next.FirstUndoneSequence != 0 && next.FirstUndoneSequence <= sequence { // The span had left the row before that undo.
+				span.IsUndone, span.FirstUndoneSequence = true, cmp.Or(span.FirstUndoneSequence, next.FirstUndoneSequence)
+			}
+			if next = span; !yield(span) {
+				return
+			}
+		}
 	}
 }
 
