@@ -5,4 +5,4 @@
 - **Cause.** A node compares its latest speed with the smoothed speeds of its peers. After a fiftyfold fall, those stay over three times as high for the 3 s that a verdict needs.
 - **Fix.** A busy resource reports at most twice its latest speed.
 - **Cost.** One slow interval of a healthy peer lowers its report for a few checks, which can delay a right verdict by as many.
-- **Test.** `TestCommonSlowdownMakesNoNodeSlow`. The stall was not repeated on real processes.
+- **Test.** `TestCommonSlowdownMakesNoNodeSlow`. Two later runs met a similar stall, and no node became slow.

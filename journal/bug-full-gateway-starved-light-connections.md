@@ -18,3 +18,19 @@
   A slow node keeps its clients while all others are that far behind.
 - **Tests.** `TestLightConnectionKeepsUpOnOverloadedLink` (a mean delay of 0.2 to 0.4 s, and 3.7 to 17 s without the fix), `TestMoveIsRefusedWhileCatchUpWaitsForTheLink`,
   `TestClientMovesToItsHomeWithCallInFlight`.
+
+## Runs of `zone-loss-small.toml`
+
+Most ran two at a time, with 5 cores each, on a busy machine. The run fails at 60 s for a send or for a delivery of the probe. Times are maxima in seconds.
+
+| Build | The probe's delivery | Send | Delivery to any device |
+|---|---|---|---|
+| 0.2.0; f5ac510 | 42; **60** | 16; 37 | 81; 90 |
+| Before the fixes. The first had a cap of 22 instead of 31 Mbit/s, since its first 5 s lacked CPU | **60, 60**, 21 | **63**, 34, 35 | 102, 89, 55 |
+| Fair queueing alone | 18 | 51 | 90 |
+| And the rules for moves. The last two had a [stall of the disk](bug-common-disk-stall-made-most-nodes-slow.md) | 20, 19, 38, 35, 58, 29 | 39, 33, 35, 57, 41, **60** | 89, 52, 70, 93, 89, 78 |
+| And [complete plans](bug-partial-plan-moved-clients-between-zones.md); nine runs | 15 to 23 | 28 to 44 | 37 to 72 |
+| And [repeated sends that keep their position](bug-repeated-send-lost-its-queue-position.md) | 14, 20, 14, 24, 20, 15, 18 | 21, 28, 26, 26, 29, 21, 18 | 47, 55, 39, 54, 46, 37, 38 |
+| The same with a stall of the disk, and a cap of 30 Mbit/s | 21, 33 | 28, 40 | 42, 57 |
+
+What remains is the backlog of sends from the outage and from the returning replicas' catch-up. The heaviest connections still get their records up to 57 s late.
