@@ -42,7 +42,7 @@ const (
 	// EventRestored reports that the service has lost the end of the group's log in a restore. The records
 	// after LastSequence, which is zero if it is unknown, will reach no member that lacks them.
 	EventRestored = deviceengine.EventRestored
-	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves.
+	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves, or removed evicted users.
 	EventMembersChanged = deviceengine.EventMembersChanged
 )
 

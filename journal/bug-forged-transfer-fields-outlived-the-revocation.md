@@ -13,7 +13,9 @@ The first fix kept a removal that was dated before an earlier restore, since tha
 removals before and after the link, and the new device keeps one only if a restore has followed the link's credential.
 It also drops the removals of a group that its user has left, which it cannot check. If the user is added again, the device knows as little as any new member.
 
+A model tester suspected that a restore of only a group shard defeats the comparison with the credential. It does not: `resume` moves every account shard to the new incarnation first.
+
 **Cost.** One request for each transferred group that has removals, or more for many. A link keeps only a group's newest 16,384. A restore between the export and the link's commit leaves its lost removals to the approver.
 
 **Tests.** `TestRevocationAfterLinkByStolenApprover`, `TestLinkDropsARemovalThatTheLogContradicts`, `TestLinkDropsTheRemovalsOfAGroupThatTheUserHasLeft`,
-`TestFaultForgedTransferFieldsOutliveRevocation`.
+`TestLinkDropsAnInventedRemovalAfterARestoreOfOnlyTheGroupShard`, `TestApproveLinkRepeatsALostRemoval`, `TestFaultForgedTransferFieldsOutliveRevocation`.

@@ -352,7 +352,7 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 				k.expect("P6 a revoked device gets no later message", entry.start < r.acknowledgedTime, "%s %s", c, text)
 			}
 		case event.Kind == device.EventMembersChanged:
-			k.expect("C7 a membership event matches its commit", len(event.Changes) > 0 && containsAll(entry.changes, event.Changes) && isAuthor(entry, event.Event), "%s %s, expected %v", c, text, entry.changes)
+			k.expect("C7 a membership event matches its commit", len(event.Changes) > 0 && containsAll(slices.Concat(entry.changes, entry.cancellations), event.Changes) && isAuthor(entry, event.Event), "%s %s, expected %v", c, text, entry.changes)
 		}
 	}
 	for _, entry := range log.replayedEntries {
@@ -361,7 +361,7 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 			continue
 		}
 		if byKey[eventKey{device.EventMembersChanged, entry.Sequence}] != nil {
-			k.expect("C7 a membership event matches its commit", containsAll(reported[entry.Sequence], entry.changes), "%s %s sequence=%d %v, expected %v", c, log, entry.Sequence, reported[entry.Sequence], entry.changes)
+			k.expect("C7 a membership event matches its commit", containsAll(reported[entry.Sequence], slices.Concat(entry.changes, entry.cancellations)), "%s %s sequence=%d %v, expected %v", c, log, entry.Sequence, reported[entry.Sequence], entry.changes)
 		}
 		isInGap := slices.ContainsFunc(gaps, func(gap *delivery) bool { return gap.Sequence <= entry.Sequence && entry.Sequence <= gap.LastSequence })
 		switch {

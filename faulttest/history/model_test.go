@@ -12,6 +12,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -50,6 +51,8 @@ type logEntry struct {
 	// evicted holds the users without a leaf who rejoin later.
 	evicted map[string]bool
 	changes []device.MemberChange
+	// cancellations holds the commit's removals of users without a leaf.
+	cancellations []device.MemberChange
 	// authors maps the user of each carried Add or Remove to the member who has signed it.
 	authors       map[string]string
 	removedUser   string
@@ -354,6 +357,11 @@ func (k *checker) replayLog(log *groupLog, creation *korvelv1.CreateGroupRequest
 			members, proposals = listLeaves(public), nil
 			entry.changes = listChanges(summary, entry.before, members)
 			entry.applyCarriedChanges(previous, summary)
+			for _, user := range escrow.ParseCancellation(summary.AuthenticatedData) {
+				if !hasLeaf(entry.before, user) && !hasLeaf(members, user) {
+					entry.cancellations = append(entry.cancellations, device.MemberChange{User: user, Kind: device.MemberRemoved})
+				}
+			}
 		}
 		entry.after = members
 	}

@@ -186,7 +186,7 @@ func (c *checker) listExpectedEvents(user string, group device.GroupID) (expecte
 		}
 		if hasChange("added") || hasChange("replaced") || hasChange("joined_externally") {
 			isMember, expected = true, append(expected, event{Kind: "joined", Sequence: e.Sequence, Sender: e.Sender})
-		} else if hasChange("removed") || hasChange("removed_by_service") {
+		} else if isMember && hasChange("removed") || hasChange("removed_by_service") {
 			mayBeEvicted = hasChange("removed_by_service") && c.hasFeature("evict")
 			isMember, missed, expected = false, nil, append(expected, event{Kind: "removed", Sequence: e.Sequence, Sender: e.Sender})
 		}
@@ -320,8 +320,11 @@ func (c *checker) checkMembershipCalls(group device.GroupID) {
 		for _, change := range e.Changes {
 			kind, user, _ := strings.Cut(change, ":")
 			if operations[kind] != "" && e.Sender != observerUser && !slices.ContainsFunc(calls, func(entry call) bool {
+				// The removal of a user without a leaf returns a zero Position.
+				isCancellation := kind == "removed" && entry.Operation == "remove" && entry.result.Error == "" &&
+					entry.result.Position.Sequence == 0 && !listStates(user, e.Sequence-1, e.Sequence)[true]
 				return entry.Operation == operations[kind] && entry.caller.User == e.Sender && (kind == "resynced" ||
-					entry.Users[0] == user && (entry.result.Position.Sequence == e.Sequence || isOutcomeUnknown(entry.result)))
+					entry.Users[0] == user && (entry.result.Position.Sequence == e.Sequence || isCancellation || isOutcomeUnknown(entry.result)))
 			}) {
 				c.reportViolation("unrequested change "+kind, "group %.6s: %v", group, e)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/internal/username"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -32,6 +33,30 @@ func (c *cancellation) encodeUsers(evictedUsers []string, removedCount int) []by
 		return nil
 	}
 	return escrow.EncodeCancellation(evictedUsers[:count])
+}
+
+// reportCancellations adds MemberRemoved to the committer's event for each user whom the commit in record cancels. It
+// omits users with a leaf in previous or from the commit, so that a false cancellation cannot hide a reader.
+func (t *transaction) reportCancellations(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
+	var changes []MemberChange
+	for _, user := range slices.Compact(slices.Sorted(slices.Values(escrow.ParseCancellation(summary.AuthenticatedData)))) {
+		_, leaf, err := previous.Tree().FindLeaf([]byte(user))
+		isAdded := slices.ContainsFunc(summary.Added, func(addition mls.LeafChange) bool {
+			return readCredential(addition.New.Credential).User == user
+		})
+		if err == nil && leaf == nil && !isAdded {
+			changes = append(changes, MemberChange{user, MemberRemoved})
+		}
+	}
+	if len(changes) == 0 {
+		return
+	}
+	// A commit with a cancellation carries no other member's edit, so it has at most one event.
+	if count := len(t.events); count == 0 || t.events[count-1].Kind != EventMembersChanged || t.events[count-1].Sequence != record.Sequence {
+		t.addEvent(EventMembersChanged, record, nil).Sender = readCredential(summary.CommitterLeaf.Credential).User
+	}
+	event := &t.events[len(t.events)-1]
+	event.Changes = slices.Concat(event.Changes, changes)
 }
 
 // commitCancellations is commit for a plan whose removed users may have no leaf. The Position is zero if plan

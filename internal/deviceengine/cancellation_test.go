@@ -108,6 +108,36 @@ func TestOneCommitRemovesEvictedUserAndMemberInAnySpelling(t *testing.T) {
 	h.requireNotMember(nil, phone.SyncGroup(h.ctx, group))
 }
 
+func TestRemovalOfAnEvictedUserHasOneEvent(t *testing.T) {
+	for name, removesLeaf := range map[string]bool{"alone": false, "with a member": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			laptop, colleague, member, observer := h.enrolUser(), h.enrolUser(), h.enrolUser(), h.enrolUser()
+			phone := h.linkDevice(laptop)
+			group := h.createGroup(colleague, member, observer, phone)
+			h.evictUser(group, colleague, laptop, phone)
+			users := []string{phone.User()}
+			if removesLeaf {
+				users = []string{member.User(), phone.User()}
+			}
+			var expected []deviceengine.MemberChange
+			for _, user := range users {
+				expected = append(expected, deviceengine.MemberChange{User: user, Kind: deviceengine.MemberRemoved})
+			}
+			h.requireSuccess(colleague.RemoveMembers(h.ctx, group, users...))
+			for _, receiver := range []*fixture.Device{colleague, observer} {
+				var event deviceengine.Event
+				for !slices.Contains(event.Changes, expected[0]) {
+					event = h.receiveEvent(receiver, deviceengine.EventMembersChanged)
+				}
+				if event.Sender != colleague.User() || !slices.Equal(event.Changes, expected) {
+					t.Errorf("got the changes %v by %q, expected %v by %q", event.Changes, event.Sender, expected, colleague.User())
+				}
+			}
+		})
+	}
+}
+
 func TestRemovalOfEvictedUsersExceedsOneCancellation(t *testing.T) {
 	h := newHarness(t)
 	colleague := h.enrolUser()

@@ -99,7 +99,7 @@ func listReportedChanges(previous *mls.PublicGroup, record *korvelv1.Record, sum
 }
 
 // reportMemberChanges adds events if the commit in record, which summary describes, adds, removes
-// or replaces leaves. previous is the epoch that it ended.
+// or replaces leaves, or removes evicted users. previous is the epoch that it ended.
 func (t *transaction) reportMemberChanges(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
 	var changes []authoredChanges
 	if summary.External || len(summary.Added)+len(summary.Removed) > 0 {
@@ -115,6 +115,7 @@ func (t *transaction) reportMemberChanges(previous *mls.PublicGroup, record *kor
 		t.recordEvictions(summary)
 	}
 	t.reportAuthoredChanges(previous.Epoch(), record, changes)
+	t.reportCancellations(previous, record, summary)
 }
 
 // followPublicCommit reports the changes of a commit of the epoch public, whose secrets the device
