@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	// GroupCount is the number of two-member groups, each of which carries one message a second.
 	GroupCount int
 	Duration   time.Duration
+	// HasRestore selects SendWithKey, because a Send that a restore interrupts returns ErrOutcomeUnknown.
+	HasRestore bool
 }
 
 // Result holds the latencies by the second in which each message was scheduled.
@@ -169,12 +172,20 @@ func (p *prober) measureLatency(ctx context.Context, start time.Time) Result {
 	return Result{p.seconds, p.failureCount.Load(), p.gapSends}
 }
 
+func (p *prober) sendMessage(ctx context.Context, group int, scheduledTime int64) (deviceengine.Position, error) {
+	sender, plaintext := p.devices[group%len(p.devices)], observe.BuildPlaintext(messageBytes, scheduledTime)
+	if p.HasRestore {
+		return sender.SendWithKey(ctx, p.groups[group], plaintext, strconv.FormatInt(scheduledTime, 10))
+	}
+	return sender.Send(ctx, p.groups[group], plaintext)
+}
+
 func (p *prober) measureMessage(ctx context.Context, group int, scheduled time.Time) (acknowledgement, delivery time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, messageTimeout)
 	defer cancel()
 	scheduledTime, arrival := history.ConvertTime(scheduled), make(chan time.Time, 1)
 	p.deliveries.Store(scheduledTime, arrival)
-	position, err := p.devices[group%len(p.devices)].Send(ctx, p.groups[group], observe.BuildPlaintext(messageBytes, scheduledTime))
+	position, err := p.sendMessage(ctx, group, scheduledTime)
 	if err != nil {
 		slog.Error("sending a message of the probe failed", "error", err)
 		return messageTimeout, messageTimeout

@@ -18,7 +18,9 @@ const (
 func (w *worker) startLatencyProbe(ctx context.Context) (err error) {
 	if w.WorkerIndex == w.Workers.Count-1 && w.Simulation == nil {
 		rate := min(max(int(w.Workload.Traffic.MessagesPerSecond/probeRateDivisor), minProbeRate), maxProbeRate)
-		config := probe.Config{Profile: w.profile, GroupCount: rate, Duration: w.Workload.Duration.Duration}
+		config := probe.Config{
+			Profile: w.profile, GroupCount: rate, Duration: w.Workload.Duration.Duration, HasRestore: w.hasRestore(),
+		}
 		w.latencyProbe, err = probe.Start(ctx, config, w.logFile)
 	}
 	return err
