@@ -15,7 +15,7 @@ Each `bug-*.md` describes one bug: its finder, symptom, cause, fix, cost and tes
 | Delivery | [push-routing](push-routing.md), [push-streams](push-streams.md), [push-transport](push-transport.md), [push-bytes](push-bytes.md), [lazy-commits](lazy-commits.md), [home-gateways](home-gateways.md), [heartbeats](heartbeats.md), [gateway-cpu](gateway-cpu.md), [wake-hook](wake-hook.md), [delivery-comparison](delivery-comparison.md) |
 | Overload and failover | [overload](overload.md), [controllers](controllers.md), [full-links](full-links.md), [triple-load](triple-load.md), [slow-nodes](slow-nodes.md), [reconnects](reconnects.md), [zone-failover](zone-failover.md), [recovery](recovery.md) |
 | Replication and storage | [replication-batching](replication-batching.md), [group-state](group-state.md), [message-storage](message-storage.md), [message-hints](message-hints.md), [join-reads](join-reads.md), [segments](segments.md), [large-state](large-state.md), [server-cpu](server-cpu.md), [server-memory](server-memory.md), [memory-cap](memory-cap.md), [scale-out](scale-out.md) |
-| Upgrades | [old-log-entries](old-log-entries.md) |
+| Upgrades | [old-log-entries](old-log-entries.md), [cost-of-the-fixes](cost-of-the-fixes.md) |
 | Disks and restores | [old-disks](old-disks.md), [damaged-files](damaged-files.md), [restore](restore.md), [ledger-damage](ledger-damage.md), [history-receipts](history-receipts.md) |
 | Simulation and checking | [history-checker](history-checker.md), [checker-coverage](checker-coverage.md), [planted-bugs](planted-bugs.md), [fault-test](fault-test.md), [virtual-time](virtual-time.md), [load-generator](load-generator.md), [population-setup](population-setup.md), [derived-population](derived-population.md), [one-machine](one-machine.md), [multi-machine-runs](multi-machine-runs.md), [peak](peak.md) |
 | Further figures | [baseline](baseline.md), [first-release-figures](first-release-figures.md), [feature-timings](feature-timings.md), [secondary-figures](secondary-figures.md) |

@@ -245,6 +245,11 @@ and a control group slows the disk. One worker runs all devices, and all volumes
 | 1 | 50 messages a second, to test the harness | Invalid. `ip netns exec` had copied the mounts, so no volume returned from a power loss |
 | 2 | The same | Passed |
 | 3 | `audit.toml`, the default `segment_age` | **Failed**, and stopped before its check |
+| 4 | The same, at ac1bfb7 | **Failed**: no violation, but 1,109 failed calls, and 92% of the messages served instead of 95% |
 
 In run 3 the devices logged 2,511 timed-out calls before second 147. Node 6 then needed 6 s to start on its empty disk, and five shards on nodes 4, 5 and 6 had not replaced
-its replicas when all nodes lost power. They then [waited for the lost voter](bug-verification-waited-for-a-removed-voter.md). `TestHeldAuditWithSegments` has not run.
+its replicas when all nodes lost power. They then [waited for the lost voter](bug-verification-waited-for-a-removed-voter.md).
+
+In run 4 every shard returned. All 172 revocations were done within 36 s, and the slowest lockout took 15 s. Of the failed calls, 609 were sends and 480 were updates
+[in the hot groups](bug-revocations-in-each-round-trip-block-sends.md). The other 20, in smaller groups, are not traced, and neither are the updates that failed although refreshes now wait for a starved commit.
+134 messages were in gaps, 132 of them after a hijacked leaf. The load generator was saturated. `TestHeldAuditWithSegments` has not run.

@@ -1,0 +1,28 @@
+# What the fixes of 0.3.0 cost
+
+5203d39 (0.2.0) and b6adc65 ran `headline.toml` alternately, three times each, with the fresh seed 31907 and the checker. The machine had 32 cores of an AMD EPYC without
+AVX-512 IFMA, and ran nothing else. No run had a violation or a failed call.
+
+**The load generator was saturated in every run, and the host withheld CPU time unevenly.** The latencies therefore show no difference between the versions.
+Memory, disk and bytes vary little between runs. The table compares whole releases, so it does not attribute a cost to one fix.
+
+| Runs 1; 2; 3 | 0.2.0 | 0.3.0 |
+|---|---|---|
+| CPU seconds that the host withheld | 370; 1,192; 633 | 51; 1,130; 66 |
+| 3,000 groups, done: median of 5, s | 2.3; 3.7; 4.0 | 1.4; 6.3; 2.4 |
+| The same: maximum | 2.9; 11.1; 5.6 | 2.4; 10.4; 2.5 |
+| The same, acknowledged: maximum | 0.40; 0.83; 0.58 | 0.32; 1.65; 0.44 |
+| 150 groups, done: median of 40, s | 0.58; 0.75; 0.65 | 0.57; 1.09; 0.88 |
+| The same: maximum | 1.6; 3.5; 1.7 | 1.2; 3.2; 1.8 |
+| The probe's delivery p50, ms | 52; 107; 74 | 38; 131; 55 |
+| Delivery p99 of all devices, s | 6.6; 67; 40 | 18; 75; 36 |
+| Server cores | 4.8; 5.4; 5.1 | 5.3; 5.8; 5.9 |
+| Sent, MB/s | 93; 91; 93 | 103; 102; 104 |
+| Peak memory of the nodes, GB | 8.5; 8.5; 8.6 | 7.4; 7.5; 7.6 |
+| On disk, GB | 8.7; 8.8; 8.7 | 7.7; 7.7; 7.7 |
+| CPU seconds of the whole run | 6,508; 6,733; 6,532 | 6,796; 7,574; 7,316 |
+
+In the second run of 0.3.0, 6 of the 15,004 groups evicted the user instead of replacing the leaf.
+
+`zone-loss-small.toml` ran in the same way at 5203d39 and 47f2f36, before [the fixes for full gateways](bug-full-gateway-starved-light-connections.md).
+The probe's slowest delivery took 46 s, over 60 s and 26 s with 0.2.0, and 16, 54 and 28 s with 47f2f36. The slowest revocation of 300 groups took 0.9 to 1.2 s, against 1.8 to 2.6 s.
