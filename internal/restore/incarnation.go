@@ -1,7 +1,9 @@
 package restore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -28,9 +30,18 @@ func chooseIncarnation(highestKnown uint64, now time.Time) (incarnation uint64, 
 	return incarnation, now.Add(incarnationPeriod - elapsed%incarnationPeriod), nil
 }
 
-// waitForUnusedPeriod waits for the next period if highestKnown is the number of the present one. Interrupted runs would
-// otherwise raise the incarnation faster than the clock. It returns false if ctx ends.
-func waitForUnusedPeriod(ctx context.Context, highestKnown uint64) bool {
+// errOutdatedInspection means that the run has waited, so that another may have lifted the fences.
+var errOutdatedInspection = errors.New("the shards must be inspected again")
+
+// waitForUnusedPeriod waits and returns errOutdatedInspection if highestKnown is the number of the present period.
+// Interrupted runs would otherwise raise the incarnation faster than the clock. It waits until the middle of the next
+// period, because a run that is still active lifts its fences at the start.
+func (r *resumption) waitForUnusedPeriod(ctx context.Context, highestKnown uint64) error {
 	elapsed := max(0, time.Since(incarnationOrigin))
-	return highestKnown != uint64(elapsed/incarnationPeriod) || shard.SleepContext(ctx, incarnationPeriod-elapsed%incarnationPeriod)
+	if highestKnown != uint64(elapsed/incarnationPeriod) {
+		return nil
+	}
+	r.printProgress("Waiting, because another run has just started incarnation %d", highestKnown)
+	shard.SleepContext(ctx, incarnationPeriod*3/2-elapsed%incarnationPeriod)
+	return cmp.Or(ctx.Err(), errOutdatedInspection)
 }

@@ -83,6 +83,15 @@ type rolledBackShard struct {
 // Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
 // Every shard needs a leader. It returns the new incarnation, or zero if no shard is fenced.
 func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
+	for {
+		incarnation, err = attemptResume(ctx, cluster, options)
+		if !errors.Is(err, errOutdatedInspection) {
+			return incarnation, err
+		}
+	}
+}
+
+func attemptResume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
 	if err := checkDeployments(ctx, cluster, options.Sources); err != nil {
 		return 0, err
 	}
@@ -202,8 +211,8 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !waitForUnusedPeriod(ctx, r.incarnation) {
-		return ctx.Err()
+	if err := r.waitForUnusedPeriod(ctx, r.incarnation); err != nil {
+		return err
 	}
 	if r.incarnation, r.openTime, err = chooseIncarnation(r.incarnation, time.Now()); err != nil {
 		return err
