@@ -46,6 +46,8 @@ type changeTrace struct {
 	// These describe the latest membership of the device's user: an added user has started it, and a user outside
 	// the trace has ended it.
 	isOwnerAddedByTrace, isOwnerRemovedByColleague bool
+	// foreignChanges are listed as the excluded owner sees them, and are never undone.
+	foreignChanges []*korvelv1.MembershipChange
 }
 
 // ListChanges answers servicepb.ListChanges.
@@ -151,7 +153,9 @@ func isSelected(change *korvelv1.MembershipChange, undo *korvelv1.UndoMembership
 func (v *View) traceChanges(query *servicepb.ChangeQuery, first changeIndexRow) []*korvelv1.MembershipChange {
 	trace := v.replayChanges(query, first)
 	trace.compareWithMembers(v)
-	return slices.SortedFunc(maps.Values(trace.changes), servicepb.CompareChanges)
+	changes := slices.AppendSeq(trace.foreignChanges, maps.Values(trace.changes))
+	slices.SortFunc(changes, servicepb.CompareChanges)
+	return changes
 }
 
 // ListFirstAdditions returns Expel.first_undone_sequences for the result of [View.ListUsersToExpel].
@@ -171,15 +175,27 @@ func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []s
 	return sequences
 }
 
-// replayChanges gives an administrator only the owner's rights in a group from which a colleague has removed the owner,
-// unless query.ForeignUsers is false for every user of the trace.
+// replayChanges gives an administrator only the owner's rights over the foreign users of a group from which a colleague
+// has removed the owner. A user is foreign unless query.ForeignUsers is false for that user.
 func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
-	trace := v.replayEntries(query, first)
+	trace, foreignUsers := v.replayEntries(query, first), map[string]bool{}
 	for _, user := range trace.listUsersToAuthorize(v) {
 		if isForeign, isKnown := query.ForeignUsers[user]; isForeign || !isKnown {
-			query = query.CloneVT()
-			query.IsAdministrator = false
-			return v.replayEntries(query, first)
+			foreignUsers[user] = true
+			delete(trace.addedUsers, user) // While that user has a leaf, the group is not emptied.
+		}
+	}
+	if len(foreignUsers) == 0 {
+		return trace
+	}
+	query = query.CloneVT()
+	query.IsAdministrator = false
+	ownerTrace := v.replayEntries(query, first)
+	ownerTrace.compareWithMembers(v)
+	maps.DeleteFunc(trace.changes, func(key changeKey, _ *korvelv1.MembershipChange) bool { return foreignUsers[key.user] })
+	for key, change := range ownerTrace.changes {
+		if foreignUsers[key.user] {
+			trace.foreignChanges = append(trace.foreignChanges, change)
 		}
 	}
 	return trace

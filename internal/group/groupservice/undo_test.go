@@ -165,7 +165,7 @@ func TestOnlyAColleaguesRemovalConfinesAnAdministrator(t *testing.T) {
 	}{
 		"removal by a colleague": {func(f *fixture, _ *grouptest.Member) {
 			f.commitProposals(f.members[1], f.members[0].BuildRemove())
-		}, 0},
+		}, 1},
 		"removal by the added user": {func(f *fixture, accomplice *grouptest.Member) {
 			f.commitProposals(accomplice, f.members[0].BuildRemove())
 		}, 2},
