@@ -11,6 +11,7 @@ saw Esi in the list, and expelled both, with Esi's unread messages.
 the users of the trace, under the group's lock for an undo. Over a foreign user, the administrator has only the owner's rights.
 
 **Failed attempt.** At first one foreign user confined the administrator in the whole group. An independent model tester's thief removed such a user, and thereby hid an accomplice of the administrator's own organization.
+Another showed that foreign users whom an earlier undo had reinstated must count as remaining members, or the help desk could let its own user rejoin (`TestFaultFormerPartnerReinstatesItsUser`).
 
 **Rejected.** Checking every trace makes each undo depend on more shards, and lets an added user block it by adding a partner's partner.
 For the same reason the check ignores the owner's own leave, and an undo of a membership that an added user gave the owner.

@@ -3,9 +3,11 @@
 package connectors
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/faulttest/internal/harness"
 )
@@ -31,16 +33,11 @@ func TestFaultRemovalOfAForeignUserEvadesTheUndo(t *testing.T) {
 
 		token := c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "home"})
 		c.runAdminWithToken(token, "revoke", "kofi", "laptop")
-		t.Log(c.runAdminWithToken(token, "undo", "kofi", "laptop", "--all", "--since", "1h"))
-		if hasTrigger { // The list asks a member to remove mallory.
-			_, err = ama.RemoveMembers(ama.createContext(), group, "mallory")
-			harness.RequireSuccess(t, "RemoveMembers", err)
-		}
 		result := c.runAdminWithToken(token, "undo", "kofi", "laptop", "--all", "--since", "1h")
 		ama.sendMessage(group, "after the undo")
-		if members, _ := ama.ListMembers(group); slices.Contains(members, "trudy") && !strings.Contains(result.output, "trudy") {
-			trudy.requireMessage("after the undo")
-			t.Errorf("trudy decrypts new messages, and the list omits that user: %s", result)
+		members, err := ama.ListMembers(group)
+		if err != nil || slices.Contains(members, "mallory") || slices.Contains(members, "trudy") {
+			t.Errorf("ListMembers returned %q and error %v, expected neither mallory nor trudy: %s", members, err, result)
 		}
 	})
 }
@@ -76,4 +73,36 @@ func TestFaultFormerPartnersHelpDeskExpelsUsersAfterALeave(t *testing.T) {
 			t.Errorf("the group has members %q, expected esi, kofi and yaw: %s", members, result)
 		}
 	})
+}
+
+// S14. The contractor's stolen laptop empties the group, and an undo lets all but the intern return. Kofi then removes
+// the contractor, and the partnership ends.
+func TestFaultFormerPartnerReinstatesItsUser(t *testing.T) {
+	c := startCluster(t, partnerOptions)
+	kofi, contractor := c.enrolInOrganization("home", "kofi"), c.enrolInOrganization("acme", "contractor")
+	group := kofi.createGroup(contractor, c.enrolInOrganization("acme", "intern"))
+	harness.RequireSuccess(t, "SyncGroup", contractor.SyncGroup(contractor.createContext(), group))
+	_, err := contractor.RemoveMembers(contractor.createContext(), group, "kofi", "intern")
+	harness.RequireSuccess(t, "RemoveMembers", err)
+	harness.RequireSuccess(t, "LeaveGroup", contractor.LeaveGroup(contractor.createContext(), group))
+	token := c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "acme"})
+	c.runAdminWithToken(token, "revoke", "contractor", "laptop")
+	arguments := []string{"undo", "contractor", "laptop"}
+	for line := range strings.Lines(c.runAdminWithToken(token, "changes", "contractor", "laptop", "--since", "1h").output) {
+		if strings.Contains(line, "undoable") && !strings.Contains(line, "intern") {
+			arguments = append(arguments, strings.Fields(line)[0])
+		}
+	}
+	if result := c.runAdminWithToken(token, arguments...); !waitUntil(time.Minute, func() bool { return canSend(kofi, group) }) {
+		t.Fatalf("kofi has not rejoined: %s", result)
+	}
+	_, err = kofi.RemoveMembers(kofi.createContext(), group, "contractor")
+	harness.RequireSuccess(t, "RemoveMembers", err)
+	c.stopNodes()
+	c.editConfigs(func(_ int, text string) string { return strings.Replace(text, partnerOptions.tables, "", 1) })
+	c.startNodes()
+	result := c.runAdminWithToken(token, "undo", "contractor", "laptop", "--all", "--since", "1h")
+	if !regexp.MustCompile(`intern +needs add`).MatchString(result.output) {
+		t.Errorf("expected the state \"needs add\" for intern: %s", result)
+	}
 }

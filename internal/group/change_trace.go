@@ -182,7 +182,10 @@ func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow)
 	for _, user := range trace.listUsersToAuthorize(v) {
 		if isForeign, isKnown := query.ForeignUsers[user]; isForeign || !isKnown {
 			foreignUsers[user] = true
-			delete(trace.addedUsers, user) // While that user has a leaf, the group is not emptied.
+			delete(trace.addedUsers, user) // While that user is a member, the group is not emptied.
+			if trace.reinstatedUsers[user] {
+				trace.reinstatedUsers[user] = false
+			}
 		}
 	}
 	if len(foreignUsers) == 0 {
