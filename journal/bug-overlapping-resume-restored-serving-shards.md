@@ -6,7 +6,9 @@
 
 **Cause.** The second run waited for the next incarnation period, which is when the first lifts the fences, and then used its earlier list of fenced shards.
 
-**Fix.** It waits half a period longer, and inspects the shards again. By reading, a run that is paused between its inspection and its first step can still do the same,
-because shards do not refuse those steps without a fence.
+**Fix.** It waits half a period longer, and inspects the shards again.
+
+**Open.** Another tester started the second run 35 to 50 ms before the first lifted its fences, with the same effect and no loss. Shards must refuse those steps without a fence, which was not tried.
+`TestFaultResumeStartsAsAnotherFinishes` is an expected failure.
 
 **Test.** `TestOverlappingResumeDoesNotRestoreServingShards` in `internal/e2e`.
