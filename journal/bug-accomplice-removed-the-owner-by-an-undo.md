@@ -9,4 +9,6 @@
 
 **Fix.** The entry has `undoing_actor`, and a trace counts it if that user entered through the device. Older commands have no actor, and are applied as before.
 
+**Cost.** One more field in an undo's command and change log entry.
+
 **Test.** `TestFaultAccompliceRemovesOwnerUnlisted` in `faulttest/connectors`.

@@ -8,4 +8,6 @@
 
 **Fix.** The shard's nodes only have to report. A `disk_full` node is the first source. Balance is still by count.
 
+**Cost.** A node with a low disk also takes part in moves, whose traffic was not measured.
+
 **Test.** `TestPlannerMovesReplicasFromALowDiskToAddedNodes` in `internal/cluster`.

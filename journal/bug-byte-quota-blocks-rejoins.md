@@ -7,6 +7,8 @@
 **Cause.** Requests were free only while the revocation was pending, and the evictions had finished it.
 
 **Fix.** The leader marks the response to a rejoin, and the gateway takes its bytes from the free allowance of revocations.
-Exempting every external commit would give a thief that allowance for resyncs. There is no cost.
+Exempting every external commit would give a thief that allowance for resyncs.
+
+**Cost.** None.
 
 **Tests.** `TestChargeOfACommitDependsOnItsResponse` in `internal/gateway`, and `TestOnlyTheCommitThatEndsAnEvictionIsARejoin` in `internal/group/groupservice`.

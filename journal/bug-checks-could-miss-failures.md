@@ -2,6 +2,8 @@
 
 **Found by** an independent model reviewer of the project's tests.
 
+**Symptom and cause.** The checks below passed whatever the product did in some cases, because they lacked an assertion or a fault.
+
 | Weakness | Change | Test |
 |---|---|---|
 | `korvel-sim` exited with 0 whatever the number of failed calls, and CI reads only that code | A failed call or probe message gives exit code 2 | `TestFailedCallsFailTheRun` |
@@ -20,3 +22,5 @@ The test of replacements first relied on a `DeadNodeTimeout` of 2 s. With the ra
 that had no leader, as did an unchanged round of `TestRandomFaults`. We infer that elections starved. It now drains the stopped node instead.
 
 Runs in virtual time still compare no replicas.
+
+**Cost.** None in the product. The added test time was not measured.

@@ -11,4 +11,6 @@ Fixing it showed a second collision: the epoch was added to a hash of 32 bits, s
 
 **Remaining.** The first search after a group has left the cache still reads up to 2,048 records.
 
+**Cost.** The time of the seeded hashes was not measured. No format changes.
+
 **Test.** `TestSenderCannotMakeFingerprintsCollide` in `internal/group`.

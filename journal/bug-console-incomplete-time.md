@@ -8,4 +8,6 @@
 
 **Fix.** The button first has the browser validate that input, which shows the error and focuses it.
 
+**Cost.** None.
+
 **Test.** `TestConsole/*/incomplete_time`, in both browsers.

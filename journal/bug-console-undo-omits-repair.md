@@ -10,4 +10,6 @@ followed, and the colleague got a gap for each later message. `korvel admin undo
 **Fix.** With a time of theft, the service now lists an ended addition as undoable until it is undone, so every client selects it. That change was made for another
 bug, since such a user could also still download the membership's messages.
 
+**Cost.** None beyond that change.
+
 **Test.** `TestFaultConsoleUndoAllOmitsRepair` failed in five of five runs before that change.

@@ -8,4 +8,6 @@
 
 **Fix.** A digest of all rows and a separate commit count [reveal the loss](ledger-damage.md), and the store is quarantined.
 
+**Cost.** Each write also updates the digest and the count, and each opening reads all rows. [Ledger damage](ledger-damage.md) has the design.
+
 **Test.** `TestDamagedStoreIsCompleteOrQuarantined` and `TestPowerLossKeepsEveryAcknowledgedEntry` in `internal/ledger`.

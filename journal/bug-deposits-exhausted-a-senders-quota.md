@@ -8,4 +8,6 @@ Found by an earlier model review of release 0.2.0.
 
 **Fix.** Recipients count 1/32, and the SDK returns `ErrQuotaExceeded` ([quotas.md](quotas.md#deposits)).
 
+**Cost.** A quota admits more bytes of deposits than it counts.
+
 **Test.** `TestDepositForManyEvictedUsersIsChargedMostlyForItsMessageKeys`.

@@ -16,5 +16,7 @@ At first a reboot lost that record, so the ledger directory now keeps a copy.
 
 **Limit.** A node that has lost both records exits with an error that names the restore, and the operator empties its data directory.
 
+**Cost.** A record in the runtime and ledger directories. The replaced data takes disk space until the operator deletes it.
+
 **Tests.** `TestDiskFromBeforeARestoreIsRebuilt` and `TestDiskFromBeforeARestoreIsRebuiltAfterAReboot` in `internal/cluster`, and
 `TestFaultDiskFromBeforeARestoreNeedsTheOperatorAfterAReboot`.

@@ -8,4 +8,6 @@ Found by an earlier model review of release 0.2.0.
 
 **Fix.** An undo with a time lets the removed users rejoin by external commit ([undo.md](undo.md#an-emptied-group)).
 
+**Cost.** One external commit for each user who rejoins. Its time was not measured.
+
 **Test.** `internal/e2e/emptied_group_test.go`.

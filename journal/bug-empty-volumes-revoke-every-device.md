@@ -8,4 +8,6 @@
 
 **Fix.** The service makes that refusal final only after a `resume`, and [receipts](history-receipts.md) fence the empty cluster.
 
+**Cost.** Devices wait instead of stopping while the cluster lacks their key. [Receipts](history-receipts.md) have their own costs.
+
 **Test.** `TestDevicesSurviveAStartOnEmptyVolumes` in `internal/e2e`.

@@ -8,4 +8,6 @@
 
 **Fix.** That gap is split around the event.
 
+**Cost.** None.
+
 **Test.** `TestEventRestoredSplitsAGap` in `internal/e2e`.

@@ -8,4 +8,6 @@ Found by an independent model tester of revocation.
 
 **Fix.** `get_join` returns the commit's tag, and a Welcome with another one counts as malformed, which starts a repair.
 
+**Cost.** One more field in the reply to `get_join`.
+
 **Test.** `TestWelcomeToAnotherEpochWithTheLoggedTreeForksNobody`.

@@ -8,4 +8,6 @@ Found by an independent model tester of membership calls, and the missing gap by
 
 **Fix.** The gap includes that record, and `get_join` names the end of the eviction.
 
+**Cost.** One more field in the reply to `get_join`.
+
 **Test.** `TestDeviceWithoutSecretsReportsTheLastMessageBeforeItsRemovalAsAGap` and `TestEvictedUserWhoIsRemovedAndAddedAgainReportsAGap`.

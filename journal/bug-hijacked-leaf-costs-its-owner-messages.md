@@ -30,4 +30,6 @@ The `malformed_commit` gaps are messages that a thief sends without the SDK. It 
 
 **Checker.** `hijacked_leaf` no longer excuses a message after the seal, nor `malformed_commit` one that the SDK sent on a stolen device.
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultHijackedLeafCostsItsOwnerMessages`, an expected failure.

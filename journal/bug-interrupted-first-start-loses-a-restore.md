@@ -9,4 +9,6 @@
 **Fix.** It creates them as unverified, like a disk after a reboot, so each first needs the state of all other voters. The replicas' log records now also precede their
 states, because a state without one counts as an old disk.
 
+**Cost.** After such a restart, a shard waits for all its voters.
+
 **Test.** `TestRestoredClusterFormsAfterAnInterruptedFirstStart` in `internal/cluster`.

@@ -8,4 +8,6 @@ Found by an earlier model review of release 0.2.0, and again by an independent m
 
 **Fix.** A message also counts as lost if it is missing and the head is below it or in a later incarnation.
 
+**Cost.** Not measured.
+
 **Test.** `TestIdempotencyKeyRepeatsAMessageLostWithARejoin`.

@@ -8,4 +8,6 @@ Found by an independent model tester of the SDK.
 
 **Fix.** A device now [commits after expired records](bug-message-keys-reused-after-expiry.md), so the service repeats the proposal. The returning device's first message can still precede the leave's commit.
 
+**Cost.** None beyond that commit.
+
 **Test.** `TestLeaveIsCommittedAfterItsProposalHasExpired`.

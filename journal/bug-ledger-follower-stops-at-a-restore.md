@@ -8,4 +8,6 @@
 
 **Fix.** After a failed copy, the follower tries a new connection.
 
+**Cost.** A new connection after a failed copy.
+
 **Test.** `TestFollowerContinuesAcrossARestore` in `internal/e2e`.

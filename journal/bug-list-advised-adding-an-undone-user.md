@@ -8,4 +8,6 @@
 
 **Fix.** An undo's removal of an added user is superseded, as it is with a time of theft. An earlier removal of that user keeps its state.
 
+**Cost.** None.
+
 **Test.** `TestFaultListAdvisesAddingAnUndoneUser` in `faulttest/history`.

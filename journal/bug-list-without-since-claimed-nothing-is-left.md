@@ -8,4 +8,6 @@
 
 **Fix.** A list without `--since` that has a superseded addition asks for the time instead. Taking the time from the IDs would not do: it is that of one group's first change.
 
+**Cost.** None.
+
 **Test.** `TestListWithoutSinceWarnsOfEndedMemberships` in `cmd/korvel`.

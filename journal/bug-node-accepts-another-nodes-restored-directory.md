@@ -8,4 +8,6 @@
 
 **Fix.** It refuses to start unless each of its initial shards was imported. Unlike a node ID in the import, that also covers directories that 0.2.0 has restored.
 
+**Cost.** None.
+
 **Test.** `TestNodeRefusesTheRestoredShardsOfAnother` in `internal/cluster`.

@@ -12,4 +12,6 @@ stopped the new cluster. Incoming connections stop nobody, so a trial restore th
 
 **Limit.** Old nodes that reach no restored node keep serving. Successive restores must not run on clocks that disagree on their order.
 
+**Cost.** One more field in the nodes' handshake, and a file in a superseded node's data directory.
+
 **Test.** `TestNodeThatMissedARestoreStops` in `internal/cluster`.

@@ -9,4 +9,6 @@ Found by an earlier model review of release 0.2.0.
 **Fix.** A sender that joined by external commit waits for a confirmation or repairs, and a revocation puts its device's commits in doubt.
 [group-repair.md](group-repair.md#senders-that-never-saw-the-commit) has the options and costs.
 
+**Cost.** That wait, and the repairs after a theft.
+
 **Test.** `internal/deviceengine/repair_completion_test.go`.

@@ -8,4 +8,6 @@
 
 **Fix.** Neither records it. The service knows that the membership had ended, and the commit's authenticated data tells the devices. A device of 0.2.0 still records it.
 
+**Cost.** A mark in the authenticated data of a rebuild's commit.
+
 **Test.** `TestRestoreOfAnOlderBackupRemovesNoMemberOfANewerOne` in `internal/e2e`.

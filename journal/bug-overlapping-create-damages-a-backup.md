@@ -8,4 +8,6 @@
 
 **Fix.** It locks `create.lock` in the directory before that check. The file system must support `fcntl` locks.
 
+**Cost.** A backup directory without `fcntl` locks cannot be used.
+
 **Test.** `TestDirectoryHasOneWriter` in `internal/backup`.

@@ -8,4 +8,6 @@ Found by an independent model tester of revocation.
 
 **Fix.** The service refuses that pending change when it arrives.
 
+**Cost.** One more check of each pending change, not measured.
+
 **Test.** `TestPendingChangeCannotAddAReplacement`.

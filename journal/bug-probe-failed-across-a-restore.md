@@ -9,4 +9,6 @@ The probe still expected `Send` to repeat the message. The workload's traffic al
 
 **Fix.** In a workload with a restore the probe calls `SendWithKey`. No error is excused: each message must still be acknowledged, and be delivered or rolled back.
 
+**Cost.** None in the product. In those workloads the probe's latency includes storing the key, which was not measured.
+
 **Test.** `TestRestoreOfARevocationIsChecked`.

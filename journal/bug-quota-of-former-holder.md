@@ -8,4 +8,6 @@
 
 **Fix.** It calls that resolver, in the organization of the ID. An ambiguous ID is refused with both choices, and `ID#1` selects the first holder.
 
+**Cost.** The command first resolves the name.
+
 **Test.** `TestFaultQuotaSelectsTheFormerHolderOfAName`.

@@ -1,6 +1,7 @@
 # The race detector crashed in tests with virtual time
 
-- **Found by** CI, as a register dump of `internal/peer` under `-race`.
+- **Found by** CI.
+- **Symptom.** A register dump of `internal/peer` under `-race`.
 - **Cause.** Go 1.26 gives all timers of a `testing/synctest` bubble one race context, and a timer that is already due fires on the
   caller's thread. Two of them at once corrupt the context (go.dev/issue/78156).
 - **Failed attempt.** `backoff.StartTimer` avoids due timers, but only where it is called. Libraries and deadlines start them too.

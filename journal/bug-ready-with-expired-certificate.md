@@ -1,6 +1,6 @@
 # A node was ready with an expired certificate, and refused other releases silently
 
-**Found** in earlier tests of release 0.2.0.
+**Found by** models that tested release 0.2.0.
 
 **Symptom.** `/readyz` passed although no client could connect. Nodes of different releases refused each other, and their logs did not say why.
 

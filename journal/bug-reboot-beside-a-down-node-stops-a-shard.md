@@ -5,6 +5,8 @@
 **Symptom.** Node 3 is down and node 2 reboots. Nodes 1 and 2 are intact, but serve nothing until node 3 returns. After a power loss of all nodes, a shard
 likewise waits for all its replicas. Nothing is lost.
 
+**Cause.** A rebooted replica votes only once other voters have shown that its disk is current (I8), and one voter of three cannot.
+
 **Why no fix is safe.** Compare two histories. In one, nodes 2 and 3 acknowledged a revocation while node 1 lagged, and node 2 then booted from an old disk. In
 the other, that revocation never happened and node 2's disk is current. Nodes 1 and 2 have the same bytes in both. Serving in the second therefore reverses an
 acknowledged revocation in the first (I8).

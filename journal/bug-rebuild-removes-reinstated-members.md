@@ -8,4 +8,6 @@
 
 **Fix.** It reads the list again for each epoch.
 
+**Cost.** One more read for each epoch that a rebuild loses.
+
 **Test.** `TestRebuildDoesNotRemoveAReinstatedUserWhoRejoinsMeanwhile` in `internal/e2e`.

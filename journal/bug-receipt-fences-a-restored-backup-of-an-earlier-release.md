@@ -8,4 +8,6 @@
 
 **Fix.** Only a replay that 0.2.0 itself has proposed omits the mark.
 
+**Cost.** None.
+
 **Test.** `TestReplayOnDataOfRelease020LosesNoReceipt` in `internal/ledger`.

@@ -8,4 +8,6 @@
 
 **Fix.** It also calls `Sync`, and takes that much longer.
 
+**Cost.** The time of that `Sync`, which was not measured.
+
 **Test.** `TestRecoverCommandRejoinsEvictingGroups`. Without the fix the rejoins race the exit, so it failed in one of two runs.

@@ -10,3 +10,5 @@
 
 Two more finds have their own entries: [a failed ledger blocks a rebuild](bug-failed-ledger-blocks-a-rebuild.md), and
 [the ledger of a copied machine counted](bug-ledger-of-a-copied-machine-counts.md).
+
+**Cost.** One more field in a ledger's head. No time was measured.

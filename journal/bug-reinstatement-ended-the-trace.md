@@ -8,4 +8,6 @@ Found by an independent model tester of the operator's tools.
 
 **Fix.** A reinstated membership keeps its origin.
 
+**Cost.** None.
+
 **Test.** `TestReinstatementDoesNotEndTheTraceOfAnAddedUser`.

@@ -4,4 +4,5 @@
 - **Symptom.** `AddMembers` accepted `ama#1`, and `RemoveMembers` returned `ErrNotMember` for it.
 - **Cause.** The first holder's ID has no number, and the device compared only IDs.
 - **Fix.** A reader's ID also matches with `#1` appended.
+- **Cost.** None.
 - **Test.** `TestRemovalAcceptsTheNumberOfAFirstHolder`.

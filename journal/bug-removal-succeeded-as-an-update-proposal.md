@@ -8,4 +8,6 @@ Found by an independent model tester of revocation.
 
 **Fix.** Only a call that changes nothing but the own leaf may become a proposal. Any other commits again and gets a lease. The change came with [Replacements](replacement.md).
 
+**Cost.** Such a call needs its own commit. The delay was not measured.
+
 **Test.** `TestRemovalIsNotReplacedByARequestedUpdateProposal`.

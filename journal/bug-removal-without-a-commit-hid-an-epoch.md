@@ -8,4 +8,6 @@ Found by an independent model tester of recorded histories.
 
 **Fix.** Without a commit it ends in the current epoch.
 
+**Cost.** None.
+
 **Test.** `TestLastMemberReadsTheEpochOfItsLeave`.

@@ -8,4 +8,6 @@ Found by an independent model tester of the SDK.
 
 **Fix.** It takes the author from the commit's `EventMembersChanged`.
 
+**Cost.** None.
+
 **Test.** `TestRemovedEventNamesTheAuthorOfACarriedRemoval`.

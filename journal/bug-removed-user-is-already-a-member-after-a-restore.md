@@ -8,4 +8,6 @@
 
 **Fix.** Such a `RESTORE` record starts a task of its own. That task does not survive a disconnection, so an Add that finds a leaf in a restored group also finishes the rebuild first.
 
+**Cost.** Such a group is rebuilt at once, even if it is idle. That load was not measured.
+
 **Test.** `TestUserWhoseRemovalARestoreRepeatedCanBeAddedAgain` in `internal/e2e`.

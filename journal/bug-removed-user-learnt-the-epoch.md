@@ -8,4 +8,6 @@ Found by an independent model tester of membership calls.
 
 **Fix.** Only a member gets it. Others get the ordinary conflict, which ends with their membership.
 
+**Cost.** One more check of the membership, not measured.
+
 **Test.** `TestInvitedCommitTellsARemovedUserNoLaterEpoch`.

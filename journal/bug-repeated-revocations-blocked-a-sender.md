@@ -8,4 +8,6 @@ Found by an earlier model review of release 0.2.0.
 
 **Fix.** The wait of one message is bounded over all seals ([seal.md](seal.md#waiting)), and links have a quota.
 
+**Cost.** Links beyond the quota are refused, and a waiting message can cause an eviction sooner.
+
 **Test.** `TestSuccessiveSealsBlockAMessageForABoundedTime` and `TestLinksAreLimitedAndReportsAreNot`.

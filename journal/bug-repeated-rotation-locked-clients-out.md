@@ -9,4 +9,6 @@
 **Fix.** A rotation is refused while a directory has the files of an earlier one. The error names the command that finishes it.
 A second tester showed that this misses a last node whose files are all absent, so the command now also writes every node's files once before it rotates.
 
+**Cost.** A rotation issues each node's certificate twice, and needs every node's files.
+
 **Test.** `TestRepeatOfAFailedRotationDoesNotRotateAgain` in `internal/deployment`.

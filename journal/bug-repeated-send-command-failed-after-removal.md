@@ -8,4 +8,6 @@
 
 **Fix.** With a key, `ErrNotMember` of the sync is left to `SendWithKey`, which returns the position or the same error.
 
+**Cost.** None.
+
 **Test.** `TestFaultRepeatedSendCommandFailsAfterRemoval` in `faulttest/connectors`.

@@ -8,4 +8,6 @@ Found by an independent model tester of membership calls.
 
 **Fix.** The call reads the leaves again, and starts over if one has changed.
 
+**Cost.** Each new attempt claims KeyPackages again.
+
 **Test.** `TestReplacementClaimsAgainAfterAConcurrentLeafUpdate`.

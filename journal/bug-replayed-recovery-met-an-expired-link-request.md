@@ -9,4 +9,6 @@ The current SDK takes a new key for such a recovery, so only other clients do th
 
 **Fix.** The replay of an enrolment first cancels a link request with its key. The ledger has only accepted enrolments, so that request had ended.
 
+**Cost.** None.
+
 **Test.** `TestReplayKeepsARecoveryWithTheKeyOfAnExpiredLinkRequest` in `internal/account`. A request lasts an hour, so this was not run on processes.

@@ -8,4 +8,6 @@
 
 **Fix.** It also has the audit entries that their replay would not repeat.
 
+**Cost.** More ledger entries, whose size was not measured.
+
 **Test.** `TestRestoreKeepsTheAuditLog` in `internal/account`.

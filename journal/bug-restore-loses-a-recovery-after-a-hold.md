@@ -8,4 +8,6 @@
 
 **Fix.** A replay skips that check, because the ledger has only recoveries that were accepted.
 
+**Cost.** None.
+
 **Test.** `TestReplayKeepsARecoveryAfterAHoldThatTheBackupStillHas` in `internal/account`.

@@ -14,7 +14,7 @@
 | A random ID and its parent's ID in the log | Rejected: all files of 0.2.0 would be the same parent, so the file needs a direct write anyway |
 | A random ID, written to the database's header and synced before the log has a frame | Built. A log belongs to a file exactly if their IDs are equal |
 
-The same write raises the file's format version to 2, so that no earlier program adds a log without an ID.
+**Fix.** The last option. The same write raises the file's format version to 2, so that no earlier program adds a log without an ID.
 
 **The same mistake elsewhere.** The creation of a store has a `-journal` file for a moment. Left beside a restored backup, it truncated that
 to nothing. It is now deleted. The schema's creation and `Erase` also wrote logs with no mark.

@@ -8,4 +8,6 @@
 
 **Fix.** It waits for the ledger too, for reports, approvals, enrolments and link requests.
 
+**Cost.** Such a retry waits while no majority of ledgers is writable.
+
 **Test.** `TestRetryWithAnExpiredTokenWaitsForTheLedger`.

@@ -8,4 +8,6 @@
 
 **Fix.** Any sign-in of the owner clears it, and takes the name from its other holder as a rename does.
 
+**Cost.** Not measured.
+
 **Test.** `TestAccountBindsAgainAfterItsNameHasReturned` in `internal/e2e`.

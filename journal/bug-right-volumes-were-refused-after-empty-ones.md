@@ -9,4 +9,6 @@
 **Fix.** The runtime directory also names the cluster of the mark, and a node discards the mark of another one. That is safe, because without a mark
 a replica needs every other voter's state before it votes (I8). Old volumes of the same cluster cannot be told apart this way, so the documents ask for a reboot.
 
+**Cost.** After the mark is discarded, a shard waits for all its voters.
+
 **Test.** `TestRightVolumesServeAfterAStartOnEmptyOnes` in `internal/cluster`.

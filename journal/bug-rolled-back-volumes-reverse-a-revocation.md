@@ -8,4 +8,6 @@
 
 **Fix.** Devices and the follower present [receipts](history-receipts.md), which fence all shards. The revoked device is still served until the first of them connects.
 
+**Cost.** Receipts in replies, in stores and at each connection. A [device of a trial restore](bug-device-of-a-trial-restore-fences-production.md) fences production.
+
 **Test.** `TestReceiptFencesAClusterRolledBackWithItsLedgers` in `internal/e2e`.

@@ -1,6 +1,7 @@
 # The router gave up on a leader whose service was starting
 
-- **Found by** CI: `TestFormerMemberKeepsAndServesSegmentsThatReplicasLack` failed once with `4 transmissions failed, the last with: not applied: replica is not the leader`.
+- **Found by** CI.
+- **Symptom.** `TestFormerMemberKeepsAndServesSegmentsThatReplicasLack` failed once with `4 transmissions failed, the last with: not applied: replica is not the leader`.
 - **Cause.** A leader answers probes once its first entry is applied, but the placement service refuses requests until its goroutine has started, and for the whole
   comparison after an upgrade. Each refusal used one of a call's four transmissions, which were 1 to 8 ms apart. The call thus failed after about 15 ms of its 5 s.
   Every routed call was exposed, among them `membership drain`, `resume` and `remove`, which do not retry.

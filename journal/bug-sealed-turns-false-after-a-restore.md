@@ -8,4 +8,6 @@
 
 **Fix.** The step that lists the seals records both, because the shard opens only after they are applied. A join attempt that was open in the backup still delays the acknowledgement.
 
+**Cost.** None.
+
 **Test.** `TestReplayedRevocationStaysAcknowledgedAndSealed` in `internal/account`.

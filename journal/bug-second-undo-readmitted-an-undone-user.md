@@ -9,4 +9,6 @@
 **Fix.** A removal is superseded if an undo covers the membership that the user had before any addition through the traced device. Testing the latest membership instead would
 exclude a colleague whom the thief had removed and added again.
 
+**Cost.** The trace also reads the removed user's memberships, which was not measured.
+
 **Test.** `TestFaultUndoReinstatesAnUndoneUser` in `faulttest/history`.

@@ -8,4 +8,6 @@
 
 **Fix.** The device no longer takes that answer as invalid. It rejoins, or returns `ErrNotMember`.
 
+**Cost.** None.
+
 **Test.** `TestSendAcrossARestoreThatTheAccountsIndexHasNotShownYet` in `internal/deviceengine`, and `TestSyncGroupDuringARestoreThatLosesARejoin` in `internal/e2e`.

@@ -8,4 +8,6 @@
 
 **Fix.** The leader reports the nodes whose copies fail, or that it still waits for a majority, as the shard's wait reason.
 
+**Cost.** None.
+
 **Test.** `TestShardReportsAMajorityOfFailedCopies` in `internal/ledger`.

@@ -17,3 +17,5 @@ a sixteenth. A tick of 100 ms did not help (2 of 8), so it is unchanged.
 **Shards without a leader in `TestRandomFaults`.** With eight clusters on two cores under the race detector, five of eight runs timed out. Status requests went unanswered, and shards of
 three voters were leaderless too, so that is starvation at a tick of 40 ms. A [real cause](bug-verification-waited-for-a-removed-voter.md) can give the same symptom
 after reboots. We cannot tell which one an earlier run with four voters had.
+
+**Cost.** None: only tests changed.

@@ -8,4 +8,6 @@
 
 **Fix.** For 7 days after a report it also needs [approval](recovery-approval.md).
 
+**Cost.** In those 7 days, an owner with no device needs the help desk.
+
 **Test.** `TestRecoveryAfterATheftNeedsASiblingsApproval` in `internal/e2e`.

@@ -2,6 +2,8 @@
 
 **Found by** an independent model tester. It is open.
 
+**Symptom.** While one account shard is unavailable, `Enrol` fails for the users of every shard.
+
 **Cause.** Each shard indexes only its own accounts. The unavailable one may hold an account of the same subject under another name, perhaps deactivated, or
 of another spelling of the name. Skipping it would let a deactivated person enrol, or give one subject two accounts.
 

@@ -8,4 +8,6 @@
 
 **Fix.** The limit is 2 KiB, which also serves existing clients. A device's undo has only the frame limit, so its sign-in token fits.
 
+**Cost.** An Admin request can be 1 KiB larger.
+
 **Tests.** `TestLargestUndoFitsTheRequestLimit` in `internal/admin`, and `TestHeldDeviceUndoesWithALargeToken` in `faulttest/connectors`.

@@ -8,4 +8,6 @@
 
 **Fix.** It has that of the account's shard, whose ledger has the undo's audit entry by then.
 
+**Cost.** A receipt in the reply. No time was measured.
+
 **Test.** `TestReplyToAnUndoHasAReceipt` in `internal/e2e`.

@@ -9,4 +9,6 @@
 **Fix.** They name the requesting device, like every other write. A seal reaches only the shards of the user's groups, so an undo in a group that the user has left can still apply late.
 That takes the owner's [fresh sign-in](bug-thief-undid-a-retired-device.md) for that undo, from before the report.
 
+**Cost.** The commands of an undo also carry the device.
+
 **Test.** `TestFaultUndoInFlightAppliesAfterTheAcknowledgement` in `faulttest/history`.

@@ -8,4 +8,6 @@
 
 **Fix.** The trace keeps the removal open, and decides by the user's memberships. It skips those that an undo covers from such an addition on. A leave, or a removal by a third device, still settles it.
 
+**Cost.** The trace also reads that user's memberships, which was not measured.
+
 **Test.** `TestFaultUndoneReadditionHidesARemoval` in `faulttest/history`.

@@ -8,4 +8,6 @@
 
 **Fix.** It compares only a tag that is present. The check protects against the author of the Welcome, not against the service, which refuses a commit with an empty tag.
 
+**Cost.** With nodes of 0.2.0, a device does not detect a [forked Welcome](bug-forked-welcome-blocked-a-group.md).
+
 **Test.** `TestFaultUpgradedDevicesAfterGoingBack` in `faulttest/operator`.

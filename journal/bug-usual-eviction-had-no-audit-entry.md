@@ -8,4 +8,6 @@ Found by independent model testers of the help desk and of recorded histories.
 
 **Fix.** The first report of an evicted leaf writes it, unless that request has.
 
+**Cost.** One more audit entry for such a revocation.
+
 **Test.** `TestEvictionHasOneAuditEntryWhoeverProposesIt`.

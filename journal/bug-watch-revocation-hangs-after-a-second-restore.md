@@ -8,4 +8,6 @@
 
 **Fix.** A polled status replaces one from a higher incarnation that was known before the poll began.
 
+**Cost.** None.
+
 **Test.** `TestWatchRevocationReturnsAfterASecondRestore` in `internal/e2e`.
