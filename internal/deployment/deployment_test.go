@@ -101,6 +101,11 @@ func TestRepeatOfAFailedRotationDoesNotRotateAgain(t *testing.T) {
 		if err := directory.RenewSecrets(rotate); err != nil {
 			t.Errorf("%s: the next rotation returned %v", name, err)
 		}
+		// This one is interrupted between the exports of two nodes.
+		err = errors.Join(rotate(directory.GetSecrets()), directory.GetSecrets().ExportNodeSecrets(directory.joinPath("node-1"), nil))
+		if err != nil || directory.RenewSecrets(rotate) == nil {
+			t.Errorf("%s: the partly exported rotation returned %v, and its repeat had to be refused", name, err)
+		}
 	}
 }
 

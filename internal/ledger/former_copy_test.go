@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"context"
 	"testing"
 
 	"korvel.example/korvel/internal/ledger/ledgerpb"
+	"korvel.example/korvel/internal/shard"
 )
 
 // The shard is idle and keeps its leader, so only the store's opening ID reveals the move.
@@ -30,8 +32,23 @@ func TestOpeningIsRecordedOnlyOnceTheFormerDirectoryIsExcluded(t *testing.T) {
 	f := newFixture(t)
 	first, second, former, moved := f.startNode(1), f.startNode(2), f.startNode(3), openTestStore(t, 3)
 	f.waitUntil("the first opening is recorded", func() bool { return former.isOpeningRecorded(testShard) })
+	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) {
+		appendToNode.ServeInGoroutine(request, func(context.Context, *ledgerpb.AppendRequest) (*ledgerpb.Head, error) {
+			return nil, shard.ErrOutcomeUnknown
+		})
+	})
 	requireNoError(t, f.findCopies(former).UpdateStore(t.Context(), moved))
 	moved.Serve(f.cluster.Router(3))
+	f.waitUntil("the first copy excludes the former directory", func() bool {
+		return !f.findCopies(first, former).excludeFormerCopies().HasMajority()
+	})
+	// Each entry needs the replies of nodes 1 and 3, so the second entry's request follows the leader's knowledge of that.
+	requireNoError(t, f.submitEntry(t.Context(), "a"))
+	requireNoError(t, f.submitEntry(t.Context(), "b"))
+	if moved.isOpeningRecorded(testShard) {
+		t.Error("the second opening is recorded, although node 2 has refused every request since")
+	}
+	second.Serve(f.cluster.Router(2))
 	f.waitUntil("the second opening is recorded", func() bool { return moved.isOpeningRecorded(testShard) })
 	for _, other := range []*Store{first, second} {
 		if f.findCopies(other, former).excludeFormerCopies().HasMajority() {

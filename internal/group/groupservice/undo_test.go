@@ -43,8 +43,8 @@ func (f *fixture) requireChanges(query *servicepb.ChangeQuery, expected ...strin
 	}
 }
 
-// requireUndo undoes the additions of users, or all if there are none.
-func (f *fixture) requireUndo(query *servicepb.ChangeQuery, expectedCount uint32, users ...string) {
+// requireUndo undoes the additions of users, or all if there are none. It returns the removed users.
+func (f *fixture) requireUndo(query *servicepb.ChangeQuery, expectedCount uint32, users ...string) []string {
 	f.Helper()
 	query.Undo = &korvelv1.UndoMembershipChangesRequest{GroupIds: [][]byte{f.id[:]}, All: len(users) == 0}
 	for _, change := range f.listChanges(query) {
@@ -56,6 +56,7 @@ func (f *fixture) requireUndo(query *servicepb.ChangeQuery, expectedCount uint32
 	if len(reply.RemovedUsers) != int(expectedCount) {
 		f.Fatalf("the undo removed %q, expected %d users", reply.RemovedUsers, expectedCount)
 	}
+	return reply.RemovedUsers
 }
 
 func TestUndoLocksOutAtOnceAndSealsUntilTheLeafIsRemoved(t *testing.T) {
@@ -161,14 +162,14 @@ func TestUserWhomAColleagueRemovedNeedsAnAdministrator(t *testing.T) {
 func TestOnlyAColleaguesRemovalConfinesAnAdministrator(t *testing.T) {
 	for name, test := range map[string]struct {
 		excludeOwner  func(f *fixture, accomplice *grouptest.Member)
-		expectedCount uint32
+		expectedUsers []string
 	}{
 		"removal by a colleague": {func(f *fixture, _ *grouptest.Member) {
 			f.commitProposals(f.members[1], f.members[0].BuildRemove())
-		}, 1},
+		}, []string{"accomplice"}},
 		"removal by the added user": {func(f *fixture, accomplice *grouptest.Member) {
 			f.commitProposals(accomplice, f.members[0].BuildRemove())
-		}, 2},
+		}, []string{"accomplice", "foreign"}},
 		"undo by the added user": {func(f *fixture, accomplice *grouptest.Member) {
 			f.commitProposals(accomplice, f.members[0].BuildRemove())
 			f.commitProposals(accomplice, f.members[0].BuildAdd())
@@ -176,7 +177,7 @@ func TestOnlyAColleaguesRemovalConfinesAnAdministrator(t *testing.T) {
 				User: accomplice.User, DeviceKey: []byte(accomplice.User), ActorDeviceKey: []byte("sibling"), SinceUnixMs: 1,
 			}, 1)
 			f.commitServiceProposals(accomplice)
-		}, 2},
+		}, []string{"accomplice", "foreign"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithGroup(t, 2, func(f *fixture) {
@@ -185,7 +186,10 @@ func TestOnlyAColleaguesRemovalConfinesAnAdministrator(t *testing.T) {
 				f.addMembers(accomplice, f.authority.NewMember("foreign"))
 				query.IsAdministrator, query.Organizations = true, []string{"home"}
 				query.ForeignUsers = map[string]bool{"foreign": true, accomplice.User: false, f.members[0].User: false}
-				f.requireUndo(query, test.expectedCount)
+				removedUsers := f.requireUndo(query, uint32(len(test.expectedUsers)))
+				if slices.Sort(removedUsers); !slices.Equal(removedUsers, test.expectedUsers) {
+					f.Fatalf("the undo removed %q, expected %q", removedUsers, test.expectedUsers)
+				}
 			})
 		})
 	}
