@@ -2,7 +2,11 @@
 
 **Found by** an independent model tester of the core, by reading `faulttest/history`.
 
+**Symptom.** Histories with a lost write or a forbidden read could pass.
+
 **Cause.** Rules were switched off for a whole history once it had a restore or a deactivation, and some excuses outlived their bugs.
+
+**Fix.**
 
 | Tolerance | Now |
 |---|---|
@@ -16,6 +20,8 @@
 | "Removed while evicted", and a reinstatement counted as an undone membership | They need the service's removal and a request, or an undone addition |
 
 New rules: an evicted user rejoins, one `Send` arrives once, and each revocation is done at the end. `TestHeldEachRuleCanFail` violates each.
+
+**Cost.** None: only tests changed.
 
 **False alarms.** P3 failed for a device whose link a restore had interrupted, because nobody polled its revocation. The workload now does. Six more came from records that an undo hides:
 a gap that ends in them, a write that O17 took for lost, a last reader whose removal a restore had repeated, a hidden rejoin, the tree of a hidden epoch, and an undone user who was added again before the list was read.

@@ -377,9 +377,9 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 				k.expect("P7 a gap has a documented cause", k.explainGap(c, log, entry) != "", "%s %s sequence=%d is_evicted=%t sent=%.3f origin=%s ready=%.3f",
 					c, log, entry.Sequence, entry.evicted[c.user], entry.start.Seconds(), c.origin, c.readyTime.Seconds())
 			}
-		case len(entry.changes) > 0 && !isInGap && entry.evicted[c.user]:
+		case len(entry.changes)+len(entry.cancellations) > 0 && !isInGap && entry.evicted[c.user]:
 			k.expect("C7 a commit during an eviction gives an event", byKey[eventKey{device.EventMembersChanged, entry.Sequence}] != nil, "%s %s sequence=%d %v", c, log, entry.Sequence, entry.changes)
-		case len(entry.changes) > 0 && !isInGap:
+		case len(entry.changes)+len(entry.cancellations) > 0 && !isInGap:
 			k.expect("C7 a membership commit gives an event", byKey[eventKey{device.EventMembersChanged, entry.Sequence}] != nil || isRemovedBefore(events, entry.Sequence) ||
 				(len(k.undos) > 0 || k.overlapsFault("restore", interval{0, entry.end})) && byKey[eventKey{device.EventRemoved, entry.Sequence}] != nil ||
 				k.overlapsFault("restore", interval{0, entry.end}) && byKey[eventKey{device.EventJoined, entry.Sequence}] != nil, "%s %s sequence=%d %v", c, log, entry.Sequence, entry.changes)
@@ -526,7 +526,9 @@ func (k *checker) checkCalls() {
 			k.checkRemoval("P9 a removed user needs a new Add", c.group, c.argument, c.interval)
 		}
 		hadState := func(user string, expectsLeaf bool) bool {
-			return slices.ContainsFunc(k.logs[c.group].entries, func(e *logEntry) bool {
+			log := &groupLog{entries: slices.Concat(k.logs[c.group].entries, k.logs[c.group].hiddenCommits)}
+			known := log.findKnownEntry(c.start)
+			return slices.ContainsFunc(log.entries, func(e *logEntry) bool {
 				return (e == known || e.Sequence > known.Sequence && e.start < c.end && e.Kind == korvelv1.Record_COMMIT) && hasLeaf(e.after, user) == expectsLeaf
 			})
 		}
@@ -536,7 +538,7 @@ func (k *checker) checkCalls() {
 		case known == nil || k.overlapsFault("restore", interval{0, c.end}):
 		case errors.Is(c.err, device.ErrNotMember):
 			k.expect("D1 ErrNotMember is true", k.mayBeExpelled(c.client.user, c.group, c.end) || hadState(c.client.user, false) ||
-				(c.kind == "remove" || c.kind == "replace") && hadState(c.argument, false), "%s, known sequence %d", c, known.Sequence)
+				(c.kind == "remove" || c.kind == "replace") && hadState(c.argument, false) || k.hasHiddenLeave(k.logs[c.group], c.client.user, c.interval), "%s, known sequence %d", c, known.Sequence)
 		case errors.Is(c.err, device.ErrAlreadyMember):
 			k.expect("D1 ErrAlreadyMember is true", hadState(c.argument, true), "%s, known sequence %d", c, known.Sequence)
 		}

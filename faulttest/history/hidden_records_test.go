@@ -3,6 +3,8 @@
 package history
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -79,4 +81,46 @@ func TestCheckerDetectsLostWriteOfAnUndoneUser(t *testing.T) {
 		expectViolation(name, deleteDeliveries(h, shared), deliveryRule)
 	}
 	expectViolation("records before a hidden write", deleteDeliveries(cloneHistory(c.history), abandoned), deliveryRule)
+}
+
+// The refusals of calls are also checked against the commits that an undo hides.
+func TestCheckerFollowsTheMembersOfAHiddenEnd(t *testing.T) {
+	c := startCluster(t, defaultCluster)
+	phone, bob, mallory := c.enrolUser("alice"), c.enrolUser("bob"), c.enrolUser("mallory")
+	laptop := phone.linkDevice("laptop")
+	id := laptop.createGroup(mallory)
+	w := &workload{cluster: c, users: []string{"alice", "bob", "mallory"}, groups: []device.GroupID{id}}
+	phone.syncGroup(id)
+	mallory.removeMember(id, phone.user)
+	beforeAddition := c.history.getTime()
+	mallory.addMember(id, bob.user)
+	harness.RequireSuccess(t, "wait for the addition", mallory.waitForEvent(matchChange(bob.user, device.MemberAdded)))
+	refused := mallory.recordCall("add", id, bob.user, callTimeout, func(ctx context.Context) (device.Position, error) {
+		return mallory.instance.Load().AddMembers(ctx, id, bob.user)
+	})
+	if !errors.Is(refused.err, device.ErrAlreadyMember) {
+		t.Fatalf("AddMembers returned %v, expected ErrAlreadyMember", refused.err)
+	}
+	laptop.revokeAsAdministrator()
+	laptop.isReported.Store(true)
+	w.undoChanges(laptop)
+	w.readFinalState()
+	const additionRule, membershipRule = "D1 ErrAlreadyMember is true", "D1 ErrNotMember is true"
+	if k := checkHistory(c.history); len(k.logs[id].hiddenCommits) == 0 || k.counts[additionRule] != 1 || len(k.violations[additionRule]) > 0 {
+		t.Fatalf("%d commits are hidden, and %d checks of the refusal gave %v", len(k.logs[id].hiddenCommits), k.counts[additionRule], k.violations[additionRule])
+	}
+	for name, test := range map[string]struct {
+		mutate func(*call)
+		rule   string
+	}{
+		"addition of a former member": {func(c *call) { c.argument = phone.user }, additionRule},
+		"refusal before the addition": {func(c *call) { c.interval = interval{beforeAddition, beforeAddition} }, additionRule},
+		"removal of the added user":   {func(c *call) { c.kind, c.err = "remove", device.ErrNotMember }, membershipRule},
+	} {
+		h := cloneHistory(c.history)
+		test.mutate(h.calls[slices.Index(c.history.calls, refused)])
+		if len(checkHistory(h).violations[test.rule]) == 0 {
+			t.Errorf("%s: no violation of %q", name, test.rule)
+		}
+	}
 }

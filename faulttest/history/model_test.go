@@ -42,6 +42,8 @@ type groupLog struct {
 	fetchedEntries []*logEntry
 	// replayedEntries equals entries, or is the part before a period that no user can fetch.
 	replayedEntries []*logEntry
+	// hiddenCommits holds the membership changes after the last of entries, which no user can fetch any more.
+	hiddenCommits []*logEntry
 }
 
 type logEntry struct {
@@ -311,10 +313,63 @@ func (k *checker) buildLogs() {
 		}
 	}
 	for _, log := range k.logs {
-		for index := len(log.fetchedEntries) - 2; index >= 0; index-- {
-			log.fetchedEntries[index].end = min(log.fetchedEntries[index].end, log.fetchedEntries[index+1].end)
+		k.buildHiddenCommits(log)
+		entries := slices.Concat(log.fetchedEntries, log.hiddenCommits)
+		for index := len(entries) - 2; index >= 0; index-- {
+			entries[index].end = min(entries[index].end, entries[index+1].end)
 		}
 	}
+}
+
+// hasHiddenEnd reports whether no user could fetch a record after the last of log.entries.
+func (k *checker) hasHiddenEnd(log *groupLog) bool {
+	return log.entries != nil && !k.hasReader(log.id, log.entries[len(log.entries)-1].Sequence+1)
+}
+
+// buildHiddenCommits derives log.hiddenCommits from the events of the devices that have verified those commits.
+func (k *checker) buildHiddenCommits(log *groupLog) {
+	if !k.hasHiddenEnd(log) {
+		return
+	}
+	previous, commits := log.entries[len(log.entries)-1], map[uint64]*logEntry{}
+	for _, c := range k.clients {
+		for _, event := range c.deliveries {
+			if event.Group == log.id && event.Sequence > previous.Sequence && event.Kind == device.EventMembersChanged && event.Sender != "" {
+				record := &korvelv1.Record{Sequence: event.Sequence, Kind: korvelv1.Record_COMMIT}
+				commit := cmp.Or(commits[event.Sequence], &logEntry{Record: record, interval: interval{0, never}})
+				commits[event.Sequence], commit.changes, commit.end = commit, append(commit.changes, event.Changes...), min(commit.end, event.time)
+			}
+		}
+	}
+	for _, a := range k.attempts {
+		if commit := commits[a.getSequence()]; commit != nil && a.getGroup() == log.id {
+			first := slices.MinFunc(k.copies[string(a.getBody())], func(a, b *attempt) int { return cmp.Compare(a.start, b.start) })
+			commit.interval = interval{first.start, min(commit.end, a.end)}
+		}
+	}
+	for _, sequence := range slices.Sorted(maps.Keys(commits)) {
+		commit := commits[sequence]
+		commit.before, commit.after = previous.after, maps.Clone(previous.after)
+		for _, change := range commit.changes {
+			if change.Kind == device.MemberRemoved || change.Kind == device.MemberRemovedByService {
+				delete(commit.after, change.User)
+			} else {
+				commit.after[change.User] = 0 // Events have no revocation count.
+			}
+		}
+		previous, log.hiddenCommits = commit, append(log.hiddenCommits, commit)
+	}
+}
+
+// hasHiddenLeave reports whether a leave of user may be pending during span, with its proposal in the hidden end of log.
+func (k *checker) hasHiddenLeave(log *groupLog, user string, span interval) bool {
+	return k.hasHiddenEnd(log) && slices.ContainsFunc(k.calls, func(leave *call) bool {
+		return leave.kind == "leave" && leave.group == log.id && leave.client.user == user && leave.start < span.end &&
+			(leave.err == nil || isPossiblyApplied(leave.err)) &&
+			!slices.ContainsFunc(slices.Concat(log.entries, log.hiddenCommits), func(e *logEntry) bool {
+				return e.end > leave.start && e.end < span.start && hasLeaf(e.before, user) && !hasLeaf(e.after, user)
+			})
+	})
 }
 
 func (k *checker) replayLog(log *groupLog, creation *korvelv1.CreateGroupRequest) error {
