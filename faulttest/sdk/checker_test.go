@@ -121,10 +121,11 @@ func (c call) String() string {
 }
 
 func (c *checker) checkCalls() {
-	messages, commits := map[string]event{}, map[string]event{}
+	// A commit has one event for each author of its changes.
+	messages, commits := map[string]event{}, map[string][]event{}
 	for _, e := range c.observer.events {
 		if e.Kind == "members_changed" && e.Sender != "" {
-			commits[fmt.Sprint(e.Group, e.Sequence)] = e
+			commits[fmt.Sprint(e.Group, e.Sequence)] = append(commits[fmt.Sprint(e.Group, e.Sequence)], e)
 		} else if earlier, isLogged := messages[e.Text]; isLogged {
 			c.reportViolation("message logged twice", "%v and %v", earlier, e)
 		} else if e.Kind == "message" {
@@ -148,7 +149,9 @@ func (c *checker) checkCalls() {
 		case entry.Operation == "send" && result.Error != "" && !isOutcomeUnknown(result) && isLogged:
 			c.reportViolation("refused message logged", "%v, log has %v", entry, logged)
 		case changeKinds[entry.Operation] != "" && result.Position.Sequence != 0 && entry.Users[0] != observerUser &&
-			(commits[key].Sender != entry.caller.User || !slices.Contains(commits[key].Changes, changeKinds[entry.Operation]+entry.Users[0])):
+			!slices.ContainsFunc(commits[key], func(e event) bool {
+				return e.Sender == entry.caller.User && slices.Contains(e.Changes, changeKinds[entry.Operation]+entry.Users[0])
+			}):
 			c.reportViolation("wrong effect of "+entry.Operation, "%v, log has %v", entry, commits[key])
 		}
 		if strings.HasPrefix(entry.Operation, "sync") && result.Position.Sequence != 0 {
@@ -167,31 +170,46 @@ func (c *checker) checkCalls() {
 }
 
 // listExpectedEvents returns the messages, membership changes, joins and removals that user may read in group.
-// A join that ends an eviction includes the messages since the eviction.
-func (c *checker) listExpectedEvents(user string, group device.GroupID) (expected []event) {
+// A join that ends an eviction includes the messages since the eviction. A removal that ends one makes them a gap.
+func (c *checker) listExpectedEvents(user string, group device.GroupID) (expected, optionalGaps []event) {
 	isMember := user == observerUser || c.founders[group] == user
 	var missed []event
 	var mayBeEvicted bool
+	var joinSequence, removalSequence uint64
+	hasLeft := slices.ContainsFunc(c.history, func(entry call) bool {
+		return entry.Operation == "leave" && entry.Group == group && entry.caller.User == user
+	})
 	for _, e := range c.observer.listEvents(group) {
 		hasChange := func(kind string) bool { return slices.Contains(e.Changes, kind+":"+user) }
 		if e.Kind != "message" && (e.Kind != "members_changed" || e.Sender == "") {
 			continue
-		} else if isMember {
-			expected = append(expected, e)
+		} else if isMember && e.Sequence != joinSequence || e.Sequence == removalSequence {
+			expected = append(expected, e) // A member gets all events of the commit that removes it, and none of the one that adds it.
 		} else if e.Kind == "message" {
 			missed = append(missed, e)
+		}
+		if !isMember && mayBeEvicted && hasChange("removed") {
+			gap := event{Kind: "gap", Sequence: removalSequence + 1, LastSequence: e.Sequence}
+			if mayBeEvicted = false; len(missed) > 0 && !hasLeft {
+				expected = append(expected, gap)
+			} else {
+				optionalGaps = append(optionalGaps, gap)
+			}
 		}
 		if hasChange("joined_externally") || hasChange("added") && c.hasReadAny(user, group, missed) && mayBeEvicted {
 			expected = append(expected, missed...)
 		}
 		if hasChange("added") || hasChange("replaced") || hasChange("joined_externally") {
+			if !isMember {
+				joinSequence = e.Sequence
+			}
 			isMember, expected = true, append(expected, event{Kind: "joined", Sequence: e.Sequence, Sender: e.Sender})
 		} else if isMember && hasChange("removed") || hasChange("removed_by_service") {
-			mayBeEvicted = hasChange("removed_by_service") && c.hasFeature("evict")
+			mayBeEvicted, removalSequence = hasChange("removed_by_service") && c.hasFeature("evict"), e.Sequence
 			isMember, missed, expected = false, nil, append(expected, event{Kind: "removed", Sequence: e.Sequence, Sender: e.Sender})
 		}
 	}
-	return expected
+	return expected, optionalGaps
 }
 
 func (c *checker) checkEvents(m *member, group device.GroupID) {
@@ -204,11 +222,12 @@ func (c *checker) checkEvents(m *member, group device.GroupID) {
 		}
 	}
 	var gaps []event
+	expected, optionalGaps := c.listExpectedEvents(m.User, group)
 	for index, e := range actual {
 		if first = min(first, e.Sequence+1); index > 0 && e.Sequence < actual[index-1].Sequence {
 			c.reportViolation("reordered event", "%s in group %.6s: %v after %v", m, group, e, actual[index-1])
 		}
-		if e.Kind == "gap" {
+		if e.Kind == "gap" && !slices.ContainsFunc(slices.Concat(expected, optionalGaps), func(gap event) bool { return gap.String() == e.String() }) {
 			gaps = append(gaps, e)
 			c.reportViolation("gap", "%s in group %.6s: %v", m, group, actual[max(0, index-2):min(len(actual), index+3)])
 		} else if received[e.String()] {
@@ -221,7 +240,7 @@ func (c *checker) checkEvents(m *member, group device.GroupID) {
 			last = actual[len(actual)-1].Sequence - 1
 		}
 	}
-	for _, e := range c.listExpectedEvents(m.User, group) {
+	for _, e := range expected {
 		isOwn := strings.HasPrefix(e.Text, m.String()+"/") && !m.DeliverOwnMessages
 		isInGap := slices.ContainsFunc(gaps, func(gap event) bool { return gap.Sequence <= e.Sequence && e.Sequence <= gap.LastSequence })
 		if received[e.String()] && (!isOwn || m.isRestored) {
@@ -316,18 +335,47 @@ func (c *checker) checkMembershipCalls(group device.GroupID) {
 	if !c.hasFeature("revoke") && !c.hasFeature("evict") {
 		operations["resynced"] = "resync"
 	}
+	isCallUsed, repairCounts := map[int]bool{}, map[string]int{}
 	for _, e := range observed {
 		for _, change := range e.Changes {
 			kind, user, _ := strings.Cut(change, ":")
-			if operations[kind] != "" && e.Sender != observerUser && !slices.ContainsFunc(calls, func(entry call) bool {
-				// The removal of a user without a leaf returns a zero Position.
-				isCancellation := kind == "removed" && entry.Operation == "remove" && entry.result.Error == "" &&
-					entry.result.Position.Sequence == 0 && !listStates(user, e.Sequence-1, e.Sequence)[true]
-				return entry.Operation == operations[kind] && entry.caller.User == e.Sender && (kind == "resynced" ||
-					entry.Users[0] == user && (entry.result.Position.Sequence == e.Sequence || isCancellation || isOutcomeUnknown(entry.result)))
-			}) {
+			if operations[kind] == "" || e.Sender == observerUser {
+				continue
+			}
+			isRequested := false
+			for index, entry := range calls {
+				if entry.Operation != operations[kind] || entry.caller.User != e.Sender {
+					continue
+				}
+				isRequested = kind == "resynced" || entry.Users[0] == user && (entry.result.Position.Sequence == e.Sequence || isOutcomeUnknown(entry.result))
+				// The removal of a user without a leaf returns a zero Position, and explains one event.
+				if !isRequested && kind == "removed" && entry.Users[0] == user && entry.result.Error == "" && entry.result.Position.Sequence == 0 &&
+					!listStates(user, e.Sequence-1, e.Sequence)[true] && !isCallUsed[index] {
+					isRequested, isCallUsed[index] = true, true
+				}
+				if isRequested {
+					break
+				}
+			}
+			if !isRequested && kind == "replaced" { // The repair after a revocation replaces each leaf at most once.
+				repairCounts[user]++
+				isRequested = repairCounts[user] <= c.countEarlierRevocations(calls, e.Sequence)
+			}
+			if !isRequested {
 				c.reportViolation("unrequested change "+kind, "group %.6s: %v", group, e)
 			}
 		}
 	}
+}
+
+// countEarlierRevocations returns the number of devices that were reported before one of calls returned sequence or a later one.
+func (c *checker) countEarlierRevocations(calls []call, sequence uint64) int {
+	index := slices.IndexFunc(calls, func(entry call) bool { return entry.result.Position.Sequence >= sequence })
+	devices := map[device.ID]bool{}
+	for _, entry := range c.history {
+		if entry.Operation == "revoke" && (index < 0 || entry.start.Before(calls[index].end)) {
+			devices[entry.Device] = true
+		}
+	}
+	return len(devices)
 }

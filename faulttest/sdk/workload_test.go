@@ -65,6 +65,7 @@ type workload struct {
 
 // TestHeldRandomWorkload runs concurrent calls and faults for WORKLOAD_DURATION, and compares each device's events
 // with those of an observer that has no faults. WORKLOAD_FEATURES selects the keys of listOperations.
+// Evictions need the features evict and link, and WORKLOAD_SERVICE_SETTINGS='sibling_timeout = "1s"'.
 func TestHeldRandomWorkload(t *testing.T) {
 	duration, err := time.ParseDuration(cmp.Or(os.Getenv("WORKLOAD_DURATION"), "20s"))
 	harness.RequireSuccess(t, "parse WORKLOAD_DURATION", err)
