@@ -118,6 +118,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.editAccount(t.caller.User).enrolDevice(body.Enrol)
 	case *accountpb.Command_RequestLink:
 		return t.editAccount(t.caller.User).requestLink(body.RequestLink)
+	case *accountpb.Command_PrepareLink:
+		return t.editAccount(t.caller.User).prepareLink(body.PrepareLink.DeviceKey)
 	case *accountpb.Command_InnerCommit:
 		return t.editAccount(t.caller.User).commitInner(body.InnerCommit)
 	case *accountpb.Command_InnerMessage:

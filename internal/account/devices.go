@@ -170,7 +170,7 @@ func (e *editor) activateDevice(device *korvelv1.Device) {
 	device.State, device.KeyPackage = korvelv1.Device_ACTIVE, nil
 	e.setRow(tableDevice, device.Key, &accountpb.DeviceRow{Device: device})
 	e.ActiveKeys, e.LinkingKeys = append(e.ActiveKeys, device.Key), excludeKey(e.LinkingKeys, device.Key)
-	e.change.HasNewDevice = true
+	e.ApprovedKeys, e.change.HasNewDevice = excludeKey(e.ApprovedKeys, device.Key), true
 }
 
 // FindEnrolment returns the sequence of the inner creation with groupInfo if caller is active, and otherwise zero.
@@ -227,10 +227,19 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	return nil
 }
 
+// prepareLink lets a group that evicts the user before the link's inner commit include the device in its deposits (P7).
+func (e *editor) prepareLink(key []byte) error {
+	err := e.checkCaller()
+	if err == nil && containsKey(e.LinkingKeys, key) && !containsKey(e.ApprovedKeys, key) {
+		e.ApprovedKeys, e.isModified = append(e.ApprovedKeys, key), true
+	}
+	return err
+}
+
 func (e *editor) cancelLinkRequest(key []byte) {
 	if containsKey(e.LinkingKeys, key) {
 		e.deleteRow(tableDevice, key)
-		e.LinkingKeys, e.isModified = excludeKey(e.LinkingKeys, key), true
+		e.LinkingKeys, e.ApprovedKeys, e.isModified = excludeKey(e.LinkingKeys, key), excludeKey(e.ApprovedKeys, key), true
 	}
 }
 

@@ -171,19 +171,23 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 }
 
 func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage) error {
-	if err := d.endEvictions(ctx); err != nil {
+	revocationCount := d.account.revocationCount.Load()
+	if err := d.prepareLink(ctx, keyPackage.Leaf.SignatureKey); err != nil {
+		return err
+	} else if err := d.endEvictions(ctx); err != nil {
 		return err
 	}
 	minEpochs, err := d.shrinkTransfer(ctx)
 	if err != nil {
 		return err
 	}
-	return d.account.addDevice(ctx, keyPackage, minEpochs)
+	return d.account.addDevice(ctx, keyPackage, minEpochs, revocationCount)
 }
 
-func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
+// addDevice returns errEvictable once the account's count exceeds revocationCount.
+func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64, revocationCount uint64) error {
 	key := keyPackage.Leaf.SignatureKey
-	ctx, cancel := a.withCancelOnRevocation(ctx)
+	ctx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
 	defer cancel(nil)
 	if err := a.operationMutex.lock(ctx); err != nil {
 		return err
@@ -193,7 +197,7 @@ func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, min
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
 			return err
 		}
-		if err := a.attemptLink(ctx, keyPackage, minEpochs); err != nil {
+		if err := a.attemptLink(ctx, keyPackage, minEpochs, revocationCount); err != nil {
 			return err
 		}
 	}
@@ -218,7 +222,7 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 	return nil, fmt.Errorf("%w: %q", ErrUnknownLinkCode, code)
 }
 
-func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64) error {
+func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64, revocationCount uint64) error {
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
 	} else if err := a.waitForEpochs(ctx); err != nil {
@@ -230,7 +234,7 @@ func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, m
 	inner, transfer := a.inner, a.buildEpochTransfer()
 	transfer.ApplicationData = append(binary.AppendUvarint(nil, a.stored.Sequence), transfer.ApplicationData...)
 	a.mutex.Unlock()
-	if slices.ContainsFunc(a.device.getGroups(), (*group).isEvictable) {
+	if a.revocationCount.Load() > revocationCount || slices.ContainsFunc(a.device.getGroups(), (*group).isEvictable) {
 		return errEvictable
 	}
 	if _, err := a.device.exportGroups(transfer, minEpochs); err != nil {

@@ -10,17 +10,27 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// A group learns of a new device only after the link, and no earlier deposit is encrypted to that device. So a link
-// waits until the user is evicted from no group, and no group has a reason to evict the user (P7).
+// A deposit is encrypted only to the devices that its group knows. So a link waits until the user is evicted from no
+// group, and no group has a reason to evict the user (P7). A repair needs no reason, but it reads the account's devices
+// after its proposal: either endEvictions finds that proposal, or the read follows prepareLink.
 
-// errEvictable reports that a revocation or a restore has followed endEvictions.
+// errEvictable reports that a revocation has followed prepareLink, or a restore endEvictions.
 var errEvictable = errors.New("device: a group may evict the user")
 
-// withCancelOnRevocation returns a context that ends with errEvictable at the next revocation, whose refresh needs
-// operationMutex and the uplink (P3).
-func (a *account) withCancelOnRevocation(parent context.Context) (context.Context, context.CancelCauseFunc) {
+// prepareLink makes the device with key a recipient in the repairs' later evictions, until the next revocation.
+func (d *Device) prepareLink(ctx context.Context, key []byte) error {
+	body := &korvelv1.Request_PrepareLink{PrepareLink: &korvelv1.PrepareLinkRequest{DeviceKey: key}}
+	_, err := d.call(ctx, &korvelv1.Request{Body: body})
+	if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) { // A node of release 0.2.0 does not know the request.
+		return nil
+	}
+	return err
+}
+
+// withCancelOnRevocation returns a context that ends with errEvictable at the first revocation after initialCount, whose
+// refresh needs operationMutex and the uplink (P3).
+func (a *account) withCancelOnRevocation(parent context.Context, initialCount uint64) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
-	initialCount := a.revocationCount.Load()
 	go func() {
 		if a.changed.waitUntil(ctx, func() bool { return a.revocationCount.Load() > initialCount }) == nil {
 			cancel(errEvictable)

@@ -59,6 +59,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 
 	{name: "enrol", destination: destinationOwnAccount, allowsInactive: true},
 	{name: "request_link", destination: destinationOwnAccount, allowsInactive: true},
+	{name: "prepare_link", destination: destinationOwnAccount},
 	{name: "get_link", destination: destinationOwnAccount, flowKind: traffic.KindLongPoll, allowsInactive: true},
 	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true, isStored: true},
 	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes, isStored: true},

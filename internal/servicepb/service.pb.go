@@ -853,7 +853,9 @@ type SealRequest struct {
 	// The groups in which user has a leaf or an open join attempt, or is evicted.
 	GroupIds [][]byte `protobuf:"bytes,3,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	// The account's active devices at revocation_count.
-	DeviceKeys    [][]byte `protobuf:"bytes,4,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	DeviceKeys [][]byte `protobuf:"bytes,4,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
+	// As in ListDevicesResponse. Only a group that evicts the user sets it.
+	ApprovedKeys  [][]byte `protobuf:"bytes,5,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *SealRequest) GetGroupIds() [][]byte {
 func (x *SealRequest) GetDeviceKeys() [][]byte {
 	if x != nil {
 		return x.DeviceKeys
+	}
+	return nil
+}
+
+func (x *SealRequest) GetApprovedKeys() [][]byte {
+	if x != nil {
+		return x.ApprovedKeys
 	}
 	return nil
 }
@@ -1954,13 +1963,14 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x02 \x03(\fR\bgroupIds\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
-	"may_rejoin\x18\x04 \x01(\bR\tmayRejoin\"\x8a\x01\n" +
+	"may_rejoin\x18\x04 \x01(\bR\tmayRejoin\"\xaf\x01\n" +
 	"\vSealRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1b\n" +
 	"\tgroup_ids\x18\x03 \x03(\fR\bgroupIds\x12\x1f\n" +
 	"\vdevice_keys\x18\x04 \x03(\fR\n" +
-	"deviceKeys\"\xa4\x01\n" +
+	"deviceKeys\x12#\n" +
+	"\rapproved_keys\x18\x05 \x03(\fR\fapprovedKeys\"\xa4\x01\n" +
 	"\fOfferRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x128\n" +

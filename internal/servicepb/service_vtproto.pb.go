@@ -359,6 +359,15 @@ func (m *SealRequest) CloneVT() *SealRequest {
 		}
 		r.DeviceKeys = tmpContainer
 	}
+	if rhs := m.ApprovedKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ApprovedKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1594,6 +1603,15 @@ func (m *SealRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ApprovedKeys) > 0 {
+		for iNdEx := len(m.ApprovedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ApprovedKeys[iNdEx])
+			copy(dAtA[i:], m.ApprovedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ApprovedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.DeviceKeys) > 0 {
 		for iNdEx := len(m.DeviceKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2970,6 +2988,12 @@ func (m *SealRequest) SizeVT() (n int) {
 	}
 	if len(m.DeviceKeys) > 0 {
 		for _, b := range m.DeviceKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ApprovedKeys) > 0 {
+		for _, b := range m.ApprovedKeys {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5371,6 +5395,38 @@ func (m *SealRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeviceKeys = append(m.DeviceKeys, make([]byte, postIndex-iNdEx))
 			copy(m.DeviceKeys[len(m.DeviceKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApprovedKeys = append(m.ApprovedKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ApprovedKeys[len(m.ApprovedKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

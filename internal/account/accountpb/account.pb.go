@@ -166,6 +166,8 @@ type Account struct {
 	Deactivated   bool     `protobuf:"varint,4,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
 	ActiveKeys    [][]byte `protobuf:"bytes,5,rep,name=active_keys,json=activeKeys,proto3" json:"active_keys,omitempty"`
 	LinkingKeys   [][]byte `protobuf:"bytes,6,rep,name=linking_keys,json=linkingKeys,proto3" json:"linking_keys,omitempty"`
+	// As in ListDevicesResponse.
+	ApprovedKeys [][]byte `protobuf:"bytes,140,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
 	// Set at enrolment and never changed. Empty in a version 1 account: read it with GetOrganization of package account.
 	Organization string `protobuf:"bytes,40,opt,name=organization,proto3" json:"organization,omitempty"`
 	// Absent in a version 1 account until its next sign-in.
@@ -291,6 +293,13 @@ func (x *Account) GetActiveKeys() [][]byte {
 func (x *Account) GetLinkingKeys() [][]byte {
 	if x != nil {
 		return x.LinkingKeys
+	}
+	return nil
+}
+
+func (x *Account) GetApprovedKeys() [][]byte {
+	if x != nil {
+		return x.ApprovedKeys
 	}
 	return nil
 }
@@ -1305,6 +1314,7 @@ type Command struct {
 	//
 	//	*Command_Enrol
 	//	*Command_RequestLink
+	//	*Command_PrepareLink
 	//	*Command_InnerCommit
 	//	*Command_InnerMessage
 	//	*Command_Revoke
@@ -1429,6 +1439,15 @@ func (x *Command) GetRequestLink() *RequestLink {
 	if x != nil {
 		if x, ok := x.Body.(*Command_RequestLink); ok {
 			return x.RequestLink
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPrepareLink() *v1.PrepareLinkRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Command_PrepareLink); ok {
+			return x.PrepareLink
 		}
 	}
 	return nil
@@ -1689,6 +1708,10 @@ type Command_RequestLink struct {
 	RequestLink *RequestLink `protobuf:"bytes,5,opt,name=request_link,json=requestLink,proto3,oneof"`
 }
 
+type Command_PrepareLink struct {
+	PrepareLink *v1.PrepareLinkRequest `protobuf:"bytes,140,opt,name=prepare_link,json=prepareLink,proto3,oneof"`
+}
+
 type Command_InnerCommit struct {
 	InnerCommit *InnerTransition `protobuf:"bytes,6,opt,name=inner_commit,json=innerCommit,proto3,oneof"`
 }
@@ -1802,6 +1825,8 @@ type Command_SaveDeactivations struct {
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
+
+func (*Command_PrepareLink) isCommand_Body() {}
 
 func (*Command_InnerCommit) isCommand_Body() {}
 
@@ -3125,7 +3150,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12*\n" +
 	"\x11is_legacy_indexed\x18( \x01(\bR\x0fisLegacyIndexed\x12.\n" +
 	"\x13legacy_index_cursor\x18) \x01(\fR\x11legacyIndexCursor\x12,\n" +
-	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\xb2\r\n" +
+	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\xd8\r\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -3133,7 +3158,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vdeactivated\x18\x04 \x01(\bR\vdeactivated\x12\x1f\n" +
 	"\vactive_keys\x18\x05 \x03(\fR\n" +
 	"activeKeys\x12!\n" +
-	"\flinking_keys\x18\x06 \x03(\fR\vlinkingKeys\x12\"\n" +
+	"\flinking_keys\x18\x06 \x03(\fR\vlinkingKeys\x12$\n" +
+	"\rapproved_keys\x18\x8c\x01 \x03(\fR\fapprovedKeys\x12\"\n" +
 	"\forganization\x18( \x01(\tR\forganization\x121\n" +
 	"\abinding\x18+ \x01(\v2\x17.korvel.service.BindingR\abinding\x12,\n" +
 	"\x12is_name_reassigned\x18, \x01(\bR\x10isNameReassigned\x12#\n" +
@@ -3238,7 +3264,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\x8e\x11\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xd3\x11\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3248,7 +3274,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
 	"taken_user\x18z \x01(\tR\ttakenUser\x12-\n" +
 	"\x05enrol\x18\x04 \x01(\v2\x15.korvel.account.EnrolH\x00R\x05enrol\x12@\n" +
-	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12D\n" +
+	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12C\n" +
+	"\fprepare_link\x18\x8c\x01 \x01(\v2\x1d.korvel.v1.PrepareLinkRequestH\x00R\vprepareLink\x12D\n" +
 	"\finner_commit\x18\x06 \x01(\v2\x1f.korvel.account.InnerTransitionH\x00R\vinnerCommit\x12E\n" +
 	"\rinner_message\x18\a \x01(\v2\x1e.korvel.v1.InnerMessageRequestH\x00R\finnerMessage\x120\n" +
 	"\x06revoke\x18\b \x01(\v2\x16.korvel.account.RevokeH\x00R\x06revoke\x12<\n" +
@@ -3436,19 +3463,20 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*servicepb.JoinAttempt)(nil),        // 40: korvel.service.JoinAttempt
 	(*servicepb.Caller)(nil),             // 41: korvel.service.Caller
 	(*servicepb.Quota)(nil),              // 42: korvel.service.Quota
-	(*v1.InnerMessageRequest)(nil),       // 43: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 44: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 45: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 46: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 47: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 48: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 49: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 50: korvel.service.SetQuotaRequest
-	(*servicepb.ProviderKeys)(nil),       // 51: korvel.service.ProviderKeys
-	(*servicepb.LookupResponse)(nil),     // 52: korvel.service.LookupResponse
-	(*v1.GetLinkResponse)(nil),           // 53: korvel.v1.GetLinkResponse
-	(*v1.Replacement)(nil),               // 54: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 55: korvel.v1.AuditEntry
+	(*v1.PrepareLinkRequest)(nil),        // 43: korvel.v1.PrepareLinkRequest
+	(*v1.InnerMessageRequest)(nil),       // 44: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 45: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 46: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 47: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 48: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 49: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 50: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 51: korvel.service.SetQuotaRequest
+	(*servicepb.ProviderKeys)(nil),       // 52: korvel.service.ProviderKeys
+	(*servicepb.LookupResponse)(nil),     // 53: korvel.service.LookupResponse
+	(*v1.GetLinkResponse)(nil),           // 54: korvel.v1.GetLinkResponse
+	(*v1.Replacement)(nil),               // 55: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 56: korvel.v1.AuditEntry
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	34, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
@@ -3470,48 +3498,49 @@ var file_internal_account_accountpb_account_proto_depIdxs = []int32{
 	37, // 16: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
 	15, // 17: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	16, // 18: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	14, // 19: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	43, // 20: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	17, // 21: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	19, // 22: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	44, // 23: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	20, // 24: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	45, // 25: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	46, // 26: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	47, // 27: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	21, // 28: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	24, // 29: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	28, // 30: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	23, // 31: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	48, // 32: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	30, // 33: korvel.account.Command.replay:type_name -> korvel.account.Replay
-	3,  // 34: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	49, // 35: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	50, // 36: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	29, // 37: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
-	25, // 38: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
-	26, // 39: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
-	18, // 40: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
-	51, // 41: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
-	34, // 42: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
-	52, // 43: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
-	6,  // 44: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	53, // 45: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	14, // 46: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	14, // 47: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	33, // 48: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	54, // 49: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	22, // 50: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	27, // 51: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	13, // 52: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 53: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	55, // 54: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	11, // 55: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	43, // 19: korvel.account.Command.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
+	14, // 20: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
+	44, // 21: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	17, // 22: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
+	19, // 23: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	45, // 24: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	20, // 25: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	46, // 26: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	47, // 27: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	48, // 28: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	21, // 29: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	24, // 30: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	28, // 31: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	23, // 32: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	49, // 33: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	30, // 34: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	3,  // 35: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	50, // 36: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	51, // 37: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	29, // 38: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	25, // 39: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
+	26, // 40: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
+	18, // 41: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
+	52, // 42: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
+	34, // 43: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
+	53, // 44: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
+	6,  // 45: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	54, // 46: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	14, // 47: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	14, // 48: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	33, // 49: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	55, // 50: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	22, // 51: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	27, // 52: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	13, // 53: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 54: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	56, // 55: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	11, // 56: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -3522,6 +3551,7 @@ func file_internal_account_accountpb_account_proto_init() {
 	file_internal_account_accountpb_account_proto_msgTypes[13].OneofWrappers = []any{
 		(*Command_Enrol)(nil),
 		(*Command_RequestLink)(nil),
+		(*Command_PrepareLink)(nil),
 		(*Command_InnerCommit)(nil),
 		(*Command_InnerMessage)(nil),
 		(*Command_Revoke)(nil),

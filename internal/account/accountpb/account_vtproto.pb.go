@@ -106,6 +106,15 @@ func (m *Account) CloneVT() *Account {
 		}
 		r.LinkingKeys = tmpContainer
 	}
+	if rhs := m.ApprovedKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ApprovedKeys = tmpContainer
+	}
 	if rhs := m.Binding; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *servicepb.Binding }); ok {
 			r.Binding = vtpb.CloneVT()
@@ -580,6 +589,21 @@ func (m *Command_RequestLink) CloneVT() isCommand_Body {
 	}
 	r := new(Command_RequestLink)
 	r.RequestLink = m.RequestLink.CloneVT()
+	return r
+}
+
+func (m *Command_PrepareLink) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_PrepareLink)(nil)
+	}
+	r := new(Command_PrepareLink)
+	if rhs := m.PrepareLink; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.PrepareLinkRequest }); ok {
+			r.PrepareLink = vtpb.CloneVT()
+		} else {
+			r.PrepareLink = proto.Clone(rhs).(*v1.PrepareLinkRequest)
+		}
+	}
 	return r
 }
 
@@ -1526,6 +1550,17 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ApprovedKeys) > 0 {
+		for iNdEx := len(m.ApprovedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ApprovedKeys[iNdEx])
+			copy(dAtA[i:], m.ApprovedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ApprovedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.VoidingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidingCount))
@@ -3488,6 +3523,39 @@ func (m *Command_SaveDeactivations) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_PrepareLink) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_PrepareLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PrepareLink != nil {
+		if vtmsg, ok := interface{}(m.PrepareLink).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.PrepareLink)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *InnerTransition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4831,6 +4899,12 @@ func (m *Account) SizeVT() (n int) {
 	if m.VoidingCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoidingCount))
 	}
+	if len(m.ApprovedKeys) > 0 {
+		for _, b := range m.ApprovedKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5621,6 +5695,24 @@ func (m *Command_SaveDeactivations) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.SaveDeactivations)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_PrepareLink) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PrepareLink != nil {
+		if size, ok := interface{}(m.PrepareLink).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.PrepareLink)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7271,6 +7363,38 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApprovedKeys = append(m.ApprovedKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ApprovedKeys[len(m.ApprovedKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10777,6 +10901,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TakenUser = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrepareLink", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_PrepareLink); ok {
+				if unmarshal, ok := interface{}(oneof.PrepareLink).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.PrepareLink); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.PrepareLinkRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Command_PrepareLink{PrepareLink: v}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

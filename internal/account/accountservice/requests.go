@@ -51,6 +51,8 @@ func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Respon
 		return c.enrolDevice(body.Enrol)
 	case *korvelv1.Request_RequestLink:
 		return c.requestLink(body.RequestLink)
+	case *korvelv1.Request_PrepareLink:
+		return c.prepareLink(body.PrepareLink)
 	case *korvelv1.Request_GetLink:
 		return c.getLink()
 	case *korvelv1.Request_InnerCommit:
@@ -204,7 +206,7 @@ func (c deviceCall) listDevices() (*korvelv1.Response, error) {
 	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*korvelv1.Response, error) {
 		list := &korvelv1.ListDevicesResponse{
 			Devices:         account.ListDevices(reader, c.caller.User),
-			RevocationCount: state.RevocationCount, Deactivated: state.Deactivated,
+			RevocationCount: state.RevocationCount, Deactivated: state.Deactivated, ApprovedKeys: state.ApprovedKeys,
 		}
 		return &korvelv1.Response{Body: &korvelv1.Response_Devices{Devices: list}}, nil
 	})

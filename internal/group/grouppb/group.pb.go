@@ -1124,8 +1124,10 @@ type Minimum struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RevocationCount uint64                 `protobuf:"varint,1,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	DeviceKeys      [][]byte               `protobuf:"bytes,2,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of all seals with revocation_count, oldest first, without device_keys.
+	ApprovedKeys  [][]byte `protobuf:"bytes,3,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Minimum) Reset() {
@@ -1168,6 +1170,13 @@ func (x *Minimum) GetRevocationCount() uint64 {
 func (x *Minimum) GetDeviceKeys() [][]byte {
 	if x != nil {
 		return x.DeviceKeys
+	}
+	return nil
+}
+
+func (x *Minimum) GetApprovedKeys() [][]byte {
+	if x != nil {
+		return x.ApprovedKeys
 	}
 	return nil
 }
@@ -3002,11 +3011,12 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"isExpelled\x12#\n" +
 	"\ris_reinstated\x18\x0e \x01(\bR\fisReinstated\x12\x1f\n" +
 	"\vawaits_join\x18\x0f \x01(\bR\n" +
-	"awaitsJoin\"U\n" +
+	"awaitsJoin\"z\n" +
 	"\aMinimum\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
-	"deviceKeys\"\xaf\x01\n" +
+	"deviceKeys\x12#\n" +
+	"\rapproved_keys\x18\x03 \x03(\fR\fapprovedKeys\"\xaf\x01\n" +
 	"\x06Escrow\x12!\n" +
 	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +

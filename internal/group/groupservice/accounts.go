@@ -1,10 +1,12 @@
 package groupservice
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -48,11 +50,22 @@ func (c *call) prepareJoins(joins []*servicepb.PrepareJoin, inviter *servicepb.I
 	return err
 }
 
-func (c *call) listDevices(users []string) (map[string][]*korvelv1.Device, error) {
+// listDevices raises each RevocationCount to the minimum that the shard had before the call, which may exceed that of a
+// rolled-back account. A later minimum may be that of a revocation which the list lacks (P8).
+func (c *call) listDevices(users []string) (map[string]*korvelv1.ListDevicesResponse, error) {
 	if len(users) == 0 {
 		return nil, nil
 	}
-	lists := make([][]*korvelv1.Device, len(users))
+	lists, minimumCounts := make([]*korvelv1.ListDevicesResponse, len(users)), make([]uint64, len(users))
+	err := c.readSnapshot(func(view *group.View) error {
+		for index, user := range users {
+			minimumCounts[index] = view.GetMinimum(user).GetRevocationCount()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	calls, ctx := errgroup.WithContext(c.ctx)
 	calls.SetLimit(maxConcurrentEvictions)
 	for index, user := range users {
@@ -61,14 +74,15 @@ func (c *call) listDevices(users []string) (map[string][]*korvelv1.Device, error
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	devices := map[string][]*korvelv1.Device{}
+	devices := map[string]*korvelv1.ListDevicesResponse{}
 	for index, user := range users {
+		lists[index].RevocationCount = max(lists[index].RevocationCount, minimumCounts[index])
 		devices[user] = lists[index]
 	}
 	return devices, nil
 }
 
-func (s *service) listUserDevices(ctx context.Context, user string) ([]*korvelv1.Device, error) {
+func (s *service) listUserDevices(ctx context.Context, user string) (*korvelv1.ListDevicesResponse, error) {
 	destination := servicepb.LocateAccount(s.router.Layout(), user)
 	response, err := servicepb.ServeDevice.Call(ctx, s.router, destination, &servicepb.DeviceRequest{
 		Caller:  &servicepb.Caller{User: user, Administrator: serviceAdministrator},
@@ -80,7 +94,7 @@ func (s *service) listUserDevices(ctx context.Context, user string) ([]*korvelv1
 	if err != nil {
 		return nil, newAccountUnavailableError(destination, err)
 	}
-	return response.GetDevices().GetDevices(), nil
+	return cmp.Or(response.GetDevices(), &korvelv1.ListDevicesResponse{}), nil
 }
 
 func listActiveKeys(devices []*korvelv1.Device) (keys [][]byte) {

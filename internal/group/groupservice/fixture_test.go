@@ -28,6 +28,8 @@ type fakeAccounts struct {
 	shard.StateMachine
 	// onPrepare, if set, runs after an intent is recorded and before the reply.
 	onPrepare func(*servicepb.JoinAttempt)
+	// onListDevices, if set, runs after the devices are read and before the reply.
+	onListDevices func()
 	// onCharge, if set, returns the refusal of a charge.
 	onCharge  func(*servicepb.ChargeRequest) *korvelv1.Error
 	verdict   servicepb.ExpediteResponse_Verdict
@@ -39,6 +41,7 @@ type fakeAccounts struct {
 	intents          map[string]bool
 	unattendedCounts map[string]int
 	devices          []*korvelv1.Device
+	approvedKeys     [][]byte
 	undoReports      []*servicepb.MembershipReport
 }
 
@@ -62,8 +65,16 @@ func (a *fakeAccounts) HandleRequest(request shard.Request) {
 	case servicepb.MethodReportMemberships:
 		servicepb.ReportMemberships.ServeInGoroutine(request, a.recordReports)
 	default:
-		request.Reply((&korvelv1.Response{Body: &korvelv1.Response_Devices{Devices: &korvelv1.ListDevicesResponse{Devices: a.devices}}}).MarshalVT())
+		servicepb.ServeDevice.ServeInGoroutine(request, a.listDevices)
 	}
+}
+
+func (a *fakeAccounts) listDevices(context.Context, *servicepb.DeviceRequest) (*korvelv1.Response, error) {
+	list := &korvelv1.ListDevicesResponse{Devices: a.devices, ApprovedKeys: a.approvedKeys}
+	if a.onListDevices != nil {
+		a.onListDevices()
+	}
+	return &korvelv1.Response{Body: &korvelv1.Response_Devices{Devices: list}}, nil
 }
 
 func (a *fakeAccounts) countUnattended(_ context.Context, report *servicepb.UnattendedGroups) (*servicepb.Empty, error) {

@@ -43,9 +43,10 @@ func (c *call) requestLeave(request *korvelv1.LeaveRequest) error {
 }
 
 // applyDeviceList precedes a commit that affects the user of removal. It turns a leave into an eviction if each leaving
-// device is revoked. It also stores the active devices as the recipients of an eviction's deposits, because the
-// account's seal may be in flight (P8), and it sends none for a link before a repair's eviction (P7).
-func (c *call) applyDeviceList(removal *grouppb.Removal, devices []*korvelv1.Device) error {
+// device is revoked. It also stores the active and approved devices as the recipients of an eviction's deposits, because
+// the account's seal may be in flight (P8), and it sends none for a link before a repair's eviction (P7).
+func (c *call) applyDeviceList(removal *grouppb.Removal, list *korvelv1.ListDevicesResponse) error {
+	devices := list.GetDevices()
 	group.DropRevokedLeavers(removal, devices)
 	if len(devices) == 0 || len(removal.LeavingDevices) > 0 {
 		return nil
@@ -53,8 +54,8 @@ func (c *call) applyDeviceList(removal *grouppb.Removal, devices []*korvelv1.Dev
 	var minimum *grouppb.Minimum
 	err := c.readSnapshot(func(view *group.View) error { minimum = view.GetMinimum(removal.User); return nil })
 	seal := &servicepb.SealRequest{
-		User: removal.User, RevocationCount: minimum.GetRevocationCount(), GroupIds: [][]byte{c.id[:]},
-		DeviceKeys: listActiveKeys(devices),
+		User: removal.User, RevocationCount: list.RevocationCount, GroupIds: [][]byte{c.id[:]},
+		DeviceKeys: listActiveKeys(devices), ApprovedKeys: list.ApprovedKeys,
 	}
 	for _, device := range devices {
 		seal.RevocationCount = max(seal.RevocationCount, device.RevocationCount)

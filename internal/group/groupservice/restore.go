@@ -76,7 +76,7 @@ func (c *call) evictSkippedUser(user string, head uint64) error {
 	if err != nil {
 		return err
 	}
-	seal.DeviceKeys = listActiveKeys(devices[user])
+	seal.DeviceKeys = listActiveKeys(devices[user].Devices)
 	if _, err := c.sealGroups(c.ctx, seal); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package groupservice
 import (
 	"testing"
 
+	"korvel.example/korvel/internal/group/grouptest"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -32,5 +33,49 @@ func TestDeviceLinkedAfterTheProposalOfAnEvictionGetsTheDeposit(t *testing.T) {
 		epoch := f.sendWithDeposit(repairer).Epoch
 		f.rejoinGroup(skipped, 0)
 		f.requireRelease(skipped, tablet, epoch, 0)
+	})
+}
+
+// proposeRepairEviction gives the second member the active devices of deviceKeys, and has a repair skip that user.
+func (f *fixture) proposeRepairEviction(deviceKeys ...[]byte) (repairer, skipped *grouptest.Member) {
+	for _, key := range deviceKeys {
+		f.accounts.devices = append(f.accounts.devices, &korvelv1.Device{Key: key, State: korvelv1.Device_ACTIVE})
+	}
+	f.requireSuccess(f.members[0], &korvelv1.LeaseRepairRequest{UnrepairedEpoch: 1, SkippedUsers: []string{f.members[1].User}})
+	return f.members[0], f.members[1]
+}
+
+func TestApprovedDeviceGetsDepositsUntilTheNextRevocation(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		phone, watch, tablet := generateDeviceKey(), generateDeviceKey(), generateDeviceKey()
+		repairer, skipped := f.proposeRepairEviction(phone)
+		f.accounts.approvedKeys = [][]byte{tablet}
+		f.commitServiceProposals(repairer)
+		evictionEpoch := f.sendWithDeposit(repairer).Epoch
+		f.sealMember(skipped, 0, phone, watch)
+		f.commitProposals(repairer)
+		linkEpoch := f.sendWithDeposit(repairer).Epoch
+		f.sealMember(skipped, 1, phone)
+		f.requireSendResult(repairer, korvelv1.Error_GROUP_SEALED)
+		f.commitProposals(repairer)
+		revocationEpoch := f.sendWithDeposit(repairer).Epoch
+		f.rejoinGroup(skipped, 1)
+		f.requireRelease(skipped, tablet, evictionEpoch, 0)
+		f.requireRelease(skipped, tablet, linkEpoch, 0)
+		f.requireRelease(skipped, watch, linkEpoch, 0)
+		f.requireRelease(skipped, tablet, revocationEpoch, korvelv1.Error_NOT_FOUND)
+	})
+}
+
+func TestDeviceRevokedDuringTheCommitOfAnEvictionGetsNoDeposit(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		phone, laptop := generateDeviceKey(), generateDeviceKey()
+		repairer, skipped := f.proposeRepairEviction(phone, laptop)
+		f.accounts.onListDevices = func() { f.sealMember(skipped, 1, phone) }
+		f.commitServiceProposals(repairer)
+		epoch := f.sendWithDeposit(repairer).Epoch
+		f.rejoinGroup(skipped, 1)
+		f.requireRelease(skipped, phone, epoch, 0)
+		f.requireRelease(skipped, laptop, epoch, korvelv1.Error_NOT_FOUND)
 	})
 }

@@ -1377,6 +1377,52 @@ func (x *RequestLinkRequest) GetAcceptsEscrowKey() bool {
 	return false
 }
 
+// PrepareLinkRequest precedes the inner commit that adds a linking device. Until the account's next revocation, a group
+// that evicts the user makes that device a recipient of deposits too. It has no effect on a device in another state.
+type PrepareLinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey     []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareLinkRequest) Reset() {
+	*x = PrepareLinkRequest{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareLinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareLinkRequest) ProtoMessage() {}
+
+func (x *PrepareLinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareLinkRequest.ProtoReflect.Descriptor instead.
+func (*PrepareLinkRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PrepareLinkRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
 // GetLinkRequest waits a few seconds for the device's Welcome; NOT_FOUND means not yet.
 type GetLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1386,7 +1432,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1444,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1457,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{12}
 }
 
 type GetLinkResponse struct {
@@ -1429,7 +1475,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1487,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1500,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetLinkResponse) GetWelcome() []byte {
@@ -1504,7 +1550,7 @@ type ApproveRecoveryRequest struct {
 
 func (x *ApproveRecoveryRequest) Reset() {
 	*x = ApproveRecoveryRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1562,7 @@ func (x *ApproveRecoveryRequest) String() string {
 func (*ApproveRecoveryRequest) ProtoMessage() {}
 
 func (x *ApproveRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1575,7 @@ func (x *ApproveRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ApproveRecoveryRequest) GetSignIn() *SignIn {
@@ -1562,7 +1608,7 @@ type InnerCommitRequest struct {
 
 func (x *InnerCommitRequest) Reset() {
 	*x = InnerCommitRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1620,7 @@ func (x *InnerCommitRequest) String() string {
 func (*InnerCommitRequest) ProtoMessage() {}
 
 func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1633,7 @@ func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerCommitRequest.ProtoReflect.Descriptor instead.
 func (*InnerCommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InnerCommitRequest) GetCommit() []byte {
@@ -1634,7 +1680,7 @@ type InnerMessageRequest struct {
 
 func (x *InnerMessageRequest) Reset() {
 	*x = InnerMessageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1692,7 @@ func (x *InnerMessageRequest) String() string {
 func (*InnerMessageRequest) ProtoMessage() {}
 
 func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1705,7 @@ func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerMessageRequest.ProtoReflect.Descriptor instead.
 func (*InnerMessageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InnerMessageRequest) GetMessage() []byte {
@@ -1678,7 +1724,7 @@ type GetInnerGroupRequest struct {
 
 func (x *GetInnerGroupRequest) Reset() {
 	*x = GetInnerGroupRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1736,7 @@ func (x *GetInnerGroupRequest) String() string {
 func (*GetInnerGroupRequest) ProtoMessage() {}
 
 func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1749,7 @@ func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInnerGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetInnerGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
 }
 
 // RevokeRequest records a revocation. The reply does not wait for the acknowledgement.
@@ -1722,7 +1768,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1780,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1793,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeRequest) GetSignIn() *SignIn {
@@ -1789,7 +1835,7 @@ type GetRevocationRequest struct {
 
 func (x *GetRevocationRequest) Reset() {
 	*x = GetRevocationRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1847,7 @@ func (x *GetRevocationRequest) String() string {
 func (*GetRevocationRequest) ProtoMessage() {}
 
 func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1860,7 @@ func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetRevocationRequest) GetDeviceKey() []byte {
@@ -1846,7 +1892,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1904,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1917,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
 }
 
 type ListDevicesResponse struct {
@@ -1879,13 +1925,15 @@ type ListDevicesResponse struct {
 	Devices         []*Device              `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
 	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	Deactivated     bool                   `protobuf:"varint,3,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The linking devices that a PrepareLinkRequest has named since the latest revocation.
+	ApprovedKeys  [][]byte `protobuf:"bytes,4,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1945,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1958,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -1934,6 +1982,13 @@ func (x *ListDevicesResponse) GetDeactivated() bool {
 	return false
 }
 
+func (x *ListDevicesResponse) GetApprovedKeys() [][]byte {
+	if x != nil {
+		return x.ApprovedKeys
+	}
+	return nil
+}
+
 // ReserveGenerationsRequest takes a range of one operation ratchet of the calling device.
 // It is deliberately not idempotent: no two replies overlap.
 type ReserveGenerationsRequest struct {
@@ -1951,7 +2006,7 @@ type ReserveGenerationsRequest struct {
 
 func (x *ReserveGenerationsRequest) Reset() {
 	*x = ReserveGenerationsRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2018,7 @@ func (x *ReserveGenerationsRequest) String() string {
 func (*ReserveGenerationsRequest) ProtoMessage() {}
 
 func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2031,7 @@ func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ReserveGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReserveGenerationsRequest) GetEpochId() []byte {
@@ -2026,7 +2081,7 @@ type GenerationRange struct {
 
 func (x *GenerationRange) Reset() {
 	*x = GenerationRange{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2093,7 @@ func (x *GenerationRange) String() string {
 func (*GenerationRange) ProtoMessage() {}
 
 func (x *GenerationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2106,7 @@ func (x *GenerationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRange.ProtoReflect.Descriptor instead.
 func (*GenerationRange) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GenerationRange) GetEpochId() []byte {
@@ -2098,7 +2153,7 @@ type UploadKeyPackagesRequest struct {
 
 func (x *UploadKeyPackagesRequest) Reset() {
 	*x = UploadKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2165,7 @@ func (x *UploadKeyPackagesRequest) String() string {
 func (*UploadKeyPackagesRequest) ProtoMessage() {}
 
 func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2178,7 @@ func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*UploadKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UploadKeyPackagesRequest) GetUpload() []byte {
@@ -2169,7 +2224,7 @@ type ClaimKeyPackageRequest struct {
 
 func (x *ClaimKeyPackageRequest) Reset() {
 	*x = ClaimKeyPackageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2236,7 @@ func (x *ClaimKeyPackageRequest) String() string {
 func (*ClaimKeyPackageRequest) ProtoMessage() {}
 
 func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2249,7 @@ func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageRequest.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClaimKeyPackageRequest) GetUser() string {
@@ -2230,7 +2285,7 @@ type ClaimKeyPackageResponse struct {
 
 func (x *ClaimKeyPackageResponse) Reset() {
 	*x = ClaimKeyPackageResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2297,7 @@ func (x *ClaimKeyPackageResponse) String() string {
 func (*ClaimKeyPackageResponse) ProtoMessage() {}
 
 func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2310,7 @@ func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageResponse.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClaimKeyPackageResponse) GetKeyPackage() []byte {
@@ -2287,7 +2342,7 @@ type CountKeyPackagesRequest struct {
 
 func (x *CountKeyPackagesRequest) Reset() {
 	*x = CountKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2354,7 @@ func (x *CountKeyPackagesRequest) String() string {
 func (*CountKeyPackagesRequest) ProtoMessage() {}
 
 func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2367,7 @@ func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{27}
 }
 
 type CountKeyPackagesResponse struct {
@@ -2327,7 +2382,7 @@ type CountKeyPackagesResponse struct {
 
 func (x *CountKeyPackagesResponse) Reset() {
 	*x = CountKeyPackagesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2394,7 @@ func (x *CountKeyPackagesResponse) String() string {
 func (*CountKeyPackagesResponse) ProtoMessage() {}
 
 func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2407,7 @@ func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesResponse.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CountKeyPackagesResponse) GetAvailableCount() uint32 {
@@ -2394,7 +2449,7 @@ type HistoryReceipt struct {
 
 func (x *HistoryReceipt) Reset() {
 	*x = HistoryReceipt{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2461,7 @@ func (x *HistoryReceipt) String() string {
 func (*HistoryReceipt) ProtoMessage() {}
 
 func (x *HistoryReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2474,7 @@ func (x *HistoryReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReceipt.ProtoReflect.Descriptor instead.
 func (*HistoryReceipt) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HistoryReceipt) GetShardId() uint32 {
@@ -2607,7 +2662,10 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\vkey_package\x18\x03 \x01(\fR\n" +
 	"keyPackage\x12,\n" +
 	"\x12accepts_escrow_key\x18\n" +
-	" \x01(\bR\x10acceptsEscrowKey\"\x10\n" +
+	" \x01(\bR\x10acceptsEscrowKey\"3\n" +
+	"\x12PrepareLinkRequest\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\"\x10\n" +
 	"\x0eGetLinkRequest\"\xc0\x01\n" +
 	"\x0fGetLinkResponse\x12\x18\n" +
 	"\awelcome\x18\x01 \x01(\fR\awelcome\x12\x12\n" +
@@ -2641,11 +2699,12 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12!\n" +
 	"\flist_pending\x18\x02 \x01(\bR\vlistPending\x12#\n" +
 	"\rcount_changes\x18\x03 \x01(\bR\fcountChanges\"\x14\n" +
-	"\x12ListDevicesRequest\"\x8f\x01\n" +
+	"\x12ListDevicesRequest\"\xb4\x01\n" +
 	"\x13ListDevicesResponse\x12+\n" +
 	"\adevices\x18\x01 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12 \n" +
-	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\"\xc8\x01\n" +
+	"\vdeactivated\x18\x03 \x01(\bR\vdeactivated\x12#\n" +
+	"\rapproved_keys\x18\x04 \x03(\fR\fapprovedKeys\"\xc8\x01\n" +
 	"\x19ReserveGenerationsRequest\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\fR\aepochId\x12%\n" +
 	"\x0eoperation_type\x18\x02 \x01(\rR\roperationType\x12\x14\n" +
@@ -2698,7 +2757,7 @@ func file_proto_korvel_v1_account_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_account_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_proto_korvel_v1_account_proto_goTypes = []any{
 	(SignIn_Action)(0),                // 0: korvel.v1.SignIn.Action
 	(Device_State)(0),                 // 1: korvel.v1.Device.State
@@ -2716,25 +2775,26 @@ var file_proto_korvel_v1_account_proto_goTypes = []any{
 	(*CredentialRequest)(nil),         // 13: korvel.v1.CredentialRequest
 	(*EnrolRequest)(nil),              // 14: korvel.v1.EnrolRequest
 	(*RequestLinkRequest)(nil),        // 15: korvel.v1.RequestLinkRequest
-	(*GetLinkRequest)(nil),            // 16: korvel.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),           // 17: korvel.v1.GetLinkResponse
-	(*ApproveRecoveryRequest)(nil),    // 18: korvel.v1.ApproveRecoveryRequest
-	(*InnerCommitRequest)(nil),        // 19: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 20: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 21: korvel.v1.GetInnerGroupRequest
-	(*RevokeRequest)(nil),             // 22: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 23: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 24: korvel.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),       // 25: korvel.v1.ListDevicesResponse
-	(*ReserveGenerationsRequest)(nil), // 26: korvel.v1.ReserveGenerationsRequest
-	(*GenerationRange)(nil),           // 27: korvel.v1.GenerationRange
-	(*UploadKeyPackagesRequest)(nil),  // 28: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 29: korvel.v1.ClaimKeyPackageRequest
-	(*ClaimKeyPackageResponse)(nil),   // 30: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesRequest)(nil),   // 31: korvel.v1.CountKeyPackagesRequest
-	(*CountKeyPackagesResponse)(nil),  // 32: korvel.v1.CountKeyPackagesResponse
-	(*HistoryReceipt)(nil),            // 33: korvel.v1.HistoryReceipt
-	(*Replacement)(nil),               // 34: korvel.v1.Replacement
+	(*PrepareLinkRequest)(nil),        // 16: korvel.v1.PrepareLinkRequest
+	(*GetLinkRequest)(nil),            // 17: korvel.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),           // 18: korvel.v1.GetLinkResponse
+	(*ApproveRecoveryRequest)(nil),    // 19: korvel.v1.ApproveRecoveryRequest
+	(*InnerCommitRequest)(nil),        // 20: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),       // 21: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),      // 22: korvel.v1.GetInnerGroupRequest
+	(*RevokeRequest)(nil),             // 23: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),      // 24: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),        // 25: korvel.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),       // 26: korvel.v1.ListDevicesResponse
+	(*ReserveGenerationsRequest)(nil), // 27: korvel.v1.ReserveGenerationsRequest
+	(*GenerationRange)(nil),           // 28: korvel.v1.GenerationRange
+	(*UploadKeyPackagesRequest)(nil),  // 29: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),    // 30: korvel.v1.ClaimKeyPackageRequest
+	(*ClaimKeyPackageResponse)(nil),   // 31: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesRequest)(nil),   // 32: korvel.v1.CountKeyPackagesRequest
+	(*CountKeyPackagesResponse)(nil),  // 33: korvel.v1.CountKeyPackagesResponse
+	(*HistoryReceipt)(nil),            // 34: korvel.v1.HistoryReceipt
+	(*Replacement)(nil),               // 35: korvel.v1.Replacement
 }
 var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	1,  // 0: korvel.v1.Device.state:type_name -> korvel.v1.Device.State
@@ -2745,7 +2805,7 @@ var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	7,  // 5: korvel.v1.AccountUpdate.records:type_name -> korvel.v1.AccountRecord
 	8,  // 6: korvel.v1.AccountUpdate.memberships:type_name -> korvel.v1.Membership
 	10, // 7: korvel.v1.AccountUpdate.revocations:type_name -> korvel.v1.RevocationStatus
-	33, // 8: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	34, // 8: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
 	5,  // 9: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
 	13, // 10: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
 	5,  // 11: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
@@ -2753,10 +2813,10 @@ var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	5,  // 13: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
 	13, // 14: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
 	5,  // 15: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
-	19, // 16: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	20, // 16: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
 	12, // 17: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
 	6,  // 18: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
-	34, // 19: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
+	35, // 19: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -2777,7 +2837,7 @@ func file_proto_korvel_v1_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_account_proto_rawDesc), len(file_proto_korvel_v1_account_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

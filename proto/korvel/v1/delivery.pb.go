@@ -827,6 +827,7 @@ type Request struct {
 	//	*Request_UploadKeyPackages
 	//	*Request_ClaimKeyPackage
 	//	*Request_CountKeyPackages
+	//	*Request_PrepareLink
 	//	*Request_ApproveRecovery
 	//	*Request_ListMembershipChanges
 	//	*Request_UndoMembershipChanges
@@ -1110,6 +1111,15 @@ func (x *Request) GetCountKeyPackages() *CountKeyPackagesRequest {
 	return nil
 }
 
+func (x *Request) GetPrepareLink() *PrepareLinkRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PrepareLink); ok {
+			return x.PrepareLink
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetApproveRecovery() *ApproveRecoveryRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ApproveRecovery); ok {
@@ -1365,6 +1375,10 @@ type Request_CountKeyPackages struct {
 	CountKeyPackages *CountKeyPackagesRequest `protobuf:"bytes,23,opt,name=count_key_packages,json=countKeyPackages,proto3,oneof"`
 }
 
+type Request_PrepareLink struct {
+	PrepareLink *PrepareLinkRequest `protobuf:"bytes,24,opt,name=prepare_link,json=prepareLink,proto3,oneof"`
+}
+
 type Request_ApproveRecovery struct {
 	ApproveRecovery *ApproveRecoveryRequest `protobuf:"bytes,26,opt,name=approve_recovery,json=approveRecovery,proto3,oneof"`
 }
@@ -1480,6 +1494,8 @@ func (*Request_UploadKeyPackages) isRequest_Body() {}
 func (*Request_ClaimKeyPackage) isRequest_Body() {}
 
 func (*Request_CountKeyPackages) isRequest_Body() {}
+
+func (*Request_PrepareLink) isRequest_Body() {}
 
 func (*Request_ApproveRecovery) isRequest_Body() {}
 
@@ -2045,7 +2061,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12,\n" +
 	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xde\x16\n" +
+	"\vPingRequest\"\xa2\x17\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2075,7 +2091,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x13reserve_generations\x18\x14 \x01(\v2$.korvel.v1.ReserveGenerationsRequestH\x00R\x12reserveGenerations\x12U\n" +
 	"\x13upload_key_packages\x18\x15 \x01(\v2#.korvel.v1.UploadKeyPackagesRequestH\x00R\x11uploadKeyPackages\x12O\n" +
 	"\x11claim_key_package\x18\x16 \x01(\v2!.korvel.v1.ClaimKeyPackageRequestH\x00R\x0fclaimKeyPackage\x12R\n" +
-	"\x12count_key_packages\x18\x17 \x01(\v2\".korvel.v1.CountKeyPackagesRequestH\x00R\x10countKeyPackages\x12N\n" +
+	"\x12count_key_packages\x18\x17 \x01(\v2\".korvel.v1.CountKeyPackagesRequestH\x00R\x10countKeyPackages\x12B\n" +
+	"\fprepare_link\x18\x18 \x01(\v2\x1d.korvel.v1.PrepareLinkRequestH\x00R\vprepareLink\x12N\n" +
 	"\x10approve_recovery\x18\x1a \x01(\v2!.korvel.v1.ApproveRecoveryRequestH\x00R\x0fapproveRecovery\x12a\n" +
 	"\x17list_membership_changes\x18\x1b \x01(\v2'.korvel.v1.ListMembershipChangesRequestH\x00R\x15listMembershipChanges\x12a\n" +
 	"\x17undo_membership_changes\x18\x1c \x01(\v2'.korvel.v1.UndoMembershipChangesRequestH\x00R\x15undoMembershipChanges\x12R\n" +
@@ -2181,46 +2198,47 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*UploadKeyPackagesRequest)(nil),      // 32: korvel.v1.UploadKeyPackagesRequest
 	(*ClaimKeyPackageRequest)(nil),        // 33: korvel.v1.ClaimKeyPackageRequest
 	(*CountKeyPackagesRequest)(nil),       // 34: korvel.v1.CountKeyPackagesRequest
-	(*ApproveRecoveryRequest)(nil),        // 35: korvel.v1.ApproveRecoveryRequest
-	(*ListMembershipChangesRequest)(nil),  // 36: korvel.v1.ListMembershipChangesRequest
-	(*UndoMembershipChangesRequest)(nil),  // 37: korvel.v1.UndoMembershipChangesRequest
-	(*ListSentMessagesRequest)(nil),       // 38: korvel.v1.ListSentMessagesRequest
-	(*CreateGroupRequest)(nil),            // 39: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),          // 40: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),                  // 41: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),                // 42: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),                // 43: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),           // 44: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),                  // 45: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),           // 46: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),            // 47: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),            // 48: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),          // 49: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),              // 50: korvel.v1.GetEscrowRequest
-	(*ReportVerifiedEpochsRequest)(nil),   // 51: korvel.v1.ReportVerifiedEpochsRequest
-	(*GetEvictionsRequest)(nil),           // 52: korvel.v1.GetEvictionsRequest
-	(*GetCommitHistoryRequest)(nil),       // 53: korvel.v1.GetCommitHistoryRequest
-	(*GenerationRange)(nil),               // 54: korvel.v1.GenerationRange
-	(*SendResponse)(nil),                  // 55: korvel.v1.SendResponse
-	(*CommitResponse)(nil),                // 56: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),               // 57: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),              // 58: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),           // 59: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),       // 60: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),      // 61: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),                 // 62: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),               // 63: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),               // 64: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),          // 65: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),           // 66: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),             // 67: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),           // 68: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),             // 69: korvel.v1.GetEscrowResponse
-	(*GetEvictionsResponse)(nil),          // 70: korvel.v1.GetEvictionsResponse
-	(*GetCommitHistoryResponse)(nil),      // 71: korvel.v1.GetCommitHistoryResponse
-	(*ListMembershipChangesResponse)(nil), // 72: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesResponse)(nil), // 73: korvel.v1.UndoMembershipChangesResponse
-	(*ListSentMessagesResponse)(nil),      // 74: korvel.v1.ListSentMessagesResponse
+	(*PrepareLinkRequest)(nil),            // 35: korvel.v1.PrepareLinkRequest
+	(*ApproveRecoveryRequest)(nil),        // 36: korvel.v1.ApproveRecoveryRequest
+	(*ListMembershipChangesRequest)(nil),  // 37: korvel.v1.ListMembershipChangesRequest
+	(*UndoMembershipChangesRequest)(nil),  // 38: korvel.v1.UndoMembershipChangesRequest
+	(*ListSentMessagesRequest)(nil),       // 39: korvel.v1.ListSentMessagesRequest
+	(*CreateGroupRequest)(nil),            // 40: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),          // 41: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),                  // 42: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),                // 43: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),                // 44: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),           // 45: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),                  // 46: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),           // 47: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),            // 48: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),            // 49: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),          // 50: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),              // 51: korvel.v1.GetEscrowRequest
+	(*ReportVerifiedEpochsRequest)(nil),   // 52: korvel.v1.ReportVerifiedEpochsRequest
+	(*GetEvictionsRequest)(nil),           // 53: korvel.v1.GetEvictionsRequest
+	(*GetCommitHistoryRequest)(nil),       // 54: korvel.v1.GetCommitHistoryRequest
+	(*GenerationRange)(nil),               // 55: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 56: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 57: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 58: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),              // 59: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 60: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 61: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 62: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 63: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 64: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 65: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 66: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 67: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 68: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 69: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 70: korvel.v1.GetEscrowResponse
+	(*GetEvictionsResponse)(nil),          // 71: korvel.v1.GetEvictionsResponse
+	(*GetCommitHistoryResponse)(nil),      // 72: korvel.v1.GetCommitHistoryResponse
+	(*ListMembershipChangesResponse)(nil), // 73: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 74: korvel.v1.UndoMembershipChangesResponse
+	(*ListSentMessagesResponse)(nil),      // 75: korvel.v1.ListSentMessagesResponse
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -2257,56 +2275,57 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	32, // 31: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
 	33, // 32: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
 	34, // 33: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	35, // 34: korvel.v1.Request.approve_recovery:type_name -> korvel.v1.ApproveRecoveryRequest
-	36, // 35: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
-	37, // 36: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
-	38, // 37: korvel.v1.Request.list_sent_messages:type_name -> korvel.v1.ListSentMessagesRequest
-	39, // 38: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	40, // 39: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	41, // 40: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	42, // 41: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	43, // 42: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	44, // 43: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	45, // 44: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	46, // 45: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	47, // 46: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	48, // 47: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	49, // 48: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	50, // 49: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	51, // 50: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
-	52, // 51: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
-	53, // 52: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
-	54, // 53: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	16, // 54: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	15, // 55: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	55, // 56: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	56, // 57: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 58: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 59: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	57, // 60: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	58, // 61: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	59, // 62: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	54, // 63: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	60, // 64: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	61, // 65: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	62, // 66: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	63, // 67: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	64, // 68: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	65, // 69: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	66, // 70: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	67, // 71: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	68, // 72: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	69, // 73: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	70, // 74: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
-	71, // 75: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
-	72, // 76: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
-	73, // 77: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
-	74, // 78: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	35, // 34: korvel.v1.Request.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
+	36, // 35: korvel.v1.Request.approve_recovery:type_name -> korvel.v1.ApproveRecoveryRequest
+	37, // 36: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
+	38, // 37: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
+	39, // 38: korvel.v1.Request.list_sent_messages:type_name -> korvel.v1.ListSentMessagesRequest
+	40, // 39: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	41, // 40: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	42, // 41: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	43, // 42: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	44, // 43: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	45, // 44: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	46, // 45: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	47, // 46: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	48, // 47: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	49, // 48: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	50, // 49: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	51, // 50: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	52, // 51: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
+	53, // 52: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
+	54, // 53: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
+	55, // 54: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	16, // 55: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	15, // 56: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	56, // 57: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	57, // 58: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 59: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 60: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	58, // 61: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	59, // 62: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	60, // 63: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	55, // 64: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	61, // 65: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	62, // 66: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	63, // 67: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	64, // 68: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	65, // 69: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	66, // 70: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	67, // 71: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	68, // 72: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	69, // 73: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	70, // 74: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	71, // 75: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
+	72, // 76: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
+	73, // 77: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	74, // 78: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	75, // 79: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -2342,6 +2361,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_UploadKeyPackages)(nil),
 		(*Request_ClaimKeyPackage)(nil),
 		(*Request_CountKeyPackages)(nil),
+		(*Request_PrepareLink)(nil),
 		(*Request_ApproveRecovery)(nil),
 		(*Request_ListMembershipChanges)(nil),
 		(*Request_UndoMembershipChanges)(nil),
