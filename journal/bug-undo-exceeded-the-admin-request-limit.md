@@ -11,3 +11,4 @@
 **Cost.** An Admin request can be 1 KiB larger.
 
 **Tests.** `TestLargestUndoFitsTheRequestLimit` in `internal/admin`, and `TestHeldDeviceUndoesWithALargeToken` in `faulttest/connectors`.
+`TestHeldPortAccessAndLimits`, which CI omits, still expected the former limit. It now tests both sides of the new one.

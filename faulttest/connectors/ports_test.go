@@ -40,7 +40,9 @@ func TestHeldPortAccessAndLimits(t *testing.T) {
 	}
 	token := c.provider.SignClaims(administrator)
 	expectStatus(http.StatusOK, "FindUsers", token, "{}")
-	expectStatus(http.StatusBadRequest, "FindUsers", token, fmt.Sprintf(`{"prefix": %q}`, strings.Repeat("x", 1100)))
+	const maxPrefixBytes = 2<<10 - 3 // The field's tag and length count towards the limit of 2 KiB.
+	expectStatus(http.StatusOK, "FindUsers", token, fmt.Sprintf(`{"prefix": %q}`, strings.Repeat("x", maxPrefixBytes)))
+	expectStatus(http.StatusBadRequest, "FindUsers", token, fmt.Sprintf(`{"prefix": %q}`, strings.Repeat("x", maxPrefixBytes+1)))
 	expectStatus(http.StatusBadRequest, "FindUsers", token, "{}"+strings.Repeat(" ", 16<<10))
 	expectStatus(http.StatusRequestHeaderFieldsTooLarge, "FindUsers", strings.Repeat("x", 42<<10), "{}")
 
