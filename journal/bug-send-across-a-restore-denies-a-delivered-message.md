@@ -1,11 +1,18 @@
-# A Send across a restore denies a delivered message (open)
+# A call across a restore denied its effect
 
-**Found by** an independent model tester of the fix for duplicates across a restore.
+**Found by** an independent model tester of the fix for duplicates across a restore. Its fixer found the other calls.
 
-**Symptom.** The reply to Alice's `Send` is lost. Bob reads the message and removes her, and a restore follows. Her call returns `ErrNotMember` instead of `ErrOutcomeUnknown`.
+**Symptom.** The reply to Alice's `Send` was lost. Bob read the message and removed her, and a restore followed. Her call returned `ErrNotMember` instead of `ErrOutcomeUnknown`.
+So did `SendWithKey`, and a `RemoveMembers` whose removal the ledger had kept.
 
-**Cause,** by reading. The restore repeats the removal, so the head that she may read shows no later incarnation.
+**Cause.** The restore repeats the removal before its `RESTORE` record, so the head that she may read shows no later incarnation. Only `Send` looked for a restore at all.
 
-**Not tried.** Comparing the account's incarnation, which every restore raises.
+**Fix.** All sends and commits share one check of an error that follows a transmission without a reply. For a former member it also reads the account's index, in which
+a restore dates every entry of the group anew. `SendWithKey` counts the transmissions of earlier calls. `LeaveGroup` needs no check, because it succeeds for a removed user.
 
-**Test.** `TestFaultSendAcrossARestoreDeniesADeliveredMessage` in `faulttest/history`, an expected failure.
+**Rejected.** The account's incarnation does not rise if only a group shard is rolled back. Treating every `NOT_MEMBER` after a lost reply as unknown would make an outbox
+repeat a removed user's message for ever, with no restore.
+
+**Cost.** An error after a lost reply takes one more round trip, and two for a former member.
+
+**Test.** `TestFaultSendAcrossARestoreDeniesADeliveredMessage` and `TestFaultCallAcrossARestoreDeniesItsEffect` in `faulttest/history`.

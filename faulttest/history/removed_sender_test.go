@@ -43,3 +43,56 @@ func TestFaultSendAcrossARestoreDeniesADeliveredMessage(t *testing.T) {
 		}
 	})
 }
+
+// C9, D1. As above, for a removal that the ledger keeps and for SendWithKey. In the control no restore follows, so
+// the retry gets the position of the first transmission.
+func TestFaultCallAcrossARestoreDeniesItsEffect(t *testing.T) {
+	runWithControl(t, defaultCluster, func(t *testing.T, c *cluster, hasTrigger bool) {
+		alice, bob, carol := c.enrolUser("alice"), c.enrolUser("bob"), c.enrolUser("carol")
+		id := bob.createGroup(alice, carol)
+		// It reserves generations, so that the commit is the first request of RemoveMembers.
+		_, err := carol.instance.Load().UpdateLeaf(c.createContext(), id)
+		harness.RequireSuccess(t, "UpdateLeaf", err)
+		backup, err := c.createBackup()
+		harness.RequireSuccess(t, "backup create", err)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		startCall := func(caller *client, call func(*instance) (device.Position, error)) <-chan error {
+			caller.handleAttempt.Store(new(func(observed transport.Attempt) {
+				if observed.Request.GetSend() != nil || observed.Request.GetCommit() != nil {
+					<-ctx.Done()
+				}
+			}))
+			result, phone := make(chan error, 1), caller.instance.Load()
+			phone.linkGeneration.Add(1)
+			go func() { _, err := call(phone); result <- err }()
+			return result
+		}
+		sendWithKey := func(phone *instance) (device.Position, error) {
+			return phone.SendWithKey(t.Context(), id, []byte("order 17"), "key")
+		}
+		sent := startCall(alice, sendWithKey)
+		harness.RequireSuccess(t, "wait for the message", bob.waitForEvent(matchMessage("order 17")))
+		removed := startCall(carol, func(phone *instance) (device.Position, error) {
+			return phone.RemoveMembers(t.Context(), id, alice.user)
+		})
+		harness.RequireSuccess(t, "wait for the removal", bob.waitForEvent(matchChange(alice.user, device.MemberRemoved)))
+		bob.removeMember(id, carol.user)
+		var expected error
+		if hasTrigger {
+			harness.RequireSuccess(t, "restore", c.restoreBackup(backup))
+			bob.sendMessage(id, "rebuilt")
+			expected = device.ErrOutcomeUnknown
+		}
+		cancel()
+		if err := <-removed; err != nil && !errors.Is(err, expected) {
+			t.Errorf("RemoveMembers that has removed the user returned %v, expected %v", err, expected)
+		}
+		if err := <-sent; !errors.Is(err, expected) {
+			t.Errorf("SendWithKey of a delivered message returned %v, expected %v", err, expected)
+		}
+		if _, err := sendWithKey(alice.instance.Load()); !errors.Is(err, expected) {
+			t.Errorf("the repeated SendWithKey returned %v, expected %v", err, expected)
+		}
+	})
+}

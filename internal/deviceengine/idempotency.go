@@ -151,8 +151,10 @@ func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err 
 
 // resumeSend submits the stored request again, which the service recognises if it has logged it. The
 // message is encrypted again only after a refusal, so at most one of its requests can be accepted.
-func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
+func (m *outgoingMessage) resumeSend(ctx context.Context) (_ Position, err error) {
 	stored := &m.idempotency.stored
+	ctx, tracker := m.group.trackOutcome(ctx, m.group.getView().Sequence)
+	defer func() { err = tracker.qualifyError(ctx, err) }()
 	if stored.Sequence != 0 {
 		isLost, err := m.group.checkLostRecord(ctx, stored.Sequence)
 		if err != nil {
@@ -160,6 +162,7 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
 		} else if !isLost {
 			return Position{Sequence: stored.Sequence, Epoch: stored.Epoch}, nil
 		}
+		tracker.addEarlierTransmission(stored.Sequence)
 		stored.Sequence = 0
 	}
 	if len(stored.Request) > 0 {
@@ -167,6 +170,7 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (Position, error) {
 		if err := request.UnmarshalVT(stored.Request); err != nil {
 			return Position{}, fmt.Errorf("%w: decoding the request in key %q: %w", ErrStorage, m.idempotency.storeKey, err)
 		}
+		tracker.addEarlierTransmission(request.AfterSequence)
 		position, err := m.group.submitMessage(ctx, request, stored.Epoch)
 		if err == nil {
 			return position, nil

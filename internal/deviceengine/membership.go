@@ -46,6 +46,11 @@ func (e *missingLeafError) Unwrap() error { return ErrNotMember }
 // Removing a user whose stale leaf the service evicted ends their right to rejoin. If that is all that change
 // does, the Position is zero. Each further KiB of such users' IDs takes another commit.
 func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) { return d.submitChange(ctx, id, change) })
+}
+
+// submitChange is Commit without runGroupCall.
+func (d *Device) submitChange(ctx context.Context, id GroupID, change Change) (Position, error) {
 	ctx = transport.WithStartTime(ctx, time.Now())
 	if err := d.checkRemovedUsers(change.Remove); err != nil {
 		return Position{}, err
@@ -101,12 +106,19 @@ func (g *group) commitChange(ctx context.Context, plan commitPlan) (Position, er
 
 // AddMembers claims a KeyPackage of each user and adds them all in one commit.
 func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
-	return d.claimAndCommit(ctx, id, users, Change{}, nil)
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) {
+		return d.claimAndCommit(ctx, id, users, Change{}, nil)
+	})
 }
 
 // ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
 // desynchronized device does this by itself.
 func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) { return d.claimAndReplace(ctx, id, users) })
+}
+
+// claimAndReplace is ReplaceMembers without runGroupCall.
+func (d *Device) claimAndReplace(ctx context.Context, id GroupID, users []string) (Position, error) {
 	credentialEpochs, err := d.syncCredentialEpochs(ctx, id, users)
 	for err == nil {
 		position, commitErr := d.claimAndCommit(ctx, id, users, Change{Remove: users}, credentialEpochs)
@@ -160,7 +172,7 @@ func (d *Device) claimAndCommit(
 		return Position{}, err
 	}
 	for {
-		position, err := d.Commit(ctx, id, change)
+		position, err := d.submitChange(ctx, id, change)
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		index := slices.IndexFunc(change.Add, func(claimed *KeyPackage) bool { return claimed.User == refusal.GetUser() })
 		if !errors.Is(err, ErrKeyPackageRejected) || index < 0 || claimCounts[index] == maxClaimsPerUser {
