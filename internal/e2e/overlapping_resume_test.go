@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/shard"
 )
 
 // progressHook calls run for each line that starts with prefix.
@@ -56,4 +60,49 @@ func TestOverlappingResumeDoesNotRestoreServingShards(t *testing.T) {
 	if secondErr != nil || hasWaited != (secondIncarnation == 0) {
 		t.Errorf("the second run returned incarnation %d and error %v, with hasWaited %t", secondIncarnation, secondErr, hasWaited)
 	}
+}
+
+// The second run has inspected the fenced shards, and continues after the first has lifted the fences.
+func TestResumeWithAnOutdatedInspectionChangesNoServingShard(t *testing.T) {
+	s := newHistoryScenario(t)
+	rollbackMethods["backup"](s)()
+	var runFirst sync.Once
+	var firstErr error
+	pause := func() {
+		_, firstErr = s.Cluster.ResumeShards(s.ctx, restore.Options{})
+		time.Sleep(3 * time.Second) // Any earlier, the second run would wait for the first and inspect again.
+	}
+	// The first line of the progress follows the inspection.
+	secondIncarnation, secondErr := s.Cluster.ResumeShards(s.ctx, restore.Options{Progress: progressHook{"", func() { runFirst.Do(pause) }}})
+	s.requireNoError(firstErr)
+	if secondErr != nil || secondIncarnation != 0 {
+		t.Errorf("the second run returned incarnation %d and error %v, expected 0 and nil", secondIncarnation, secondErr)
+	}
+}
+
+// A second run starts a later incarnation and stops, just before the first lifts the fences. The account shards have
+// then entered an incarnation for which their accounts are not restored.
+func TestResumeOpensNoShardAfterALaterRunHasStarted(t *testing.T) {
+	s := newHistoryScenario(t)
+	rollbackMethods["backup"](s)()
+	var runSecond sync.Once
+	var secondErr error
+	stopAtAdvance := func(_ shard.ID, command *ledgerpb.Command) bool { return command.GetAdvance() != nil }
+	firstErr := s.runFilteredResume(func(_ shard.ID, command *ledgerpb.Command) bool {
+		if command.GetOpenIncarnation() != 0 {
+			runSecond.Do(func() { secondErr = s.runFilteredResume(stopAtAdvance) })
+		}
+		return false
+	})
+	s.requireErrorIs(secondErr, errInterrupted)
+	if firstErr == nil || !strings.Contains(firstErr.Error(), "another run has started") {
+		t.Errorf("the first run returned %v, expected a refusal because of the second", firstErr)
+	}
+}
+
+func (s *restoreScenario) runFilteredResume(isDropped commandFilter) error {
+	return s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
+		_, err := restore.Resume(s.ctx, interruptedCluster{client, isDropped}, restore.Options{})
+		return err
+	})
 }

@@ -110,11 +110,18 @@ func applyCommand(store shard.Store, machine shard.StateMachine, command *ledger
 		if isFenced {
 			applyMerge(store, machine, body.Merge)
 		}
+	case *ledgerpb.Command_ClaimIncarnation:
+		if state := readState(store); isFenced {
+			state.ClaimedIncarnation = max(state.ClaimedIncarnation, body.ClaimIncarnation)
+			saveRow(store, buildStateKey(), state)
+		}
 	case *ledgerpb.Command_Advance:
 		applyAdvance(store, body.Advance)
 	case *ledgerpb.Command_OpenIncarnation:
-		if state := readState(store); isFenced && korvelv1.GetIncarnation(state.Position) == body.OpenIncarnation {
-			state.HasLostEntries = false
+		state := readState(store)
+		isLatest := korvelv1.GetIncarnation(state.Position) == body.OpenIncarnation && state.ClaimedIncarnation <= body.OpenIncarnation
+		if isFenced && isLatest {
+			state.HasLostEntries, state.ClaimedIncarnation = false, 0
 			saveRow(store, buildStateKey(), state)
 			shard.ClearRollbackMark(store)
 			machine.ResetCaches()

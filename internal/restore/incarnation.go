@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -30,18 +31,30 @@ func chooseIncarnation(highestKnown uint64, now time.Time) (incarnation uint64, 
 	return incarnation, now.Add(incarnationPeriod - elapsed%incarnationPeriod), nil
 }
 
-// errOutdatedInspection means that the run has waited, so that another may have lifted the fences.
+// errOutdatedInspection means that another run has lifted a fence since the inspection, or may have.
 var errOutdatedInspection = errors.New("the shards must be inspected again")
 
 // waitForUnusedPeriod waits and returns errOutdatedInspection if highestKnown is the number of the present period.
 // Interrupted runs would otherwise raise the incarnation faster than the clock. It waits until the middle of the next
-// period, because a run that is still active lifts its fences at the start.
+// period, also if that has begun, because a run that is still active lifts its fences at the start.
 func (r *resumption) waitForUnusedPeriod(ctx context.Context, highestKnown uint64) error {
 	elapsed := max(0, time.Since(incarnationOrigin))
-	if highestKnown != uint64(elapsed/incarnationPeriod) {
+	remaining := time.Duration(highestKnown)*incarnationPeriod + incarnationPeriod*3/2 - elapsed
+	if highestKnown > uint64(elapsed/incarnationPeriod) || remaining <= 0 {
 		return nil
 	}
 	r.printProgress("Waiting, because another run has just started incarnation %d", highestKnown)
-	shard.SleepContext(ctx, incarnationPeriod*3/2-elapsed%incarnationPeriod)
+	shard.SleepContext(ctx, remaining)
 	return cmp.Or(ctx.Err(), errOutdatedInspection)
+}
+
+// claimShard precedes every step that changes a rolled-back shard. The run of an earlier incarnation has then either
+// lifted the fence, which gives errOutdatedInspection, or can no longer do so.
+func (r *resumption) claimShard(ctx context.Context, id shard.ID) error {
+	command := &ledgerpb.Command{Body: &ledgerpb.Command_ClaimIncarnation{ClaimIncarnation: r.incarnation}}
+	status, err := r.controlLedger(ctx, id, command)
+	if err == nil && status.RollbackCause == "" {
+		return errOutdatedInspection
+	}
+	return err
 }

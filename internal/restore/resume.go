@@ -180,7 +180,7 @@ func (r *resumption) findRolledBackShards(ctx context.Context) error {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			position := max(status.GetState().GetPosition(), status.GetState().GetLostPosition())
-			r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(position))
+			r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(position), status.GetState().GetClaimedIncarnation())
 			if cause := shard.RollbackCause(status.GetRollbackCause()); cause != "" {
 				r.rolledBack[id] = &rolledBackShard{}
 				r.hasLostHistory = r.hasLostHistory || cause == shard.CauseLostHistory
@@ -215,6 +215,8 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 		return err
 	}
 	if r.incarnation, r.openTime, err = chooseIncarnation(r.incarnation, time.Now()); err != nil {
+		return err
+	} else if err := r.visitRolledBack(ctx, r.claimShard); err != nil {
 		return err
 	}
 	r.printProgress("Starting incarnation %d for %d rolled-back shards", r.incarnation, len(r.rolledBack))

@@ -130,8 +130,10 @@ type State struct {
 	ReplicatedPosition uint64 `protobuf:"varint,21,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
 	// The latest incarnation that a resume has started for all shards.
 	CommonIncarnation uint64 `protobuf:"varint,22,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest Command.claim_incarnation since the shard was fenced.
+	ClaimedIncarnation uint64 `protobuf:"varint,23,opt,name=claimed_incarnation,json=claimedIncarnation,proto3" json:"claimed_incarnation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -244,6 +246,13 @@ func (x *State) GetReplicatedPosition() uint64 {
 func (x *State) GetCommonIncarnation() uint64 {
 	if x != nil {
 		return x.CommonIncarnation
+	}
+	return 0
+}
+
+func (x *State) GetClaimedIncarnation() uint64 {
+	if x != nil {
+		return x.ClaimedIncarnation
 	}
 	return 0
 }
@@ -755,6 +764,7 @@ type Command struct {
 	//	*Command_OpenIncarnation
 	//	*Command_LostReceipt
 	//	*Command_Merge
+	//	*Command_ClaimIncarnation
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// If not zero, fence has no effect on a shard whose position has reached this one.
 	FenceBeforePosition uint64 `protobuf:"varint,7,opt,name=fence_before_position,json=fenceBeforePosition,proto3" json:"fence_before_position,omitempty"`
@@ -864,6 +874,15 @@ func (x *Command) GetMerge() *Merge {
 	return nil
 }
 
+func (x *Command) GetClaimIncarnation() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ClaimIncarnation); ok {
+			return x.ClaimIncarnation
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetFenceBeforePosition() uint64 {
 	if x != nil {
 		return x.FenceBeforePosition
@@ -900,7 +919,7 @@ type Command_Advance struct {
 }
 
 type Command_OpenIncarnation struct {
-	// Lifts the fence if the shard has advanced to this incarnation.
+	// Lifts the fence if the shard has advanced to this incarnation, and no later one is claimed.
 	OpenIncarnation uint64 `protobuf:"varint,5,opt,name=open_incarnation,json=openIncarnation,proto3,oneof"`
 }
 
@@ -911,6 +930,11 @@ type Command_LostReceipt struct {
 
 type Command_Merge struct {
 	Merge *Merge `protobuf:"bytes,8,opt,name=merge,proto3,oneof"`
+}
+
+type Command_ClaimIncarnation struct {
+	// If the shard is fenced, it stays so until a resume opens this incarnation or a later one.
+	ClaimIncarnation uint64 `protobuf:"varint,10,opt,name=claim_incarnation,json=claimIncarnation,proto3,oneof"`
 }
 
 func (*Command_Tick) isCommand_Body() {}
@@ -926,6 +950,8 @@ func (*Command_OpenIncarnation) isCommand_Body() {}
 func (*Command_LostReceipt) isCommand_Body() {}
 
 func (*Command_Merge) isCommand_Body() {}
+
+func (*Command_ClaimIncarnation) isCommand_Body() {}
 
 // Tick raises the position after other commands, so that their loss can be detected.
 type Tick struct {
@@ -1314,7 +1340,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
-	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xf5\x03\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xa6\x04\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -1329,7 +1355,8 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10verified_resumes\x18\t \x03(\v2\x1d.korvel.ledger.VerifiedResumeR\x0fverifiedResumes\x12+\n" +
 	"\x11covered_positions\x18\x14 \x03(\x04R\x10coveredPositions\x12/\n" +
 	"\x13replicated_position\x18\x15 \x01(\x04R\x12replicatedPosition\x12-\n" +
-	"\x12common_incarnation\x18\x16 \x01(\x04R\x11commonIncarnation\"\x80\x01\n" +
+	"\x12common_incarnation\x18\x16 \x01(\x04R\x11commonIncarnation\x12/\n" +
+	"\x13claimed_incarnation\x18\x17 \x01(\x04R\x12claimedIncarnation\"\x80\x01\n" +
 	"\x0eVerifiedResume\x12#\n" +
 	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
 	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
@@ -1380,7 +1407,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12!\n" +
 	"\fafter_digest\x18\x03 \x01(\x06R\vafterDigest\x12#\n" +
-	"\rdeployment_id\x18\x04 \x01(\tR\fdeploymentId\"\xb8\x03\n" +
+	"\rdeployment_id\x18\x04 \x01(\tR\fdeploymentId\"\xe7\x03\n" +
 	"\aCommand\x12)\n" +
 	"\x04tick\x18\x01 \x01(\v2\x13.korvel.ledger.TickH\x00R\x04tick\x12\x16\n" +
 	"\x05fence\x18\x02 \x01(\tH\x00R\x05fence\x12/\n" +
@@ -1388,7 +1415,9 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aadvance\x18\x04 \x01(\v2\x16.korvel.ledger.AdvanceH\x00R\aadvance\x12+\n" +
 	"\x10open_incarnation\x18\x05 \x01(\x04H\x00R\x0fopenIncarnation\x12>\n" +
 	"\flost_receipt\x18\x06 \x01(\v2\x19.korvel.v1.HistoryReceiptH\x00R\vlostReceipt\x12,\n" +
-	"\x05merge\x18\b \x01(\v2\x14.korvel.ledger.MergeH\x00R\x05merge\x122\n" +
+	"\x05merge\x18\b \x01(\v2\x14.korvel.ledger.MergeH\x00R\x05merge\x12-\n" +
+	"\x11claim_incarnation\x18\n" +
+	" \x01(\x04H\x00R\x10claimIncarnation\x122\n" +
 	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePosition\x12.\n" +
 	"\x04read\x18\t \x01(\v2\x1a.korvel.ledger.ReadRequestR\x04readB\x06\n" +
 	"\x04body\"\x8b\x01\n" +
@@ -1485,6 +1514,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_OpenIncarnation)(nil),
 		(*Command_LostReceipt)(nil),
 		(*Command_Merge)(nil),
+		(*Command_ClaimIncarnation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -61,6 +61,7 @@ func (m *State) CloneVT() *State {
 	r.LostPosition = m.LostPosition
 	r.ReplicatedPosition = m.ReplicatedPosition
 	r.CommonIncarnation = m.CommonIncarnation
+	r.ClaimedIncarnation = m.ClaimedIncarnation
 	if rhs := m.VerifiedResumes; rhs != nil {
 		tmpContainer := make([]*VerifiedResume, len(rhs))
 		for k, v := range rhs {
@@ -321,6 +322,15 @@ func (m *Command_Merge) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_ClaimIncarnation) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_ClaimIncarnation)(nil)
+	}
+	r := new(Command_ClaimIncarnation)
+	r.ClaimIncarnation = m.ClaimIncarnation
+	return r
+}
+
 func (m *Tick) CloneVT() *Tick {
 	if m == nil {
 		return (*Tick)(nil)
@@ -557,6 +567,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClaimedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimedIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.CommonIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommonIncarnation))
@@ -1314,6 +1331,18 @@ func (m *Command_Merge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_ClaimIncarnation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ClaimIncarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimIncarnation))
+	i--
+	dAtA[i] = 0x50
+	return len(dAtA) - i, nil
+}
 func (m *Tick) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1762,6 +1791,9 @@ func (m *State) SizeVT() (n int) {
 	if m.CommonIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommonIncarnation))
 	}
+	if m.ClaimedIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClaimedIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2052,6 +2084,15 @@ func (m *Command_Merge) SizeVT() (n int) {
 		l = m.Merge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_ClaimIncarnation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimIncarnation))
 	return n
 }
 func (m *Tick) SizeVT() (n int) {
@@ -2670,6 +2711,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommonIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimedIncarnation", wireType)
+			}
+			m.ClaimedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimedIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4249,6 +4309,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimIncarnation", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Command_ClaimIncarnation{ClaimIncarnation: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
