@@ -46,6 +46,7 @@ func (t *transaction) reportCancellations(previous *mls.PublicGroup, record *kor
 		})
 		if err == nil && leaf == nil && !isAdded {
 			changes = append(changes, MemberChange{user, MemberRemoved})
+			t.rememberRemoval(user, record.Sequence)
 		}
 	}
 	if len(changes) == 0 {
