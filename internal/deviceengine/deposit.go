@@ -41,7 +41,7 @@ func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *kor
 	}
 	messageKeys, err := verifier.state.ExportMessageKeys(epoch)
 	if err == nil {
-		err = g.updateActive(func(t *transaction) error { return t.reportRecipients(evictions) })
+		err = g.updateActive(func(t *transaction) error { return t.reportRecipients(verifier, evictions) })
 	}
 	if err == nil {
 		err = g.device.writer.Flush(ctx) // The event is durable before the keys leave.

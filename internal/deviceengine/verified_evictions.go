@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/escrow"
@@ -21,7 +22,12 @@ const maxStoredEvictions = korvelv1.MaxGroupMembers
 
 // updateEvictions lets change edit the stored evictions. It discards those from before the latest join,
 // because the commits that the device missed may have ended any of them.
-func (t *transaction) updateEvictions(change func(escrow.Evictions)) (err error) {
+func (t *transaction) updateEvictions(change func(escrow.Evictions)) error {
+	return t.reportEvictions(func(evictions escrow.Evictions) []MemberChange { change(evictions); return nil })
+}
+
+// reportEvictions is updateEvictions that also emits the result of change, in the same write.
+func (t *transaction) reportEvictions(change func(escrow.Evictions) []MemberChange) (err error) {
 	g, writer := t.group, t.group.device.writer
 	key, encoded, stored := formerMembersPrefix+g.id.String(), g.escrow.encodedEvictions, &escrowpb.VerifiedEvictions{}
 	if writer != nil {
@@ -34,14 +40,18 @@ func (t *transaction) updateEvictions(change func(escrow.Evictions)) (err error)
 		stored.Evictions = nil
 	}
 	evictions := escrow.IndexEvictions(stored.Evictions)
-	change(evictions)
+	changes := change(evictions)
 	list := evictions.List()
 	write := encodeChange(key, &escrowpb.VerifiedEvictions{
 		JoinSequence: t.JoinSequence, Evictions: list[max(0, len(list)-maxStoredEvictions):],
 	})
 	if writer == nil {
 		g.escrow.encodedEvictions = write.Value
-	} else if !bytes.Equal(write.Value, encoded) {
+	}
+	if len(changes) > 0 {
+		event := Event{Kind: EventMembersChanged, Group: g.id, Sequence: t.Sequence, Epoch: t.Epoch, Changes: changes}
+		g.device.publish([]store.Change{write}, []Event{event})
+	} else if writer != nil && !bytes.Equal(write.Value, encoded) {
 		writer.Enqueue([]store.Change{write})
 	}
 	return nil
@@ -94,22 +104,24 @@ func (t *transaction) selectEvictions(epoch uint64, users []string, verified esc
 }
 
 // reportRecipients emits MemberEvicted for those of recipients who get their first deposit from this device.
-func (t *transaction) reportRecipients(recipients escrow.Evictions) error {
-	recipients = maps.Clone(recipients)
-	maps.DeleteFunc(recipients, func(_ string, eviction *escrowpb.Eviction) bool { return eviction.IsReported })
-	if len(recipients) == 0 {
-		return nil
+// It returns mls.ErrWrongEpoch if a commit may have ended one of those evictions since v has verified them.
+func (t *transaction) reportRecipients(v *evictionVerifier, recipients escrow.Evictions) error {
+	if !bytes.Equal(t.mls.EpochAuthenticator(), v.state.EpochAuthenticator()) {
+		_, users, err := t.selectEvictions(v.epoch, slices.Collect(maps.Keys(recipients)), nil)
+		if err != nil {
+			return err
+		} else if len(users) > 0 {
+			return fmt.Errorf("%w: the eviction of user %q is unverified in epoch %d", mls.ErrWrongEpoch, users[0], t.Epoch)
+		}
 	}
-	return t.updateEvictions(func(evictions escrow.Evictions) {
-		event := Event{Kind: EventMembersChanged, Group: t.group.id, Sequence: t.Sequence, Epoch: t.Epoch}
+	return t.reportEvictions(func(evictions escrow.Evictions) (changes []MemberChange) {
 		for _, recipient := range recipients.List() {
-			if stored := cmp.Or(evictions[recipient.User], recipient); !stored.IsReported {
-				stored.IsReported = true
-				event.Changes = append(event.Changes, MemberChange{stored.User, MemberEvicted})
+			stored := cmp.Or(evictions[recipient.User], recipient)
+			if !stored.IsReported {
+				changes = append(changes, MemberChange{stored.User, MemberEvicted})
 			}
+			evictions[stored.User], stored.IsReported = stored, true
 		}
-		if len(event.Changes) > 0 {
-			t.group.device.publish(nil, []Event{event})
-		}
+		return changes
 	})
 }
