@@ -65,7 +65,7 @@ const (
 	// MemberRemoved: Event.Sender removed the user.
 	MemberRemoved = deviceengine.MemberRemoved
 	// MemberRemovedByService: the user left, was evicted or was deactivated. Event.Sender only
-	// committed the service's proposal.
+	// committed the service's proposal. With no Sender, the service says that a user of MemberEvicted may no longer rejoin.
 	MemberRemovedByService = deviceengine.MemberRemovedByService
 	// MemberReplaced: Event.Sender removed the user and added them again.
 	MemberReplaced = deviceengine.MemberReplaced

@@ -57,12 +57,14 @@ func TestFaultDeactivationOfAnEvictedUserHasNoEvent(t *testing.T) {
 			}
 			return err
 		}))
-		carol := c.enrolUser("carol") // Her addition follows any event of the removal.
+		carol := c.enrolUser("carol") // The event follows the next commit.
 		bob.addMember(id, carol.user)
 		harness.RequireSuccess(t, "wait for MemberAdded", bob.waitForEvent(matchChange("carol", device.MemberAdded)))
-		events := bob.listEvents()[earlierCount:]
-		if !slices.ContainsFunc(events, matchChange("alice", device.MemberRemovedByService)) {
-			t.Errorf("no event reports the deactivation of alice:%s", formatEvents(events))
-		}
+		harness.ExpectSuccess(t, "wait for the event", retryCall(20*time.Second, func() error {
+			if events := bob.listEvents()[earlierCount:]; !slices.ContainsFunc(events, matchChange("alice", device.MemberRemovedByService)) {
+				return fmt.Errorf("no event reports the deactivation of alice:%s", formatEvents(events))
+			}
+			return nil
+		}))
 	})
 }

@@ -21,6 +21,10 @@ type escrowState struct {
 	lastOwnEpoch     atomic.Uint64
 	// lastDepositCheck is the latest record for which supplyPendingDeposit has succeeded.
 	lastDepositCheck atomic.Pointer[Position]
+	// While hasReportedEvictions is set, endCheckTask runs for each epoch other than lastCheckedEpoch.
+	hasReportedEvictions atomic.Bool
+	endCheckTask         task
+	lastCheckedEpoch     atomic.Uint64
 
 	// group.secrets.mutex guards the rest. lastChangeEpoch follows the latest commit that affected an eviction.
 	lastChangeEpoch uint64

@@ -80,3 +80,52 @@ func TestCommitDuringTheFirstDepositCausesNoFalseEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestEndOfAnEvictionWithoutANamingCommitIsReported(t *testing.T) {
+	for _, name := range []string{"cancel_rejoin", "restart before the answer", "false answer"} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
+			phone, sender := h.linkDevice(laptop), h.enrolUser(p.configureDevice)
+			group := h.createGroup(colleague, phone, sender)
+			h.evictUser(group, sender, laptop, phone)
+			h.requireNoError(colleague.SyncGroup(h.ctx, group))
+			h.drainChangeKinds(sender, phone.User())
+			var isHonest atomic.Bool
+			p.setResponseEditor(func(response *korvelv1.Response) {
+				switch listed := response.GetEvictions(); {
+				case listed == nil || isHonest.Load():
+				case name == "restart before the answer":
+					response.Body = &korvelv1.Response_Error{Error: korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "injected")}
+				case name == "false answer":
+					listed.FirstEpochs, listed.RejoiningUsers = nil, nil
+				}
+			})
+			if name != "false answer" {
+				body := &korvelv1.Request_CancelRejoin{CancelRejoin: &korvelv1.CancelRejoinRequest{User: phone.User()}}
+				_, err := h.copyDevice(colleague, group).session.Call(h.ctx, &korvelv1.Request{GroupId: group[:], Body: body})
+				h.requireNoError(err)
+			}
+			h.requireSuccess(colleague.UpdateLeaf(h.ctx, group))
+			h.requireNoError(sender.SyncGroup(h.ctx, group))
+			if name == "restart before the answer" {
+				sender = h.reopenDevice(sender, sender.Config.Store)
+				isHonest.Store(true)
+				h.requireSuccess(colleague.Send(h.ctx, group, []byte("text")))
+			}
+			var kinds []deviceengine.MemberChangeKind
+			h.waitUntil("the sender reports a change", func() bool {
+				kinds = h.drainChangeKinds(sender, phone.User())
+				return len(kinds) > 0
+			})
+			h.requireSuccess(sender.Send(h.ctx, group, []byte("text")))
+			expected := []deviceengine.MemberChangeKind{deviceengine.MemberRemovedByService}
+			if name == "false answer" { // The next deposit reports the reader again.
+				expected = append(expected, deviceengine.MemberEvicted)
+			}
+			if kinds = append(kinds, h.drainChangeKinds(sender, phone.User())...); !slices.Equal(kinds, expected) {
+				t.Errorf("the user's changes are %v, expected %v", kinds, expected)
+			}
+		})
+	}
+}

@@ -160,7 +160,7 @@ func (g *group) submitAttestation(ctx context.Context, epoch uint64) error {
 	}
 	statement := &escrowpb.Statement{GroupId: g.id[:], Epoch: epoch, Signer: g.device.User(), Evictions: evictions.List()}
 	for _, eviction := range statement.Evictions {
-		eviction.IsReported = false
+		eviction.IsReported, eviction.LastDepositEpoch = false, 0
 	}
 	request := &korvelv1.DepositEscrowRequest{Epoch: epoch}
 	err = g.compute(ctx, func(t *transaction) (err error) {

@@ -91,6 +91,7 @@ func (t *transaction) selectEvictions(epoch uint64, users []string, verified esc
 	err = t.updateEvictions(func(evictions escrow.Evictions) {
 		for _, user := range absentUsers {
 			if eviction := verified[user]; eviction != nil {
+				eviction.LastDepositEpoch = evictions[user].GetLastDepositEpoch()
 				eviction.IsReported, evictions[user] = evictions[user].GetIsReported(), eviction
 			}
 			if evictions.FindSigningKey(user, epoch) != nil {
@@ -120,7 +121,8 @@ func (t *transaction) reportRecipients(v *evictionVerifier, recipients escrow.Ev
 			if !stored.IsReported {
 				changes = append(changes, MemberChange{stored.User, MemberEvicted})
 			}
-			evictions[stored.User], stored.IsReported = stored, true
+			evictions[stored.User], stored.IsReported, stored.LastDepositEpoch = stored, true, t.Epoch
+			t.group.escrow.hasReportedEvictions.Store(true)
 		}
 		return changes
 	})

@@ -32,9 +32,11 @@ type Eviction struct {
 	// The first epoch whose message keys the user may get.
 	FirstEpoch uint64 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// Only in VerifiedEvictions: the application has had MemberEvicted.
-	IsReported    bool `protobuf:"varint,4,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReported bool `protobuf:"varint,4,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	// Only in VerifiedEvictions: the device's epoch at its latest deposit for the user.
+	LastDepositEpoch uint64 `protobuf:"varint,5,opt,name=last_deposit_epoch,json=lastDepositEpoch,proto3" json:"last_deposit_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Eviction) Reset() {
@@ -93,6 +95,13 @@ func (x *Eviction) GetIsReported() bool {
 		return x.IsReported
 	}
 	return false
+}
+
+func (x *Eviction) GetLastDepositEpoch() uint64 {
+	if x != nil {
+		return x.LastDepositEpoch
+	}
+	return 0
 }
 
 // VerifiedEvictions is a row of a device's store.
@@ -320,7 +329,7 @@ var File_internal_escrow_escrowpb_escrow_proto protoreflect.FileDescriptor
 
 const file_internal_escrow_escrowpb_escrow_proto_rawDesc = "" +
 	"\n" +
-	"%internal/escrow/escrowpb/escrow.proto\x12\rkorvel.escrow\"\x81\x01\n" +
+	"%internal/escrow/escrowpb/escrow.proto\x12\rkorvel.escrow\"\xaf\x01\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1f\n" +
 	"\vsigning_key\x18\x02 \x01(\fR\n" +
@@ -328,7 +337,8 @@ const file_internal_escrow_escrowpb_escrow_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
 	"firstEpoch\x12\x1f\n" +
 	"\vis_reported\x18\x04 \x01(\bR\n" +
-	"isReported\"u\n" +
+	"isReported\x12,\n" +
+	"\x12last_deposit_epoch\x18\x05 \x01(\x04R\x10lastDepositEpoch\"u\n" +
 	"\x11VerifiedEvictions\x12#\n" +
 	"\rjoin_sequence\x18\x04 \x01(\x04R\fjoinSequence\x125\n" +
 	"\tevictions\x18\x05 \x03(\v2\x17.korvel.escrow.EvictionR\tevictionsJ\x04\b\x01\x10\x04\"\x8b\x01\n" +

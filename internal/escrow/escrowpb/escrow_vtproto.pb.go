@@ -27,6 +27,7 @@ func (m *Eviction) CloneVT() *Eviction {
 	r.User = m.User
 	r.FirstEpoch = m.FirstEpoch
 	r.IsReported = m.IsReported
+	r.LastDepositEpoch = m.LastDepositEpoch
 	if rhs := m.SigningKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -173,6 +174,11 @@ func (m *Eviction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastDepositEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDepositEpoch))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsReported {
 		i--
@@ -429,6 +435,9 @@ func (m *Eviction) SizeVT() (n int) {
 	if m.IsReported {
 		n += 2
 	}
+	if m.LastDepositEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDepositEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -647,6 +656,25 @@ func (m *Eviction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReported = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDepositEpoch", wireType)
+			}
+			m.LastDepositEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastDepositEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
