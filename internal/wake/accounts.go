@@ -17,7 +17,7 @@ import (
 
 const (
 	methodReportMessages = servicepb.MethodReportMessages
-	// methodTransferWakes gives an account shard's leader a JSON object with the reasons that its predecessor has not posted.
+	// methodTransferWakes gives a shard's leader a JSON object with the reasons that its predecessor has not posted.
 	methodTransferWakes = methodReportMessages + 1
 	// methodRepeatReports asks a group shard to report its recent messages again. It takes an account shard's ID in JSON.
 	methodRepeatReports = methodReportMessages + 2
@@ -63,7 +63,7 @@ func (s *accountService) HandleRequest(request shard.Request) {
 	case methodReportMessages:
 		request.ServeInGoroutine(s.acceptReport)
 	case methodTransferWakes:
-		request.ServeInGoroutine(s.acceptTransfer)
+		serveTransfer(request, s.reasons)
 	default:
 		s.Service.HandleRequest(request)
 	}
@@ -78,13 +78,15 @@ func (s *accountService) acceptReport(_ context.Context, payload []byte) ([]byte
 	return nil, err
 }
 
-func (s *accountService) acceptTransfer(_ context.Context, payload []byte) ([]byte, error) {
-	var pending map[string]reasonSet
-	err := json.Unmarshal(payload, &pending)
-	for user, reasons := range pending {
-		s.reasons.addValue(user, reasons)
-	}
-	return nil, err
+func serveTransfer(request shard.Request, destination *coalescer[string, reasonSet]) {
+	request.ServeInGoroutine(func(_ context.Context, payload []byte) ([]byte, error) {
+		var pending map[string]reasonSet
+		err := json.Unmarshal(payload, &pending)
+		for user, reasons := range pending {
+			destination.addValue(user, reasons)
+		}
+		return nil, err
+	})
 }
 
 // ObserveApplied implements shard.Service.
@@ -150,6 +152,11 @@ func (s *accountService) transferWakes(ctx context.Context) {
 	for user, reasons := range s.failedReasons.takeAll() {
 		pending[user] |= reasons
 	}
+	sendTransfer(ctx, s.router, s.replica.ShardID(), pending)
+}
+
+// sendTransfer gives pending to the next leader of the shard id.
+func sendTransfer(ctx context.Context, router shard.Router, id shard.ID, pending map[string]reasonSet) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	for users := range slices.Chunk(slices.Collect(maps.Keys(pending)), maxUsersPerReport) {
@@ -158,7 +165,7 @@ func (s *accountService) transferWakes(ctx context.Context) {
 			batch[user] = pending[user]
 		}
 		payload, _ := json.Marshal(batch)
-		_, _ = s.router.Call(ctx, s.replica.ShardID(), methodTransferWakes, payload) // A failure equals a crash.
+		_, _ = router.Call(ctx, id, methodTransferWakes, payload) // A failure equals a crash.
 	}
 }
 

@@ -3,7 +3,9 @@ package wake
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"korvel.example/korvel/internal/group"
@@ -30,6 +32,8 @@ type groupService struct {
 	resumedShards *coalescer[shard.ID, reasonSet]
 	// unreportedUsers holds the recipients whose report has failed.
 	unreportedUsers *coalescer[string, reasonSet]
+	// runningReports has a *[]string key with the users of each report that awaits its reply.
+	runningReports *sync.Map
 }
 
 // WrapGroupFactory returns a factory whose services act on ObserveGroupEvents.
@@ -38,7 +42,7 @@ func (h *Hook) WrapGroupFactory(factory shard.ServiceFactory) shard.ServiceFacto
 		service := &groupService{
 			factory(replica, router), replica, router, newCoalescer[group.ID](min(groupInterval, h.config.Interval), mergeSenders),
 			newRecentValues[group.ID](h.config.Interval, mergeSenders), newCoalescer[shard.ID](0, mergeReasons),
-			newCoalescer[string](retryDelay, mergeReasons),
+			newCoalescer[string](retryDelay, mergeReasons), &sync.Map{},
 		}
 		h.groupServices.Store(replica.ShardID(), service)
 		return service
@@ -74,7 +78,10 @@ func (s *groupService) observeMessage(id group.ID, sender string) {
 
 // HandleRequest implements shard.Service.
 func (s *groupService) HandleRequest(request shard.Request) {
-	if request.Method != methodRepeatReports {
+	if request.Method == methodTransferWakes {
+		serveTransfer(request, s.unreportedUsers)
+		return
+	} else if request.Method != methodRepeatReports {
 		s.Service.HandleRequest(request)
 		return
 	}
@@ -91,6 +98,19 @@ func (s *groupService) HandleRequest(request shard.Request) {
 // RunLeader implements shard.Service.
 func (s *groupService) RunLeader(ctx context.Context) {
 	runConcurrently(ctx, s.Service.RunLeader, s.reportRecipients)
+	s.transferReports(context.WithoutCancel(ctx))
+}
+
+// transferReports follows a leadership. The next leader repeats only the reports of recent messages.
+func (s *groupService) transferReports(ctx context.Context) {
+	pending := map[string]reasonSet{}
+	for batch := range s.runningReports.Range { // A failed report enters unreportedUsers before it leaves runningReports.
+		for _, user := range *batch.(*[]string) {
+			pending[user] = reasonMessage
+		}
+	}
+	maps.Copy(pending, s.unreportedUsers.takeAll())
+	sendTransfer(ctx, s.router, s.replica.ShardID(), pending)
 }
 
 func (s *groupService) reportRecipients(ctx context.Context) {
@@ -120,7 +140,9 @@ func (s *groupService) sendReports(ctx context.Context, recipients map[string]st
 	for id, users := range usersByShard {
 		for batch := range slices.Chunk(users, maxUsersPerReport) {
 			payload, _ := json.Marshal(batch)
+			s.runningReports.Store(&batch, nil)
 			s.router.CallAsync(ctx, id, methodReportMessages, payload, func(_ []byte, err error) {
+				defer s.runningReports.Delete(&batch)
 				if err == nil {
 					return
 				}
