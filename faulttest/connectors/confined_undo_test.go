@@ -46,33 +46,87 @@ func TestFaultRemovalOfAForeignUserEvadesTheUndo(t *testing.T) {
 // removes the contractor.
 func TestFaultFormerPartnersHelpDeskExpelsUsersAfterALeave(t *testing.T) {
 	runWithControl(t, func(t *testing.T, hasTrigger bool) {
-		c := startCluster(t, partnerOptions)
-		kofi, yaw, esi := c.enrolInOrganization("home", "kofi"), c.enrolInOrganization("home", "yaw"), c.enrolInOrganization("home", "esi")
-		contractor := c.enrolInOrganization("acme", "contractor")
-		phone := contractor.linkDevice("phone")
-		group := kofi.createGroup(contractor)
-		contractor.addMember(group, yaw)
-		if hasTrigger {
-			harness.RequireSuccess(t, "Sync", phone.Sync(phone.createContext()))
-			harness.RequireSuccess(t, "LeaveGroup", phone.LeaveGroup(phone.createContext(), group))
-		} else {
-			_, err := kofi.RemoveMembers(kofi.createContext(), group, "contractor")
-			harness.RequireSuccess(t, "RemoveMembers", err)
-		}
-		kofi.sendMessage(group, "the contractor is gone")
-		c.stopNodes()
-		c.editConfigs(func(_ int, text string) string { return strings.Replace(text, partnerOptions.tables, "", 1) })
-		c.startNodes()
-		yaw.addMember(group, esi)
-
-		token := c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "acme"})
-		c.runAdminWithToken(token, "revoke", "contractor", "laptop")
-		result := c.runAdminWithToken(token, "undo", "contractor", "laptop", "--all", "--since", "720h")
-		kofi.sendMessage(group, "commits any removal")
-		if members, _ := kofi.ListMembers(group); len(members) != 3 || strings.Contains(result.output, " esi ") {
-			t.Errorf("the group has members %q, expected esi, kofi and yaw: %s", members, result)
-		}
+		testUndoByFormerPartner(t, map[bool]string{true: "phone"}[hasTrigger])
 	})
+}
+
+// S14. The contractor leaves on the device that has added yaw, as a thief would.
+func TestFaultFormerPartnerExpelsUsersAfterALeaveOnTheSameDevice(t *testing.T) {
+	testUndoByFormerPartner(t, "laptop")
+}
+
+// testUndoByFormerPartner has kofi remove the contractor if leavingDevice is empty.
+func testUndoByFormerPartner(t *testing.T, leavingDevice string) {
+	c := startCluster(t, partnerOptions)
+	kofi, yaw, esi := c.enrolInOrganization("home", "kofi"), c.enrolInOrganization("home", "yaw"), c.enrolInOrganization("home", "esi")
+	contractor := c.enrolInOrganization("acme", "contractor")
+	phone := contractor.linkDevice("phone")
+	group := kofi.createGroup(contractor)
+	contractor.addMember(group, yaw)
+	if leaver := map[string]*application{"phone": phone, "laptop": contractor}[leavingDevice]; leaver != nil {
+		harness.RequireSuccess(t, "Sync", leaver.Sync(leaver.createContext()))
+		harness.RequireSuccess(t, "LeaveGroup", leaver.LeaveGroup(leaver.createContext(), group))
+	} else {
+		_, err := kofi.RemoveMembers(kofi.createContext(), group, "contractor")
+		harness.RequireSuccess(t, "RemoveMembers", err)
+	}
+	kofi.sendMessage(group, "the contractor is gone")
+	c.stopNodes()
+	c.editConfigs(func(_ int, text string) string { return strings.Replace(text, partnerOptions.tables, "", 1) })
+	c.startNodes()
+	yaw.addMember(group, esi)
+
+	token := c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "acme"})
+	c.runAdminWithToken(token, "revoke", "contractor", "laptop")
+	result := c.runAdminWithToken(token, "undo", "contractor", "laptop", "--all", "--since", "720h")
+	kofi.sendMessage(group, "commits any removal")
+	if members, _ := kofi.ListMembers(group); len(members) != 3 || strings.Contains(result.output, " esi ") {
+		t.Errorf("the group has members %q, expected esi, kofi and yaw: %s", members, result)
+	}
+}
+
+// H12. A thief of two devices adds a partner's user, who adds a partner's partner, and leaves on the second device.
+func TestFaultLeaveOnASecondDeviceEvadesNoUndo(t *testing.T) {
+	options := partnerOptions
+	options.tables = "[partners]\nhome = ['acme']\nacme = ['home', 'other']\nother = ['acme']"
+	c := startCluster(t, options)
+	ama, kofi, mallory := c.enrolInOrganization("home", "ama"), c.enrolInOrganization("home", "kofi"), c.enrolInOrganization("acme", "mallory")
+	phone := kofi.linkDevice("phone")
+	group := ama.createGroup(kofi)
+	kofi.addMember(group, mallory)
+	mallory.addMember(group, c.enrolInOrganization("other", "trudy"))
+	harness.RequireSuccess(t, "Sync", phone.Sync(phone.createContext()))
+	harness.RequireSuccess(t, "LeaveGroup", phone.LeaveGroup(phone.createContext(), group))
+	ama.sendMessage(group, "kofi is gone")
+
+	token := c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "home"})
+	c.runAdminWithToken(token, "revoke", "kofi", "laptop")
+	result := c.runAdminWithToken(token, "undo", "kofi", "laptop", "--all", "--since", "1h")
+	ama.sendMessage(group, "after the undo")
+	if members, err := ama.ListMembers(group); !slices.Equal(members, []string{"ama"}) {
+		t.Errorf("ListMembers returned %q and error %v, expected only ama: %s", members, err, result)
+	}
+}
+
+// H5. A partner's help desk expels yaw.
+func TestFaultPartnersUndoIsAuditedOnlyThere(t *testing.T) {
+	c := startCluster(t, partnerOptions)
+	kofi, contractor := c.enrolInOrganization("home", "kofi"), c.enrolInOrganization("acme", "contractor")
+	contractor.addMember(kofi.createGroup(contractor), c.enrolInOrganization("home", "yaw"))
+	token := c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "acme"})
+	c.runAdminWithToken(token, "revoke", "contractor", "laptop")
+	result := c.runAdminWithToken(token, "undo", "contractor", "laptop", "--all", "--since", "1h")
+	isAudited := func(token, user string) bool {
+		output := c.runAdminWithToken(token, "audit", user).output
+		return strings.Contains(output, "undo") && strings.Contains(output, "yaw")
+	}
+	if !waitUntil(callTimeout, func() bool { return isAudited(token, "contractor") }) {
+		t.Fatalf("the partner's audit log lacks the undo: %s", result)
+	}
+	token = c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "home"})
+	if !waitUntil(3*time.Second, func() bool { return isAudited(token, "yaw") }) {
+		t.Errorf("the audit log of the expelled user lacks the undo: %s", c.runAdminWithToken(token, "audit", "yaw"))
+	}
 }
 
 // S14. The contractor's stolen laptop empties the group, and an undo lets all but the intern return. Kofi then removes

@@ -274,6 +274,18 @@ func (a *Admission) FindChange(user string) *grouppb.MemberChange {
 	return nil
 }
 
+// MarkReadditions makes an invitation of each join that [Admitter.SettleRemovals] takes for the new membership of an
+// expelled user, although it replaces a leaf. The user's account then checks the inviter's organization.
+func (a *Admission) MarkReadditions(removals []*grouppb.Removal) {
+	isReadded := map[string]bool{}
+	for _, removal := range removals {
+		isReadded[removal.User] = removal.IsExpelled && !removal.IsReinstated && a.removedByService[removal.User]
+	}
+	for _, join := range a.Joins {
+		join.IsInvitation = join.IsInvitation || len(join.KeyPackageRef) > 0 && isReadded[join.Attempt.User]
+	}
+}
+
 // SettleRemovals decides what becomes of each pending removal: the commit carries it out, makes it
 // unnecessary, or leaves it to be proposed again in the next epoch.
 func (a *Admitter) SettleRemovals(admission *Admission, removals []*grouppb.Removal) error {

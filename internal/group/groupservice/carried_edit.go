@@ -38,6 +38,7 @@ func (c *handshakeCall) admitEdits(epoch *group.Epoch, admission *group.Admissio
 // recordAllJoins does for each author what its own commit would do. The call to the author's account also shows that
 // the device has not been revoked while the edit waited (P6).
 func (c *handshakeCall) recordAllJoins() error {
+	c.admission.MarkReadditions(c.removals)
 	if len(c.edits) == 0 {
 		return c.recordJoins(c.call, nil)
 	}

@@ -56,9 +56,10 @@ func (s *service) listChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	}
 }
 
-// lookUpOrganizations adds users to query.ForeignUsers. A user whose account a restore has lost is not foreign.
+// lookUpOrganizations adds users to query.ForeignUsers and query.HomeUsers.
+// A user whose account a restore has lost is not foreign.
 func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.ChangeQuery, users []string) error {
-	isForeign := make([]bool, len(users))
+	isForeign, isHome := make([]bool, len(users)), make([]bool, len(users))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentLookups)
 	for index, user := range users {
@@ -69,6 +70,7 @@ func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.Chan
 				return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "look up an organization in shard %s: %v", id, err)
 			}
 			isForeign[index] = len(response.Entries) > 0 && !slices.Contains(query.Organizations, response.Entries[0].Organization)
+			isHome[index] = len(response.Entries) > 0 && response.Entries[0].Organization == query.Organizations[0]
 			return nil
 		})
 	}
@@ -79,8 +81,11 @@ func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.Chan
 	if query.ForeignUsers == nil {
 		query.ForeignUsers = map[string]bool{}
 	}
+	if query.HomeUsers == nil {
+		query.HomeUsers = map[string]bool{}
+	}
 	for index, user := range users {
-		query.ForeignUsers[user] = isForeign[index]
+		query.ForeignUsers[user], query.HomeUsers[user] = isForeign[index], isHome[index]
 	}
 	return nil
 }
@@ -94,17 +99,18 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	if err := s.replica.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
+	// An unavailable account shard fails this lookup, and so delays no commit. The second has only the newest users.
+	err = s.lookUpTracedUsers(ctx, query)
+	if err != nil {
+		return nil, err
+	}
 	_, unlock := s.coordinators.lockGroup(id)
 	defer unlock()
 	c, response := &call{service: s, ctx: ctx, id: id}, &servicepb.UndoResult{}
 	if len(query.ActorDeviceKey) > 0 {
 		c.caller = &servicepb.Caller{User: query.User, DeviceKey: query.ActorDeviceKey, ActiveRevocationCount: query.ActiveRevocationCount}
 	}
-	var users []string
-	err = c.readSnapshot(func(view *group.View) error { users = view.ListUsersToLookUp(query); return nil })
-	if err == nil {
-		err = s.lookUpOrganizations(ctx, query, users)
-	}
+	err = s.lookUpTracedUsers(ctx, query)
 	if err == nil {
 		response.RemovedUsers, err = c.undoAdditions(query)
 	}
@@ -115,6 +121,15 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 		response.ReinstatedUsers, err = c.undoRemovals(query)
 	}
 	return response, err
+}
+
+func (s *service) lookUpTracedUsers(ctx context.Context, query *servicepb.ChangeQuery) error {
+	var users []string
+	err := s.readSnapshot(func(view *group.View) error { users = view.ListUsersToLookUp(query); return nil })
+	if err != nil {
+		return err
+	}
+	return s.lookUpOrganizations(ctx, query, users)
 }
 
 func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ error) {
