@@ -14,12 +14,27 @@ the users of the trace, under the group's lock for an undo. Over a foreign user,
 Another showed that foreign users whom an earlier undo had reinstated must count as remaining members, or the help desk could let its own user rejoin (`TestFaultFormerPartnerReinstatesItsUser`).
 
 **Rejected.** Checking every trace makes each undo depend on more shards, and lets an added user block it by adding a partner's partner.
-For the same reason the check ignores the owner's own leave, and an undo of a membership that an added user gave the owner.
+
+**After a leave.** The same check after the owner's leave on another device would let a thief of two devices hide an added partner's partner. There, and after an exclusion that an added user
+causes, it applies only if a user of the administrator's own organization has added a foreign user in the trace. The service accepts that addition only during a partnership, so no thief can cause it.
+Checking that premise found a hole: a commit that covered the service's Remove of an expelled user and added that user again skipped the organization check. It is now an invitation.
+
+**The lock.** The lookup held the group's lock, so an unavailable account shard delayed that group's commits, including refreshes, by up to 5 s for each undo. A seal takes no such lock.
+The undo now looks up first, and under the lock only the users who have been added meanwhile.
+
+**Not a bug.** The column BY can name a foreign user. The listed user, who belongs to the administrator's organization or a partner, was a member and saw the same name as `Sender`.
 
 **Cost.** An administrator's list or undo replays each group's change log once more. In the checked groups it needs the account shards of the traced users,
-and members must remove the foreign ones. A present partner's undo is still audited only in the partner's organization.
+and members must remove the foreign ones.
+If a partnership ends between a theft of two devices and its undo, members must also remove the accomplices of that partner.
 
-**Open.** The former partner's help desk keeps its rights if its user has left, or is still a member. A check after a leave would let a thief of two devices hide an added partner's partner.
-`TestFaultFormerPartnersHelpDeskExpelsUsersAfterALeave` is an expected failure.
+**Open.** Each of these has an expected failure.
 
-**Tests.** `TestFaultRemovalOfAForeignUserEvadesTheUndo` and `TestFaultFormerPartnersHelpDeskExpelsUsers` in `faulttest/connectors`, and `TestOnlyAColleaguesRemovalConfinesAnAdministrator` in `internal/group/groupservice`.
+- If the former partner's user is still a member, or has left on the same device, that user can undo, and so can the help desk (`TestFaultFormerPartnerExpelsUsersAfterALeaveOnTheSameDevice`).
+  No rule separates that from a theft. "A's device added a user of B and left, and the partnership ended" is also the log of a thief with an accomplice in B, and ending the partnership is a likely response to that theft.
+  Groups have no owning organization, so confining one confines the other. The undo of the theft comes first.
+- An undo is audited only in the owner's account (`TestFaultPartnersUndoIsAuditedOnlyThere`). An entry for each expelled user needs a new report in `Apply` of both kinds of shard. That was not tried.
+- The list fails without the account shards that it needs (`TestFaultUnavailableAccountShardBlocksTheListOfARemovedOwner`). Taking an unknown user as foreign would present an incomplete list as complete,
+  and taking that user as a partner's would break the confinement. A fix has to store organizations in the group.
+
+**Tests.** `TestFaultFormerPartnersHelpDeskExpelsUsersAfterALeave`, `TestFaultLeaveOnASecondDeviceEvadesNoUndo`, `TestFaultRemovalOfAForeignUserEvadesTheUndo` and `TestFaultFormerPartnersHelpDeskExpelsUsers` in `faulttest/connectors`, and `TestOnlyAColleaguesRemovalConfinesAnAdministrator` and `undo_organization_test.go` in `internal/group/groupservice`.

@@ -8,6 +8,6 @@
 
 **Fix.** The group shard's leader keeps the users of a failed report, and reports them again once a second.
 
-**Cost.** One entry for each waiting user. A change of the group shard's leader during the outage still loses those older than 55 s.
+**Cost.** One entry for each waiting user. A crash of the group shard's leader during the outage still [loses the older ones](bug-change-of-leader-lost-an-old-wake.md).
 
 **Test.** `TestReportSurvivesALongOutageOfTheAccountShard` in `internal/wake`.

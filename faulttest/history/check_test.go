@@ -266,6 +266,12 @@ func isDepositEvent(event device.Event) bool {
 	return len(event.Changes) > 0 && event.Changes[0].Kind == device.MemberEvicted
 }
 
+// isEvictionEnd reports that event has only removals that no commit names.
+func isEvictionEnd(event device.Event) bool {
+	return event.Sender == "" && len(event.Changes) > 0 &&
+		!slices.ContainsFunc(event.Changes, func(change device.MemberChange) bool { return change.Kind != device.MemberRemovedByService })
+}
+
 // explainGap returns the known cause for which c could not read entry, or "".
 func (k *checker) explainGap(c *client, log *groupLog, entry *logEntry) string {
 	var recoveryCount uint64
@@ -318,7 +324,7 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 	}
 	events, byKey, gaps := k.events[c][log.id], map[eventKey]*delivery{}, []*delivery{}
 	var cursor uint64
-	reported := map[uint64][]device.MemberChange{}
+	reported, evictedUsers := map[uint64][]device.MemberChange{}, map[string]bool{}
 	for _, event := range events {
 		key, text := eventKey{event.Kind, event.Sequence}, formatEvent(event.Event)
 		isRepeated := byKey[key] != nil
@@ -326,7 +332,15 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 			isRepeated = len(event.Changes) > 0 && slices.Contains(reported[event.Sequence], event.Changes[0])
 			reported[event.Sequence] = append(reported[event.Sequence], event.Changes...)
 		}
-		if isDepositEvent(event.Event) {
+		if isEvictionEnd(event.Event) {
+			for _, change := range event.Changes {
+				k.expect("C7 only a removal ends a reported eviction", evictedUsers[change.User] && k.hasRemovalRequest(log.id, change.User, interval{0, event.time}), "%s %s", c, text)
+			}
+		}
+		for _, change := range event.Changes {
+			evictedUsers[change.User] = change.Kind == device.MemberEvicted
+		}
+		if isDepositEvent(event.Event) || isEvictionEnd(event.Event) {
 			k.expect("C5 group, sequence and kind identify an event", !isRepeated, "%s %s", c, text)
 			continue
 		}
