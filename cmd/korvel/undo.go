@@ -253,7 +253,7 @@ func isSupersededAddition(change *korvelv1.MembershipChange) bool {
 var adviceFormats = map[korvelv1.MembershipChange_State]string{
 	korvelv1.MembershipChange_NEEDS_ADD:           "A member of group %x must add %q again.",
 	korvelv1.MembershipChange_GROUP_EMPTY:         "Group %x has no member who could add %q again. Give the time of the theft with --since.",
-	korvelv1.MembershipChange_NEEDS_ADMINISTRATOR: "The owner is no longer in group %x. Ask a member, or the help desk, to undo the change of %q.",
+	korvelv1.MembershipChange_NEEDS_ADMINISTRATOR: "The owner is no longer in group %x. Ask a member to undo the change of %q. The help desk can, if that user is of its organization or of a partner.",
 }
 
 // describeChangeCount takes a status that was requested with count_changes.

@@ -4,25 +4,12 @@ package revocation
 
 import (
 	"fmt"
-	"regexp"
 	"testing"
 	"time"
 
+	"korvel.example/korvel/faulttest/internal/console"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/browsertest"
 )
-
-// openConsole returns the console's page of user in Chromium, with an administrator's session.
-func (c *cluster) openConsole(user string) browsertest.Page {
-	port := regexp.MustCompile(`(?m)^\s*web = .*:(\d+)`).FindSubmatch(harness.ReadFile(c.t, c.buildPath("config/node-1/node.toml")))[1]
-	address := fmt.Sprintf("127.0.0.1:%s", port)
-	page := browsertest.OpenChromium(harness.CreateContext(c.t, 2*time.Minute), c.t, c.tls, address)
-	page.NavigateTo("https://" + address + "/console.css")
-	page.EvaluateScript(fmt.Sprintf(`String(sessionStorage.setItem("session", JSON.stringify({user: "admin", idToken: %q})))`,
-		c.provider.SignToken("admin", "")))
-	page.NavigateTo("https://" + address + "/#user=" + user)
-	return page
-}
 
 // P7, H12: the console's "Undo all" also covers a group whose added user is already out, so that a repair follows there.
 // The control runs "korvel admin undo --all" instead.
@@ -48,7 +35,7 @@ func TestFaultConsoleUndoAllOmitsRepair(t *testing.T) {
 		c.revokeAsAdministrator(laptop)
 		harness.RequireSuccess(t, "wait for done", c.waitUntilDone(laptop, callTimeout))
 		if usesConsole {
-			page := c.openConsole("kofi")
+			page := console.OpenUserPage(t, c.tls, c.buildPath("config/node-1/node.toml"), c.provider.SignToken("admin", ""), "kofi")
 			page.WaitForText("#revocations", "Review and undo")
 			page.ClickElement("#revocations a")
 			page.WaitForText("#changes", "Can still read")

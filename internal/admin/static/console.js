@@ -197,8 +197,14 @@ function refreshView() {
       await waitUntilReleased();
       if (number !== refreshNumber) return;
       errors[index] = result.reason;
+      let pollMs;
+      try {
+        pollMs = showPanel(panel, result.value);
+      } catch (error) {
+        errors[index] = error;
+        pollMs = showPanel(panel, undefined);
+      }
       showError("error", errors.find((error) => error?.needsSignIn) ?? errors.find(Boolean));
-      const pollMs = showPanel(panel, result.value);
       if (result.reason?.needsSignIn) refreshView();
       await new Promise((resolve) => setTimeout(resolve, pollMs));
     }

@@ -45,11 +45,11 @@ const renderedData = new Map();
 export function updateElement(id, data, render) {
   const encoded = JSON.stringify(data);
   if (renderedData.get(id) === encoded) return;
-  renderedData.set(id, encoded);
   const container = getElement(id);
   const focused = document.activeElement;
   const hadFocus = container.contains(focused);
   container.replaceChildren(...render(data));
+  renderedData.set(id, encoded);
   if (hadFocus) (getElement(focused.id) ?? Object.assign(container, { tabIndex: -1 })).focus({ preventScroll: true });
 }
 

@@ -17,6 +17,7 @@ const listLifetimeMs = 10000;
 // In the order in which the table lists them.
 const stateLabels = {
   UNDOABLE: ["bad", "Can still read"],
+  NEEDS_ADMINISTRATOR: ["bad", "Not yours to undo. A member of the group must reverse this change"],
   NEEDS_ADD: ["warning", "A member of the group must add this user again"],
   GROUP_EMPTY: ["warning", "The group has no member left. Enter the time of the theft"],
   UNDONE: ["good", "Undone"],
