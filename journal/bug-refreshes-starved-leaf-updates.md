@@ -20,9 +20,12 @@ So a single revocation never waits, and a member who lies about its wait takes a
 The second row evicted users whose refreshes the leader itself had delayed. We infer that it only passed because a commit with an eviction ignores pauses: in the third, senders that
 had lost many epochs asked for pauses of 5 s, which outlasted the suspension, in a group that was sealed again and could accept no message.
 
+At first any commit that passed the queue started the wait. In [the fault test](fault-test.md#the-whole-schedule-on-one-machine) two refreshes then waited over 5 s after an ordinary commit,
+we infer for that reason. Only a refresh starts it now.
+
 **Cost.** In a stream of revocations a refresh can take 5 s longer, and so can a waiting `Send`. With round trips of 0.3 s, failed updates fell from 472 to 0, and the slowest
 sealed send rose from 5.3 to 8.7 s.
 
 **Rejected on paper.** Letting the invited member carry the Updates needs the same two round trips, and a change of the protocol.
 
-**Tests.** `TestRevocationsStarveNoLeafUpdate` (28 s before, 14 s after), `TestSealEndsAPause`, `TestNoUserBecomesOverdueWhileRefreshesAreSuspended` and three scheduler scripts.
+**Tests.** `TestRevocationsStarveNoLeafUpdate` (28 s before, 14 s after), `TestSealEndsAPause`, `TestNoUserBecomesOverdueWhileRefreshesAreSuspended` and four scheduler scripts.

@@ -137,8 +137,8 @@ func (s *Scheduler) ObserveEpoch(epoch uint64) {
 	}
 }
 
-// EndEpoch takes the commit that the operation key has appended.
-func (s *Scheduler) EndEpoch(key string, admission *Admission, now time.Time) {
+// EndEpoch takes the commit that the operation key has appended. isRefresh means that it replaces any user's stale leaf.
+func (s *Scheduler) EndEpoch(key string, admission *Admission, isRefresh bool, now time.Time) {
 	if s.overtakenCount++; !slices.ContainsFunc(admission.Command.Changes, isReplacement) || !s.ordinary.blocks("", now) {
 		s.overtakenCount = 0
 	}
@@ -148,7 +148,7 @@ func (s *Scheduler) EndEpoch(key string, admission *Admission, now time.Time) {
 		hasChanged[change.User] = isMembershipChange(change)
 	}
 	winner := s.ordinary.byKey[key]
-	hasPassedQueue := winner == nil || !winner.isGranted
+	hasPassedQueue := isRefresh && (winner == nil || !winner.isGranted)
 	s.ordinary.recordWinner(key)
 	s.ordinary.endEpoch(s.epoch, admission.summary.External, func(o *operation) bool {
 		return o.Key == key || o.Proposal != nil && slices.Contains(admission.Command.Proposers, o.User) ||

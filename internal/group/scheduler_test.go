@@ -24,6 +24,7 @@ import (
 //	defer, fail  the edit is refused in another's commit, or in its own
 //	lease    the user gets the repair lease
 //	invite, replace  a member is invited to commit Replacements, and does
+//	pass     an ordinary commit that never queued ends the epoch
 //	sleep, pause DURATION; paused, suspended -> DURATION; idle -> true | false
 type schedulerScript struct {
 	Scheduler
@@ -108,7 +109,7 @@ func (s *schedulerScript) appendCommit(name string, items []string) string {
 			admission.Command.Proposers = append(admission.Command.Proposers, item[1:])
 		}
 	}
-	s.EndEpoch(name, admission, s.now)
+	s.EndEpoch(name, admission, isRefresh, s.now)
 	return "ok"
 }
 
@@ -140,7 +141,9 @@ func (s *schedulerScript) executeLine(fields []string) string {
 		admission := &Admission{Command: &grouppb.Commit{}, summary: &mls.CommitSummary{}}
 		change := admission.addChange("stale", korvelv1.Membership_MEMBER, 1)
 		change.JoinKind, change.IsDelegated = korvelv1.GetJoinResponse_WELCOME, true
-		s.EndEpoch("", admission, s.now)
+		s.EndEpoch("", admission, true, s.now)
+	case "pass":
+		s.EndEpoch("", &Admission{Command: &grouppb.Commit{}, summary: &mls.CommitSummary{}}, false, s.now)
 	case "idle":
 		return fmt.Sprint(s.IsIdle(s.now))
 	default:
@@ -233,6 +236,8 @@ var schedulerScripts = map[string]string{
 	"a claimed age suspends refreshes for a third of the time at most": `
 		update a waited=60000; suspended -> 0; replace; sleep 4999; replace; suspended -> 1
 		sleep 10000; replace; suspended -> 0; sleep 1; replace; suspended -> 5000`,
+	"an ordinary commit that passes a starved one suspends no refresh": `
+		update a waited=60000; pass; suspended -> 0; refresh r; poll r -> turn`,
 	"a starved commit takes no turn from a refresh": `
 		update a waited=60000; refresh r; poll r -> turn; replace; suspended -> 0; commit r -> ok; suspended -> 5000`,
 	"one long absence only doubles the term of a device that reports its round trip": `
