@@ -58,29 +58,34 @@ func TestFaultLostAccountOfANumberedUserIsUnrecoverable(t *testing.T) {
 			harness.RequireSuccess(t, "enrol", former.startDevice(device.Enrol))
 			former.closeDevice()
 		}
-		shards := c.listShards()
-		nodeID := shards[slices.IndexFunc(shards, func(shard shardStatus) bool { return shard.Name == "account-0" })].Leader
-		c.signalNodes(syscall.SIGTERM, nodeID)
-		copyDirectory(t, c.getDataDirectory(nodeID), c.buildPath("snapshot"))
-		c.startNodes(nodeID)
-		c.waitUntilHealthy()
-		phone := installDevice("current", "phone")
-		harness.RequireSuccess(t, "enrol", phone.startDevice(device.Enrol))
-		phone.createGroup()
-		phone.closeDevice()
-		c.signalNodes(syscall.SIGTERM, nodeID)
-		harness.RequireSuccess(t, "delete the ledger", os.RemoveAll(c.getLedgerDirectory(nodeID)))
-		harness.RequireSuccess(t, "delete the data", os.RemoveAll(c.getDataDirectory(nodeID)))
-		harness.RequireSuccess(t, "roll back the data", os.Rename(c.buildPath("snapshot"), c.getDataDirectory(nodeID)))
-		c.startNodes(nodeID)
-		for _, command := range []string{"membership recover-unsafely account-0 --accept-data-loss", "backup resume --trust-ledger"} {
-			harness.RequireSuccess(t, command, retryCall(callTimeout, func() error {
-				output, err := c.runOperator(strings.Fields(command)...)
-				t.Log(output)
-				return err
-			}))
-		}
-		c.waitUntilHealthy()
+		c.enrolAndLoseAccount(installDevice("current", "phone"))
 		harness.RequireSuccess(t, "recover the account", installDevice("current", "tablet").startDevice(device.Recover))
 	})
+}
+
+// enrolAndLoseAccount rolls the only account shard back to before the enrolment of phone, whose group survives.
+func (c *cluster) enrolAndLoseAccount(phone *application) {
+	t := c.t
+	shards := c.listShards()
+	nodeID := shards[slices.IndexFunc(shards, func(shard shardStatus) bool { return shard.Name == "account-0" })].Leader
+	c.signalNodes(syscall.SIGTERM, nodeID)
+	copyDirectory(t, c.getDataDirectory(nodeID), c.buildPath("snapshot"))
+	c.startNodes(nodeID)
+	c.waitUntilHealthy()
+	harness.RequireSuccess(t, "enrol", phone.startDevice(device.Enrol))
+	phone.createGroup()
+	phone.closeDevice()
+	c.signalNodes(syscall.SIGTERM, nodeID)
+	harness.RequireSuccess(t, "delete the ledger", os.RemoveAll(c.getLedgerDirectory(nodeID)))
+	harness.RequireSuccess(t, "delete the data", os.RemoveAll(c.getDataDirectory(nodeID)))
+	harness.RequireSuccess(t, "roll back the data", os.Rename(c.buildPath("snapshot"), c.getDataDirectory(nodeID)))
+	c.startNodes(nodeID)
+	for _, command := range []string{"membership recover-unsafely account-0 --accept-data-loss", "backup resume --trust-ledger"} {
+		harness.RequireSuccess(t, command, retryCall(callTimeout, func() error {
+			output, err := c.runOperator(strings.Fields(command)...)
+			t.Log(output)
+			return err
+		}))
+	}
+	c.waitUntilHealthy()
 }

@@ -66,6 +66,8 @@ type transaction struct {
 	auditEntries []*korvelv1.AuditEntry
 	// unboundSignIn is the command's sign-in if it matches the account only by name, which may have a new holder.
 	unboundSignIn *servicepb.VerifiedSignIn
+	// signInOrganization is that of the command's sign-in, if it has one.
+	signInOrganization string
 	// formatVersion and linksPerDay are the command's.
 	formatVersion uint32
 	linksPerDay   uint64
@@ -91,6 +93,7 @@ func Apply(store shard.Store, command *accountpb.Command) *Result {
 
 func (t *transaction) applyCommand(command *accountpb.Command) {
 	t.formatVersion, t.linksPerDay = command.FormatVersion, command.DefaultQuota.GetLinksPerDay()
+	t.signInOrganization = command.SignIn.GetOrganization()
 	t.result.Err = t.checkSignIn(command)
 	if t.result.Err == nil {
 		t.result.Err = t.executeCommand(command)

@@ -30,7 +30,7 @@ func AdmitRecoveryApproval(request *korvelv1.ApproveRecoveryRequest) (*accountpb
 	}
 	return &accountpb.ApproveRecovery{
 		SignInRevocationCount: request.SignIn.GetRevocationCount(), KeyFingerprint: request.KeyFingerprint,
-		AcceptsUnknownOrganization: true,
+		AcceptsUnknownOrganization: true, RecordsOrganization: true,
 	}, nil
 }
 
@@ -84,13 +84,16 @@ func (e *editor) reportSelfRevokedDevice(row *accountpb.DeviceRow) {
 
 // approveRecovery replaces only the caller's own approval, so no device can cancel that of the help desk.
 func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
-	err := e.checkCaller()
+	err, organization := e.checkCaller(), ""
 	if e.Deactivated {
 		err = cmp.Or[error](err, newDeactivatedError(e.user))
 	} else if e.caller.Administrator == "" {
 		err = cmp.Or(err, e.checkSignInCount(command.SignInRevocationCount))
 	} else if command.AcceptsUnknownOrganization && e.CredentialEpoch == 0 {
 		err = checkAccountExists(e.Account, e.user)
+		if command.RecordsOrganization {
+			organization = e.caller.Organization
+		}
 	}
 	if err != nil {
 		return err
@@ -98,12 +101,12 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 	isRepeated := false
 	e.RecoveryApprovals = slices.DeleteFunc(e.RecoveryApprovals, func(approval *accountpb.RecoveryApproval) bool {
 		isValid := isApprovalValid(e.Account, approval, e.unixMs)
-		isOwn := bytes.Equal(approval.ApproverKey, e.caller.DeviceKey)
+		isOwn := bytes.Equal(approval.ApproverKey, e.caller.DeviceKey) && approval.Organization == organization
 		isRepeated = isRepeated || isValid && isOwn && bytes.Equal(approval.KeyFingerprint, command.KeyFingerprint)
 		return isOwn || !isValid
 	})
 	e.RecoveryApprovals = append(e.RecoveryApprovals, &accountpb.RecoveryApproval{
-		KeyFingerprint: command.KeyFingerprint, ApproverKey: e.caller.DeviceKey,
+		KeyFingerprint: command.KeyFingerprint, ApproverKey: e.caller.DeviceKey, Organization: organization,
 		ExpiryUnixMs: e.unixMs + recoveryApprovalLifetime.Milliseconds(),
 	})
 	e.isModified = true
@@ -146,10 +149,20 @@ func HasApproved(reader shard.Reader, caller *servicepb.Caller, fingerprint []by
 	})
 }
 
+// isFromOtherOrganization reports that the help desk of approval is not responsible for the recovering user (S14). An
+// account whose creation a restore has lost takes the organization of the sign-in that recovers it.
+func (e *editor) isFromOtherOrganization(approval *accountpb.RecoveryApproval) bool {
+	organization := e.signInOrganization
+	if e.CredentialEpoch > 0 {
+		organization = GetOrganization(e.Account)
+	}
+	return approval.Organization != "" && approval.Organization != organization
+}
+
 // authorizeEnrolment decides whether the caller, whose token binds signInCount, may create or recover the account.
 // An approval replaces that count, and the help desk's also the quota: a thief with an active device controls both.
 func (e *editor) authorizeEnrolment(signInCount uint64) error {
-	approvals := listRecoveryApprovals(e.Account, e.caller, e.unixMs)
+	approvals := slices.DeleteFunc(listRecoveryApprovals(e.Account, e.caller, e.unixMs), e.isFromOtherOrganization)
 	switch {
 	case slices.ContainsFunc(approvals, isByHelpDesk):
 		return nil

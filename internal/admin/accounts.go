@@ -91,11 +91,13 @@ func (s *Server) ApproveRecovery(
 	ctx context.Context, request *korvelv1.ApproveAccountRecoveryRequest,
 ) (*korvelv1.AccountSummary, error) {
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
-	if _, err := s.admitCall(ctx, request); err != nil {
+	administrator, err := s.admitCall(ctx, request)
+	if err != nil {
 		return nil, err
 	}
 	summary, readErr := s.GetAccount(ctx, &korvelv1.GetAccountRequest{User: request.User})
-	if status.Code(readErr) == codes.NotFound { // The account decides: a restore may have lost its organization.
+	// The account decides: a restore may have lost its organization. Only a user of the first provider can then recover it.
+	if status.Code(readErr) == codes.NotFound && administrator.IsFromFirstProvider {
 		summary = &korvelv1.AccountSummary{User: request.User}
 	} else if readErr != nil {
 		return nil, readErr

@@ -525,8 +525,10 @@ type RecoveryApproval struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	KeyFingerprint []byte                 `protobuf:"bytes,1,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	// Empty for the help desk.
-	ApproverKey   []byte `protobuf:"bytes,2,opt,name=approver_key,json=approverKey,proto3" json:"approver_key,omitempty"`
-	ExpiryUnixMs  int64  `protobuf:"varint,3,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	ApproverKey  []byte `protobuf:"bytes,2,opt,name=approver_key,json=approverKey,proto3" json:"approver_key,omitempty"`
+	ExpiryUnixMs int64  `protobuf:"varint,3,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	// That of the help desk, if the account has none. The approval then covers only a sign-in of this organization.
+	Organization  string `protobuf:"bytes,4,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,13 @@ func (x *RecoveryApproval) GetExpiryUnixMs() int64 {
 		return x.ExpiryUnixMs
 	}
 	return 0
+}
+
+func (x *RecoveryApproval) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
 }
 
 // SealProgress states that all group shards but those listed enforce revocation_count (P8).
@@ -2229,10 +2238,12 @@ type ApproveRecovery struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
 	KeyFingerprint        []byte                 `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
-	// Any help desk may approve if a restore has lost the account's creation, and with it the organization.
+	// Any help desk may give an approval if a restore has lost the account's creation, and with it the organization.
 	AcceptsUnknownOrganization bool `protobuf:"varint,3,opt,name=accepts_unknown_organization,json=acceptsUnknownOrganization,proto3" json:"accepts_unknown_organization,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Such an approval sets RecoveryApproval.organization.
+	RecordsOrganization bool `protobuf:"varint,4,opt,name=records_organization,json=recordsOrganization,proto3" json:"records_organization,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ApproveRecovery) Reset() {
@@ -2282,6 +2293,13 @@ func (x *ApproveRecovery) GetKeyFingerprint() []byte {
 func (x *ApproveRecovery) GetAcceptsUnknownOrganization() bool {
 	if x != nil {
 		return x.AcceptsUnknownOrganization
+	}
+	return false
+}
+
+func (x *ApproveRecovery) GetRecordsOrganization() bool {
+	if x != nil {
+		return x.RecordsOrganization
 	}
 	return false
 }
@@ -3192,11 +3210,12 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x12recovery_approvals\x18Q \x03(\v2 .korvel.account.RecoveryApprovalR\x11recoveryApprovals\x12+\n" +
 	"\x12links_full_unix_ns\x18R \x01(\x03R\x0flinksFullUnixNs\x12+\n" +
 	"\x11replacement_count\x18Z \x01(\x04R\x10replacementCount\x12#\n" +
-	"\rvoiding_count\x18[ \x01(\x04R\fvoidingCount\"\x84\x01\n" +
+	"\rvoiding_count\x18[ \x01(\x04R\fvoidingCount\"\xa8\x01\n" +
 	"\x10RecoveryApproval\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12!\n" +
 	"\fapprover_key\x18\x02 \x01(\fR\vapproverKey\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\"\xc0\x01\n" +
+	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\x12\"\n" +
+	"\forganization\x18\x04 \x01(\tR\forganization\"\xc0\x01\n" +
 	"\fSealProgress\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12K\n" +
 	"\x0funsealed_shards\x18\x02 \x03(\v2\".korvel.account.SealProgress.ShardR\x0eunsealedShards\x1a8\n" +
@@ -3345,11 +3364,12 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12B\n" +
-	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\xb5\x01\n" +
+	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\xe8\x01\n" +
 	"\x0fApproveRecovery\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12@\n" +
-	"\x1caccepts_unknown_organization\x18\x03 \x01(\bR\x1aacceptsUnknownOrganization\"\f\n" +
+	"\x1caccepts_unknown_organization\x18\x03 \x01(\bR\x1aacceptsUnknownOrganization\x121\n" +
+	"\x14records_organization\x18\x04 \x01(\bR\x13recordsOrganization\"\f\n" +
 	"\n" +
 	"Deactivate\"\xae\x02\n" +
 	"\x06Upload\x12\x16\n" +

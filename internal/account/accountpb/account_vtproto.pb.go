@@ -188,6 +188,7 @@ func (m *RecoveryApproval) CloneVT() *RecoveryApproval {
 	}
 	r := new(RecoveryApproval)
 	r.ExpiryUnixMs = m.ExpiryUnixMs
+	r.Organization = m.Organization
 	if rhs := m.KeyFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1075,6 +1076,7 @@ func (m *ApproveRecovery) CloneVT() *ApproveRecovery {
 	r := new(ApproveRecovery)
 	r.SignInRevocationCount = m.SignInRevocationCount
 	r.AcceptsUnknownOrganization = m.AcceptsUnknownOrganization
+	r.RecordsOrganization = m.RecordsOrganization
 	if rhs := m.KeyFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1911,6 +1913,13 @@ func (m *RecoveryApproval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Organization) > 0 {
+		i -= len(m.Organization)
+		copy(dAtA[i:], m.Organization)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Organization)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.ExpiryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUnixMs))
@@ -3913,6 +3922,16 @@ func (m *ApproveRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordsOrganization {
+		i--
+		if m.RecordsOrganization {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AcceptsUnknownOrganization {
 		i--
 		if m.AcceptsUnknownOrganization {
@@ -4926,6 +4945,10 @@ func (m *RecoveryApproval) SizeVT() (n int) {
 	if m.ExpiryUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUnixMs))
 	}
+	l = len(m.Organization)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5868,6 +5891,9 @@ func (m *ApproveRecovery) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AcceptsUnknownOrganization {
+		n += 2
+	}
+	if m.RecordsOrganization {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7533,6 +7559,38 @@ func (m *RecoveryApproval) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Organization", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Organization = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11994,6 +12052,26 @@ func (m *ApproveRecovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsUnknownOrganization = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsOrganization", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsOrganization = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

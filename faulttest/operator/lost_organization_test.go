@@ -1,0 +1,82 @@
+//go:build faulttest
+
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/faulttest/internal/harness"
+)
+
+// lostAccountScenario has lost the creation of the account of kofi, a user of the organization home.
+type lostAccountScenario struct {
+	*cluster
+	additionalProvider *harness.Provider
+}
+
+func startLostAccountScenario(t *testing.T) lostAccountScenario {
+	const table = "[[additional_sign_in]]\nissuer_url = %q\nclient_id = %q\norganization = 'beta'\nadministrator_value = %q"
+	s := lostAccountScenario{additionalProvider: harness.StartProvider(t)}
+	s.cluster = startCluster(t, clusterOptions{
+		shardCount: 1, replicationFactor: 1,
+		extraConfig: fmt.Sprintf(table, s.additionalProvider.URL, harness.ClientID, harness.AdministratorGroup),
+	})
+	s.stopAllNodes()
+	for _, id := range s.listNodes() {
+		s.replaceConfigText(id, `\[sign_in\]`, "[sign_in]\nuser_claim = 'email'\norganization_claim = 'org'")
+	}
+	s.startNodes(s.listNodes()...)
+	s.waitUntilHealthy()
+	s.enrolAndLoseAccount(s.installDevice("owner", "home", "phone"))
+	return s
+}
+
+func (s lostAccountScenario) installDevice(subject, organization, name string) *application {
+	a := s.installApplication("kofi", name)
+	a.config.SignIn = func(_ context.Context, nonce string) (string, error) {
+		return s.provider.SignClaims(map[string]any{"sub": subject, "email": "kofi", "org": organization, "nonce": nonce}), nil
+	}
+	return a
+}
+
+// recoverWithApproval asks the help desk of organization at provider. After its refusal, it returns ErrApprovalRequired.
+func (s lostAccountScenario) recoverWithApproval(a *application, provider *harness.Provider, organization string) error {
+	s.t.Setenv("KORVEL_ADMIN_TOKEN", provider.SignClaims(map[string]any{"sub": "admin", "email": "admin", "org": organization}))
+	return a.startDevice(func(ctx context.Context, config device.Config) (*device.Device, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		config.ShowRecoveryCode = func(code string) {
+			output, err := s.runAdmin("approve-recovery", "kofi", code)
+			s.t.Logf("the help desk of %s: %v: %s", organization, err, output)
+			if err != nil {
+				cancel()
+			}
+		}
+		return device.Recover(ctx, config)
+	})
+}
+
+// S11, S14. The name has a new holder, who asks the help desks of other organizations.
+func TestFaultForeignHelpDeskApprovesRecoveryOfALostAccount(t *testing.T) {
+	s := startLostAccountScenario(t)
+	for organization, provider := range map[string]*harness.Provider{"acme": s.provider, "beta": s.additionalProvider} {
+		err := s.recoverWithApproval(s.installDevice("new holder", "home", organization), provider, organization)
+		if !errors.Is(err, device.ErrApprovalRequired) {
+			t.Fatalf("Recover with the approval of %s returned %v, expected ErrApprovalRequired", organization, err)
+		}
+	}
+	harness.RequireSuccess(t, "Recover", s.recoverWithApproval(s.installDevice("owner", "home", "tablet"), s.provider, "home"))
+}
+
+// S14. The provider has given the name to a user of acme, whose own help desk approves.
+func TestFaultNewHolderInAnotherOrganizationRecoversALostAccount(t *testing.T) {
+	s := startLostAccountScenario(t)
+	tablet := s.installDevice("new holder", "acme", "tablet")
+	if s.recoverWithApproval(tablet, s.provider, "acme") == nil && tablet.User() == "kofi" {
+		t.Error("a user of acme has recovered the account")
+	}
+}
