@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	protocolVersion  = 3
+	protocolVersion  = 4
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
 	// maxWriteBytes bounds the plaintext that is encrypted for one system call.

@@ -26,6 +26,8 @@ type applier struct {
 	observed []any // the non-nil results
 	isDone   bool
 	digest   digestCache
+	// remoteMark is the latest commit mark that another voter has synced for this one.
+	remoteMark EntryID
 
 	// mutex excludes View while the state or the service's caches change.
 	mutex        sync.RWMutex
@@ -82,8 +84,11 @@ func (r *replica) mutateState(mutate func() error) bool {
 
 func (r *replica) applyEntries(batch *applyBatch) {
 	a := &r.applier
-	last := batch.entries[len(batch.entries)-1]
-	r.host.writeCommitMark(r.id, a.state.ReplicaID, EntryID{last.GetTerm(), last.GetIndex()})
+	if batch.markWrite != nil && !r.waitForDurableMark(batch) {
+		a.mutex.Lock()
+		a.unavailable = errReplicaStopped
+		a.mutex.Unlock()
+	}
 	if !r.mutateState(func() error { return r.executeBatch(batch) }) {
 		r.failProposals(batch.proposals, errLeadershipLost)
 		return

@@ -26,6 +26,14 @@ type applyBatch struct {
 	changes      []*raftpb.ConfChange
 	state        appliedState // after the batch
 	commandCount int
+	// markWrite, which only a leader sets, syncs a commit mark for the entries. otherVoters can do that instead.
+	markWrite   *markWrite
+	otherVoters []ReplicaID
+}
+
+func (b *applyBatch) getLastEntryID() EntryID {
+	last := b.entries[len(b.entries)-1]
+	return EntryID{last.GetTerm(), last.GetIndex()}
 }
 
 // collectCommittedEntries adds a MsgStorageApply to r.nextBatch.
@@ -55,6 +63,11 @@ func (r *replica) dispatchBatch() {
 	}
 	batch := r.nextBatch
 	r.nextBatch, r.dispatchedIndex = applyBatch{}, batch.entries[len(batch.entries)-1].GetIndex()
+	isLeader := r.role == raft.StateLeader
+	write := r.host.writeCommitMark(r.id, r.record.ID, batch.getLastEntryID(), isLeader)
+	if isLeader {
+		batch.markWrite, batch.otherVoters = write, excludeReplica(r.membership.Voters, r.record.ID)
+	}
 	if leadership := r.leadership.Load(); leadership != nil {
 		count := 0
 		for ; count < len(leadership.appended) && leadership.appended[count].index <= r.dispatchedIndex; count++ {

@@ -1,8 +1,10 @@
 package rafthost
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,9 +17,9 @@ import (
 	"korvel.example/korvel/internal/shard/durable"
 )
 
-// A commit mark is the last entry that a replica has begun to apply. It is outside the data directory and survives a
-// reboot, so verification notices a committed entry that all voters have lost. It is never synced: an old or missing
-// mark is still a lower bound. See journal/bug-rollback-of-the-last-second.md.
+// A commit mark is an entry that a replica knows to be committed. It is outside the data directory and survives a
+// reboot, so verification notices a committed entry that all voters have lost. Only a leader exposes entries, and it
+// applies one only once some voter has a durable mark for it. See journal/bug-rollback-of-the-last-second.md.
 
 const (
 	commitMarksName = "commit-marks"
@@ -30,22 +32,35 @@ const (
 	maxDisplacedMarks       = 4096
 )
 
-// commitMarkFile has no file without a LedgerDirectory, and while its volume has failed.
+var errNoCommitMarkFile = errors.New("the commit marks cannot be opened")
+
+// commitMarkFile is written by one goroutine, so a slow volume blocks only those who wait for a markWrite.
 type commitMarkFile struct {
-	// mutex is held for reading during a write, so that file is not closed meanwhile.
-	mutex sync.RWMutex
-	file  vfs.File
+	// file belongs to runCommitMarkWriter. It is nil without a LedgerDirectory, and while its volume has failed.
+	file   vfs.File
+	writes *queue[*markWrite]
+
+	mutex  sync.Mutex
+	latest map[shard.ID]commitMark
+	// nextWrite is in writes and has not started. It may be nil.
+	nextWrite *markWrite
+}
+
+// markWrite is one group commit of marks.
+type markWrite struct {
+	marks        map[shard.ID]commitMark
+	needsSync    bool
+	creationTime time.Time
+	done         chan struct{}
+	err          error // valid once done is closed
 }
 
 // replaceFile closes the present file. next may be nil.
 func (f *commitMarkFile) replaceFile(next vfs.File) {
-	f.mutex.Lock()
-	previous := f.file
-	f.file = next
-	f.mutex.Unlock()
-	if previous != nil {
-		_ = previous.Close() // As in writeCommitMark.
+	if f.file != nil {
+		_ = f.file.Close() // Each write has reported its own result.
 	}
+	f.file = next
 }
 
 func (h *Host) getLedgerPath(name string) string {
@@ -60,17 +75,35 @@ func (h *Host) openCommitMarks() error {
 	if err != nil {
 		return fmt.Errorf("open the commit marks: %w", err)
 	}
+	if info, err := file.Stat(); err == nil && info.Size() == 0 {
+		_ = durable.SyncDirectory(h.config.LedgerFS, h.config.LedgerDirectory) // A failed volume fails the writes too.
+	}
 	h.commitMarks.replaceFile(file)
 	return nil
 }
 
-// runCommitMarkRepair releases a failed volume, so that it can be unmounted, and replaces a file that
-// was deleted or that a mount has hidden.
-func (h *Host) runCommitMarkRepair() {
-	for h.config.LedgerDirectory != "" && shard.SleepContext(h.ctx, commitMarkCheckInterval) {
-		err := h.openCommitMarks()
-		if err != nil { // The next check retries it.
-			h.commitMarks.replaceFile(nil)
+// runCommitMarkWriter also opens the file again at intervals. That releases a failed volume, so that it can be
+// unmounted, and replaces a file that was deleted or that a mount has hidden.
+func (h *Host) runCommitMarkWriter() {
+	if h.config.LedgerDirectory == "" {
+		return
+	}
+	ticker := time.NewTicker(commitMarkCheckInterval)
+	defer ticker.Stop()
+	for f := &h.commitMarks; ; {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-f.writes.ready:
+			f.writes.drain(func(write *markWrite) {
+				write.err = f.executeWrite(write)
+				close(write.done)
+			})
+		case <-ticker.C:
+			err := h.openCommitMarks()
+			if err != nil { // The next check retries it.
+				f.replaceFile(nil)
+			}
 		}
 	}
 }
@@ -80,20 +113,52 @@ func computeCommitMarkOffset(id shard.ID) int64 {
 	return int64(id.Index()*slotsPerIndex+int(id.Kind())) * commitMarkBytes
 }
 
-// writeCommitMark must precede the application of committed.
-func (h *Host) writeCommitMark(id shard.ID, replica ReplicaID, committed EntryID) {
-	h.commitMarks.mutex.RLock()
-	defer h.commitMarks.mutex.RUnlock()
-	if h.commitMarks.file == nil {
-		return
+// writeCommitMark does not block, and never lowers the mark of replica. It returns nil without a LedgerDirectory.
+func (h *Host) writeCommitMark(id shard.ID, replica ReplicaID, committed EntryID, needsSync bool) *markWrite {
+	if h.config.LedgerDirectory == "" {
+		return nil
+	}
+	f := &h.commitMarks
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if latest := f.latest[id]; latest.Replica != replica || latest.Committed.Compare(committed) < 0 {
+		f.latest[id] = commitMark{computeCommitMarkOffset(id), replica, committed}
+	}
+	if f.nextWrite == nil {
+		f.nextWrite = &markWrite{marks: map[shard.ID]commitMark{}, creationTime: time.Now(), done: make(chan struct{})}
+		f.writes.push(f.nextWrite)
+	}
+	f.nextWrite.marks[id], f.nextWrite.needsSync = f.latest[id], f.nextWrite.needsSync || needsSync
+	return f.nextWrite
+}
+
+func (f *commitMarkFile) getLatestMark(id shard.ID) commitMark {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.latest[id]
+}
+
+func (f *commitMarkFile) executeWrite(write *markWrite) (err error) {
+	f.mutex.Lock()
+	f.nextWrite = nil
+	f.mutex.Unlock()
+	if f.file == nil {
+		return errNoCommitMarkFile
 	}
 	slot := make([]byte, 0, commitMarkBytes)
-	for _, field := range [...]uint64{uint64(replica), committed.Term, committed.Index} {
-		slot = binary.LittleEndian.AppendUint64(slot, field)
+	for _, mark := range write.marks {
+		slot = slot[:0]
+		for _, field := range [...]uint64{uint64(mark.Replica), mark.Committed.Term, mark.Committed.Index} {
+			slot = binary.LittleEndian.AppendUint64(slot, field)
+		}
+		slot = binary.LittleEndian.AppendUint64(slot, xxhash.Sum64(slot))
+		_, writeErr := f.file.WriteAt(slot, mark.Offset)
+		err = cmp.Or(err, writeErr)
 	}
-	slot = binary.LittleEndian.AppendUint64(slot, xxhash.Sum64(slot))
-	// A node serves with a failed ledger directory, which package ledger reports.
-	_, _ = h.commitMarks.file.WriteAt(slot, computeCommitMarkOffset(id))
+	if write.needsSync {
+		err = cmp.Or(err, f.file.SyncData())
+	}
+	return err
 }
 
 // commitMark is the contents of a slot.
@@ -103,7 +168,7 @@ type commitMark struct {
 	Committed EntryID   `json:"committed"`
 }
 
-// readCommitMarks returns the intact slots. It precedes runCommitMarkRepair.
+// readCommitMarks returns the intact slots. It precedes runCommitMarkWriter.
 func (h *Host) readCommitMarks() (marks []commitMark) {
 	slot := make([]byte, commitMarkBytes)
 	decodeField := func(offset int) uint64 { return binary.LittleEndian.Uint64(slot[offset:]) }
@@ -135,6 +200,9 @@ func (h *Host) recoverCommitMarks(recovered map[shard.ID]recoveredReplica) map[s
 	for _, mark := range slices.Concat(stored, h.readCommitMarks()) { // The later mark of a replica replaces the earlier.
 		if id, found := shardsByOffset[mark.Offset]; found && recovered[id].record.ID == mark.Replica {
 			own[id] = mark.Committed
+			if log := recovered[id].log; mark.Committed.Compare(log.getTail()) <= 0 {
+				h.commitMarks.latest[id] = mark // The replay of earlier entries must not lower it.
+			}
 		}
 		displaced = slices.DeleteFunc(displaced, func(earlier commitMark) bool {
 			return earlier.Offset == mark.Offset && earlier.Replica == mark.Replica

@@ -87,6 +87,7 @@ const (
 	methodScanSegment
 	methodListMissingSegments
 	methodSummarizeState
+	methodSyncCommitMark
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -144,6 +145,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		segmentLimiter:   rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
 		snapshotLimiter:  rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
 		logReads:         make(chan func(), 1024),
+		commitMarks:      commitMarkFile{writes: newQueue[*markWrite](), latest: map[shard.ID]commitMark{}},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.replicas.Store(&map[shard.ID]*replica{})
@@ -167,7 +169,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 	}
 	h.goroutines.Go(h.runEventLoop)
 	h.goroutines.Go(h.runLogWriter)
-	h.goroutines.Go(h.runCommitMarkRepair)
+	h.goroutines.Go(h.runCommitMarkWriter)
 	h.goroutines.Go(h.runLogReader)
 	h.goroutines.Go(h.runTruncation)
 	h.goroutines.Go(h.monitorDiskSpace)
@@ -201,6 +203,7 @@ func (h *Host) startWithTrust(initialVoters map[shard.ID][]ReplicaID, trust Trus
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)
 	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)
 	transport.RegisterHandler(methodSummarizeState, h.handleSummarizeState)
+	transport.RegisterHandler(methodSyncCommitMark, h.handleSyncCommitMark)
 	transport.RegisterHandler(methodReadSegment, h.buildSegmentHandler(h.serveReadSegment))
 	transport.RegisterHandler(methodScanSegment, h.buildSegmentHandler(h.serveScanSegment))
 	transport.RegisterHandler(methodStoreSegment, h.buildSegmentHandler(h.serveStoreSegment))
