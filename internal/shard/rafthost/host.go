@@ -88,6 +88,7 @@ const (
 	methodListMissingSegments
 	methodSummarizeState
 	methodSyncCommitMark
+	methodQueryEpoch
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -199,6 +200,7 @@ func (h *Host) startWithTrust(initialVoters map[shard.ID][]ReplicaID, trust Trus
 	transport.RegisterHandler(methodRaft, h.handleRaftFrame)
 	transport.RegisterHandler(methodReportMissing, h.handleMissingReport)
 	transport.RegisterHandler(methodInspect, h.handleInspect)
+	transport.RegisterHandler(methodQueryEpoch, h.handleQueryEpoch)
 	transport.RegisterHandler(methodCreateReplica, h.handleCreateReplica)
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)
 	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)

@@ -63,6 +63,13 @@ func inspectWithEpochs(
 	timeout time.Duration, encodedEpochs []byte,
 ) []ReplicaStatus {
 	request := peer.Message{Method: methodInspect, Tag: uint64(id), Payload: encodedEpochs}
+	return collectStatuses(ctx, transport, lane, request, nodes, timeout)
+}
+
+func collectStatuses(
+	ctx context.Context, transport *peer.Transport, lane peer.Lane, request peer.Message, nodes []shard.NodeID,
+	timeout time.Duration,
+) []ReplicaStatus {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))

@@ -17,6 +17,9 @@ import (
 // epochRandomBits tell apart two copies that verify at the same time. A counter is above them.
 const epochRandomBits = 24
 
+// forwardedQueryTimeout lets a node answer within the caller's pollTimeout while a target is silent.
+const forwardedQueryTimeout = pollTimeout / 3
+
 // verificationEpochs holds the latest epoch of each replica that has one. It is immutable.
 type verificationEpochs map[ReplicaID]uint64
 
@@ -62,7 +65,11 @@ func (r *replica) checkEpoch(epoch uint64) {
 	if r.raft == nil || epoch <= r.record.Epochs[r.record.ID] {
 		return
 	}
-	r.logger.Warn("another copy of this replica has been verified later; verifying the disk again")
+	r.distrustDisk("another copy of this replica has been verified later")
+}
+
+func (r *replica) distrustDisk(cause string) {
+	r.logger.Warn(cause + "; verifying the disk again")
 	r.stopRaft()
 	r.record.Trust, r.ignoredTickCount = TrustUnverified, 0
 	r.saveRecord()
@@ -86,12 +93,46 @@ func (r *replica) queryEpochIfDue() {
 	}
 	r.isQueryingEpoch = true
 	h.goroutines.Go(func() {
-		statuses := inspectWithEpochs(h.ctx, h.config.Transport, peer.LaneAnyMachine, r.id, ListNodes(voters), pollTimeout, nil)
+		request := peer.Message{Method: methodQueryEpoch, Tag: uint64(r.id)}
+		statuses := collectStatuses(h.ctx, h.config.Transport, peer.LaneAnyMachine, request, ListNodes(voters), pollTimeout)
 		h.events.push(func() {
 			r.isQueryingEpoch, r.needsEpochQuery = false, false
 			for _, status := range statuses {
 				r.checkEpoch(status.Epochs[r.record.ID])
+				r.checkSuccessors(status.Membership)
 			}
+		})
+	})
+}
+
+// checkSuccessors stops a replica whose members have all been replaced, because their successors may lack its epoch.
+// Any other removed replica keeps running, since a remaining member may need its vote to learn of the removal.
+func (r *replica) checkSuccessors(committed Membership) {
+	if r.raft != nil && r.membership.Version != 0 && r.isExcludedBy(committed) &&
+		!slices.ContainsFunc(r.membership.listMembers(), committed.HasMember) {
+		r.distrustDisk("all members that this replica knows have been replaced")
+	}
+}
+
+// handleQueryEpoch is handleInspect, except that a node without the replica answers with the membership and epochs of
+// the present voters. A former copy knows neither the shard's present nodes nor their addresses.
+func (h *Host) handleQueryEpoch(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	id := shard.ID(message.Tag)
+	if h.getReplicas()[id] != nil {
+		h.handleInspect(from, peer.Message{Tag: message.Tag}, reply)
+		return
+	}
+	h.events.push(func() {
+		targets := h.loop.targets[id]
+		h.goroutines.Go(func() {
+			statuses := InspectReplicas(h.ctx, h.config.Transport, id, targets, forwardedQueryTimeout)
+			merged := ReplicaStatus{Membership: FindNewestMembership(statuses)} // The caller ignores it without an ID.
+			for _, status := range statuses {
+				if slices.Contains(merged.Membership.Voters, status.ID) {
+					merged.ID, merged.Epochs = status.ID, mergeEpochs(merged.Epochs, status.Epochs)
+				}
+			}
+			reply(mustMarshalJSON(merged), nil)
 		})
 	})
 }

@@ -57,3 +57,18 @@ func TestOnlyAHeartbeatOfTheCurrentTermMarksAVerifiedReplicaStale(t *testing.T) 
 		}
 	})
 }
+
+func TestRemovedReplicaStopsOnlyIfAllItsMembersAreReplaced(t *testing.T) {
+	runWithRebootedReplica(t, func(r *replica) {
+		r.finishPoll(peerPoll{hasNewEpoch: true, membership: r.membership})
+		others := excludeReplica(r.membership.Voters, r.record.ID)
+		r.checkSuccessors(Membership{Version: r.membership.Version + 4, Voters: []ReplicaID{others[0], 8, 9}})
+		if r.record.Trust != TrustVerified {
+			t.Errorf("the replica is %s while one of its members remains, expected verified", r.record.Trust)
+		}
+		r.checkSuccessors(Membership{Version: r.membership.Version + 6, Voters: []ReplicaID{7, 8, 9}})
+		if r.record.Trust != TrustUnverified || r.raft != nil {
+			t.Errorf("the replica is %s after all its members were replaced, expected unverified", r.record.Trust)
+		}
+	})
+}
