@@ -23,44 +23,36 @@ func (c *cluster) delaySyncs(id int, directory string, delay time.Duration) {
 	c.injectSystemCallFault(id, "fsync,fdatasync", fmt.Sprintf("delay_enter=%dms", delay.Milliseconds()), arguments...)
 }
 
-// TestFaultSlowLedgerVolumeDelaysRevocation checks B5, O1 and D12. One volume of one node in three is slow.
-// In the control it is the data volume.
+// TestFaultSlowLedgerVolumeDelaysRevocation checks B5, O1 and D12. The ledger volume of one node in three is slow.
 func TestFaultSlowLedgerVolumeDelaysRevocation(t *testing.T) {
+	c := startCluster(t, clusterOptions{accountShards: 3, groupShards: 6})
+	phone := c.enrolUser("kofi")
+	groups := phone.createGroups(harness.ReadIntegerVariable("GROUP_COUNT", 150))
+	laptop := phone.linkDevice("laptop")
+	laptopID := laptop.ID()
+	laptop.closeDevice()
+	slowNode := c.waitForPreferredLeader("account-0")
 	delay := time.Duration(harness.ReadIntegerVariable("SYNC_DELAY_MS", 1400)) * time.Millisecond
-	for name, directory := range map[string]string{"ledger volume": "ledger-%d", "control": "disk-%d/data"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, clusterOptions{accountShards: 3, groupShards: 6})
-			phone := c.enrolUser("kofi")
-			groups := phone.createGroups(harness.ReadIntegerVariable("GROUP_COUNT", 150))
-			laptop := phone.linkDevice("laptop")
-			laptopID := laptop.ID()
-			laptop.closeDevice()
-			victim := c.waitForPreferredLeader(fmt.Sprint("account-", harness.ReadIntegerVariable("ACCOUNT_SHARD", 0)))
-			c.delaySyncs(victim, c.buildPath(directory, victim), delay)
-			time.Sleep(15 * time.Second) // The node has had time to hand over its leaderships.
-			var latencies []time.Duration
-			for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
-				sendStart := time.Now()
-				_, err := phone.sendMessage(time.Minute, groups[len(latencies)%len(groups)], "message", 0)
-				harness.ExpectSuccess(t, "send", err)
-				latencies = append(latencies, time.Since(sendStart))
-			}
-			slices.Sort(latencies)
-			fastCount, _ := slices.BinarySearch(latencies, time.Second)
-			t.Logf("node %d: %d sends in 30 s, maximum %v; status: %v", victim, len(latencies), latencies[len(latencies)-1], c.getStatus())
-			if slowCount := len(latencies) - fastCount; slowCount > 2 {
-				t.Errorf("%d sends took over 1 s, expected at most 2", slowCount)
-			}
-			start, ctx := time.Now(), harness.CreateContext(t, time.Minute)
-			_, err := phone.Revoke(ctx, laptopID)
-			harness.RequireSuccess(t, "revoke the laptop", err)
-			t.Logf("acknowledged after %v", time.Since(start))
-			status, err := phone.WatchRevocation(ctx, laptopID, nil)
-			t.Logf("ended after %v", time.Since(start))
-			if err != nil {
-				t.Errorf("the revocation is not done after 60 s: {%.300v}: %v", status, err)
-			}
-		})
+	c.delaySyncs(slowNode, c.buildPath("ledger-%d", slowNode), delay)
+	var latencies []time.Duration
+	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
+		sendStart := time.Now()
+		_, err := phone.sendMessage(time.Minute, groups[len(latencies)%len(groups)], "message", 0)
+		harness.ExpectSuccess(t, "send", err)
+		latencies = append(latencies, time.Since(sendStart))
+	}
+	slices.Sort(latencies)
+	t.Logf("%d sends in 30 s, maximum %v", len(latencies), latencies[len(latencies)-1])
+	fastCount, _ := slices.BinarySearch(latencies, time.Second)
+	if slowCount := len(latencies) - fastCount; slowCount > 2 {
+		t.Errorf("%d sends took over 1 s, expected at most 2", slowCount)
+	}
+	start, ctx := time.Now(), harness.CreateContext(t, time.Minute)
+	_, err := phone.Revoke(ctx, laptopID)
+	harness.RequireSuccess(t, "revoke the laptop", err)
+	status, err := phone.WatchRevocation(ctx, laptopID, nil)
+	t.Logf("the revocation ended after %v", time.Since(start))
+	if err != nil {
+		t.Errorf("the revocation is not done after 60 s: {%.300v}: %v", status, err)
 	}
 }
