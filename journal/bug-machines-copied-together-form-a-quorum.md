@@ -17,13 +17,15 @@ every 2 s. A higher epoch makes the replica unverified, on disk. The query uses 
 
 **Cost.** One more connection between nodes, until it is idle. If a majority restarts beside a paused or cut-off node, its election takes up to 3 s longer.
 
-**What cannot be fixed.** Let the former processes reach no other replica of a shard. Compare a run in which nothing was copied: node 1 dies, and nodes 2 and 3 restart.
+**What cannot be fixed.** Let the former processes reach no other node. Compare a run in which nothing was copied: node 1 dies, and nodes 2 and 3 restart.
 Their disks, runtime directories and received messages are the same in both runs, because a copy leaves no trace on its source. O1 and O3 require them to serve in the
 second run, so they serve in the first. Waiting for the third node after each restart of a majority would give that up, and still miss a copy of all three nodes, or of two that keep running.
 The new machines cannot refuse either: they see a reboot with new addresses.
 
-**Still open.** Another model tester drained node 1 after the move. It then has no replica and no epoch, so it does not object. It could name the shard's present nodes, but the former
-copies would also need their addresses, and a drained node is normally stopped. That is not built.
+**Beside a drained node.** Another model tester drained node 1 after the move. It then had no replica and no epoch, so it did not object. Naming the shard's present nodes would not help, because the former
+copies lack their addresses. So a node without the replica asks the shard's present nodes itself, and answers with their voters' epochs and membership. Later members may lack the former copy's epoch,
+so a replica also stops once all the members that it knows have been replaced. Stopping every removed replica could take a needed vote from members that have not yet learned of the removal.
+A drained node that is stopped leaves the case above.
 
-**Tests.** `TestFaultMachinesCopiedTogetherFormASecondQuorum` and `TestFaultSecondQuorumOutlastsAPartition`. `TestFaultIsolatedFormerMachinesFormASecondQuorum` and
-`TestFaultFormerMachinesFormAQuorumBesideADrainedNode` are expected to fail.
+**Tests.** `TestFaultMachinesCopiedTogetherFormASecondQuorum`, `TestFaultSecondQuorumOutlastsAPartition`, `TestFaultFormerMachinesFormAQuorumBesideADrainedNode`, and
+`TestRemovedReplicaStopsOnlyIfAllItsMembersAreReplaced` in `internal/shard/rafthost`. `TestFaultIsolatedFormerMachinesFormASecondQuorum` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the ledger's position showed a rollback, and it rises at most once a second.
 
-**Fix.** Before a replica applies a batch, it writes the last entry's term and index to `commit-marks` in the ledger directory, without a sync. Verification after
+**Fix.** For each committed batch, a replica writes the last entry's term and index to `commit-marks` in the ledger directory. Verification after
 a reboot already reads every voter's log tail, and now reads its mark too. A mark beyond all tails proves the loss of a committed entry. The replica then flags
 a majority of the ledger's copies before it takes part, so the next leader fences the shard. Without a reboot, the runtime directory already stops old disks.
 
@@ -17,27 +17,32 @@ a majority of the ledger's copies before it takes part, so the next leader fence
 | Receipts for messages | Another device can reuse the sequence before the holder connects |
 | Marking each disk behind its own mark as stale | A rollback of all nodes would need an unsafe recovery instead of `resume` |
 
-**Cost.** One write of 32 bytes to the page cache for each applied batch. A ledger volume that hangs now stalls its node's replicas, like a data volume that hangs.
 After a mistaken start on old data directories, the right ones need `resume` too.
 
-**Still open.** A power loss of all nodes discards the marks, and hides such a rollback again. The copy can be from any instant, so every
-acknowledgement needs a durable write outside the data directory. That write must follow the commit: a mark that is synced in parallel with the log can be ahead of it
-after an ordinary power loss, which would fence the shard. Only a leader exposes entries, so in 3eab717 only a leader synced, and a node's shards shared each sync. That passed the test, and was reverted.
+## After a power loss
 
-`benchmarks/throughput -groups 10000 -rates 500,40000,0 -duration 5s -warmup 1s` on an idle machine of 32 cores, three alternating runs:
+A power loss of all nodes discarded the unsynced marks, and hid such a rollback again. The copy can be from any instant, so every acknowledgement needs a durable
+write outside the data directory. That write must follow the commit: a mark that is synced in parallel with the log can be ahead of it after an ordinary power loss,
+which would fence the shard. Skipping sequences after each reboot of all nodes needs no sync, but would report no gap for the lost messages, and lets a lost commit's epoch be used twice.
 
-| | Without the sync | With it |
-|---|---|---|
-| Median acknowledgement at 500 messages a second, ms | 2.19, 2.16, 2.20 | 2.33, 2.39, 2.43 |
-| The same at 40,000 | 10.8, 8.8, 8.8 | 9.9, 9.5, 9.2 |
-| Messages a second in a closed loop | 182,000, 257,000, 267,000 | 220,000, 236,000, 245,000 |
+**Failed attempt.** In 3eab717 a leader's applier synced its own mark before each batch. An independent model tester delayed each sync of one node's ledger volume by 1.4 s.
+That node kept its leaderships, and a revocation in 3,000 groups had 1,001 unsealed after 60 s, so the change was reverted. Each queued batch also waited for a sync of its own.
 
-The host was busy in the first pair of runs. On a slower disk, each write takes one whole sync longer.
+**Fix.** Verification reads every voter's mark, so one durable mark suffices, on any voter. One goroutine writes and syncs a node's marks in groups, and gets each mark when its batch is
+queued. A leader applies the batch once that sync has returned. After 25 ms or an error it also asks the other voters to sync the mark, and takes the first success. Marks never fall, also in a replay.
+Handing over the leaderships instead would need a detector, a probe while the node leads nothing, and a threshold below which the volume still slows every write.
 
-**Why it was reverted.** An independent model tester delayed each sync of one node's ledger volume by 1.4 s. That node kept its leaderships, and a revocation in 3,000 groups
-had 1,001 unsealed after 60 s. Without the sync it was done in 2.8 s. One slow volume is far likelier than this rollback. The fix needs the detection of slow nodes to measure
-this sync too, also while the node leads nothing, or it would take its leaderships back. That is not built.
+| One slow ledger volume, on 4 cores, one run each | Groups | Sends in 30 s | Slowest | Revocation |
+|---|---|---|---|---|
+| 1.4 s, no sync of the marks | 150 | 551 | 57 ms | 0.09 s |
+| 1.4 s, the leader's own sync only | 150 | 32 | 2.8 s | 8.5 s |
+| 1.4 s, the fix | 150 | 525 | 42 ms | 0.11 s |
+| 1.4 s, 0.5 s and 20 ms, the fix | 3,000 | 543, 526, 486 | 41, 36, 52 ms | 2.2, 2.1, 2.0 s |
 
-**Tests.** `TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry` in `internal/cluster`, `TestRecordedRollbackFencesTheShard` in `internal/ledger`, and
-`TestFaultRollbackOfTheLastSecondReusesASequence`. `TestFaultRollbackAfterAPowerLossReusesASequence` is expected to fail. It shuts the ledger volumes down without a flush,
-because truncating the marks would also delete synced ones.
+**Cost.** Each write waits for one more sync, of the fastest ledger volume if the leader's takes over 25 ms. If all are slow, so is the shard. The protocol between nodes has one more call.
+
+**Limit.** A leader whose own ledger volume has failed applies without a durable mark if a majority's have failed, or if no other voter stores one within 3 s. Messages continue without ledgers.
+
+**Tests.** `TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry`, `TestCommitMarkSurvivesAPowerLoss` and `TestShardServesWhileAllCommitMarksFail` in `internal/cluster`,
+`TestRecordedRollbackFencesTheShard` in `internal/ledger`, `TestFaultRollbackOfTheLastSecondReusesASequence`, `TestFaultSlowLedgerVolumeDelaysRevocation` and
+`TestFaultRollbackAfterAPowerLossReusesASequence`. The last shuts the ledger volumes down without a flush, because truncating the marks would also delete synced ones.
