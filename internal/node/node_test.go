@@ -149,6 +149,22 @@ func TestReloadRefusesKeysOfAnotherCluster(t *testing.T) {
 	})
 }
 
+func TestReloadRefusesKeysWithoutARetiredIssuer(t *testing.T) {
+	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
+	n, secrets := f.Cluster.Nodes()[0], f.Cluster.SecretsDirectory()
+	requireNoError(t, secrets.RotateIssuer())
+	path := filepath.Join(string(secrets), pki.ServiceKeysFile)
+	keys, err := pki.LoadServiceKeys(path)
+	requireNoError(t, err)
+	keys.RetiredIssuers = nil
+	requireNoError(t, keys.Save(path))
+	requireNoError(t, n.ReloadSecrets())
+	waitForLogCount(ctx, t, n, "reload", 1)
+	if log, _ := os.ReadFile(n.LogPath); !strings.Contains(string(log), "lacks the issuer key") {
+		t.Errorf("the node did not refuse the keys:\n%s", log)
+	}
+}
+
 func TestHealthAndReflection(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
 	channel, err := grpc.NewClient("passthrough:///"+f.Cluster.ClientAddresses()[0], grpc.WithNoProxy(),

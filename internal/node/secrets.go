@@ -68,6 +68,12 @@ func (s *secretStore) reload(config *Config) error {
 		}) {
 			return fmt.Errorf("%s skips a rotation: its issuer key was not trusted before", pki.ServiceKeysFile)
 		}
+		// NextIssuer has signed nothing, so the latest rotation can be reversed.
+		for _, key := range append(slices.Clone(current.keys.RetiredIssuers), current.issuer.PublicKey()) {
+			if !slices.ContainsFunc(next.keys.ListTrustedIssuers(), func(other ed25519.PublicKey) bool { return other.Equal(key) }) {
+				return fmt.Errorf("%s lacks the issuer key %x, whose credentials are still in use", pki.ServiceKeysFile, []byte(key))
+			}
+		}
 	}
 	s.Store(next)
 	return nil

@@ -2,6 +2,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -104,10 +105,12 @@ func signCertificate(template *x509.Certificate, signer *tls.Certificate) (tls.C
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}, err
 }
 
-// LoadKeyPair is tls.LoadX509KeyPair with the path in its error.
+// LoadKeyPair is tls.LoadX509KeyPair with the checks of readPEMFile, and the path in its error.
 func LoadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
-	if err != nil {
+	certificates, certificateErr := readPEMFile(certificatePath)
+	key, keyErr := readPEMFile(keyPath)
+	pair, err := tls.X509KeyPair(certificates, key)
+	if err := cmp.Or(certificateErr, keyErr, err); err != nil {
 		return pair, fmt.Errorf("load certificate %s: %w", certificatePath, err)
 	}
 	return pair, nil

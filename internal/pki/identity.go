@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 )
 
@@ -17,7 +16,7 @@ type Identity struct {
 
 // LoadTrust reads a file of PEM certificates.
 func LoadTrust(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
+	data, err := readPEMFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/pem"
 	"fmt"
-	"os"
 	"slices"
 )
 
@@ -66,7 +65,7 @@ func (k *ServiceKeys) Save(path string) error {
 
 // LoadServiceKeys reads the file that Save wrote.
 func LoadServiceKeys(path string) (*ServiceKeys, error) {
-	data, err := os.ReadFile(path)
+	data, err := readPEMFile(path)
 	if err != nil {
 		return nil, err
 	}
