@@ -240,15 +240,29 @@ func (k *checker) followsFinalRead(write *attempt) (follows bool) {
 }
 
 // isUndone reports whether an undo has ended the membership that user had at entry, which hides all of it.
+// An undo also hides the user's earlier memberships through the same device (docs/undo.md#limits).
 func (k *checker) isUndone(user string, log *groupLog, entry *logEntry) bool {
 	return slices.ContainsFunc(k.undos, func(u *undo) bool {
 		return entry.start < u.end && slices.ContainsFunc(u.after, func(change *korvelv1.MembershipChange) bool {
 			return device.GroupID(change.GroupId) == log.id && change.User == user && change.Kind == korvelv1.MembershipChange_ADDED &&
 				change.State == korvelv1.MembershipChange_UNDONE
-		}) && !slices.ContainsFunc(log.replayedEntries, func(later *logEntry) bool {
+		}) && (k.isMemberThrough(u.client, log, entry, user) || !slices.ContainsFunc(log.replayedEntries, func(later *logEntry) bool {
 			return later.Sequence > entry.Sequence && later.end < u.start && slices.Contains(later.changes, device.MemberChange{User: user, Kind: device.MemberAdded})
-		})
+		}))
 	})
+}
+
+// isMemberThrough reports whether c, or a user whom c has added at any depth, made the last addition of user up to entry.
+func (k *checker) isMemberThrough(c *client, log *groupLog, entry *logEntry, user string) bool {
+	isTraced := map[string]bool{}
+	for _, earlier := range log.replayedEntries {
+		for _, change := range earlier.changes {
+			if earlier.Sequence <= entry.Sequence && change.Kind == device.MemberAdded && !slices.Contains(earlier.rejoinedUsers, change.User) && change.User != c.user {
+				isTraced[change.User] = isTraced[cmp.Or(earlier.authors[change.User], earlier.User)] || k.isAddedBy(c, log, earlier, change.User)
+			}
+		}
+	}
+	return isTraced[user]
 }
 
 func containsAll(changes, subset []device.MemberChange) bool {

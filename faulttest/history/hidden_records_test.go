@@ -124,3 +124,33 @@ func TestCheckerFollowsTheMembersOfAHiddenEnd(t *testing.T) {
 		}
 	}
 }
+
+// An undo explains a gap in an earlier membership only if the undone device had granted that one too.
+func TestCheckerTracesTheEarlierMembershipsOfAnUndoneUser(t *testing.T) {
+	c := startCluster(t, defaultCluster)
+	phone, bob := c.enrolUser("alice"), c.enrolUser("bob")
+	laptop := phone.linkDevice("laptop")
+	traced, untraced := laptop.createGroup(bob), phone.createGroup(bob)
+	w := &workload{cluster: c, users: []string{"alice", "bob"}, groups: []device.GroupID{traced, untraced}}
+	bob.stopInstance(false)
+	for _, id := range w.groups {
+		laptop.syncGroup(id)
+		laptop.sendMessage(id, "first membership")
+		laptop.removeMember(id, bob.user)
+		laptop.addMember(id, bob.user)
+	}
+	laptop.revokeAsAdministrator()
+	laptop.isReported.Store(true)
+	w.undoChanges(laptop)
+	w.readFinalState()
+	k := checkHistory(c.history)
+	const gapRule = "P7 a gap has a documented cause"
+	if k.counts[gapRule] != 1 || len(k.violations[gapRule]) > 0 {
+		t.Errorf("%d messages are in gaps, with the violations %v; expected 1 and none", k.counts[gapRule], k.violations[gapRule])
+	}
+	log := k.logs[untraced]
+	message := log.entries[slices.IndexFunc(log.entries, func(e *logEntry) bool { return e.Kind == korvelv1.Record_MESSAGE })]
+	if cause := k.explainGap(bob, log, message); cause != "" {
+		t.Errorf("a gap in the membership that the phone granted would have the cause %q", cause)
+	}
+}
