@@ -205,10 +205,17 @@ func TestHeldInterruptedCreateAndRestore(t *testing.T) {
 	c := startCluster(t, clusterOptions{extraConfig: "[storage]\nsegment_age = \"1s\""})
 	s := c.prepareTheft("kofi")
 	time.Sleep(3 * time.Second)
-	// repeatWithKills kills each attempt 2 ms later than the previous one, until one finishes.
+	// repeatWithKills kills each attempt 2 ms later than the previous one, until one finishes. A resume lifts its
+	// fences only at the end of an incarnation's period, so after 500 attempts the delay counts from that time.
 	repeatWithKills := func(arguments ...string) {
-		for killCount := range 500 {
-			ctx := harness.CreateContext(t, time.Duration(10+2*killCount)*time.Millisecond)
+		const earlyKillCount, incarnationPeriod = 500, 5 * time.Second
+		for killCount := range earlyKillCount + 60 {
+			timeout := time.Duration(10+2*killCount) * time.Millisecond
+			if lateCount := killCount - earlyKillCount; lateCount >= 0 {
+				periodEnd := time.Now().Truncate(incarnationPeriod).Add(incarnationPeriod)
+				timeout = time.Until(periodEnd) + time.Duration(lateCount*lateCount)*time.Millisecond
+			}
+			ctx := harness.CreateContext(t, timeout)
 			if output, err := c.buildCommand(ctx, arguments...).CombinedOutput(); ctx.Err() == nil {
 				if t.Log(arguments[1], "was killed", killCount, "times"); !strings.Contains(string(output), "already holds a backup") {
 					harness.RequireSuccess(t, string(output), err)
@@ -216,6 +223,7 @@ func TestHeldInterruptedCreateAndRestore(t *testing.T) {
 				return
 			}
 		}
+		t.Fatalf("no attempt of %s has finished", arguments[1])
 	}
 	repeatWithKills("backup", "create", c.buildPath("backup"), "--config", c.getConfigPath(1))
 	s.revokeLaptop()
