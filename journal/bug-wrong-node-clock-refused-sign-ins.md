@@ -1,8 +1,8 @@
-# A leader with a wrong clock refuses theft reports (open)
+# A leader with a wrong clock refused theft reports
 
 **Found by** a model, in reading the fix for deletions by a wrong clock.
 
-**Symptom.** With the nodes a day ahead, `Revoke` returned `PERMISSION_DENIED: token is expired`.
+**Symptom.** With the nodes a day ahead, `Revoke` returned `PERMISSION_DENIED: token is expired`. A node that was behind accepted expired tokens.
 
 **Cause.** The provider's clock sets a token's times, and the leader compared them with its own.
 
@@ -10,6 +10,16 @@
 made only the header 2 hours late, as a proxy with a wrong clock would. An administrator's expired token deactivated an account. That is worse than a refusal, so the
 change is reverted. A node cannot tell which of two clocks is wrong. The retention clock would not do either: it falls behind in every outage.
 
-**Not tried.** The median of the other nodes' wall clocks, which their protocol does not carry.
+**Fix.** Every 10 s, and after a jump of its own clock, a node asks up to four data nodes for their time. If a majority of those and itself agree within 30 s on another
+time, it verifies tokens by that one. Leadership does not move: that would leave the help desk's API on the wrong node, and could leave a shard without a leader.
 
-**Test.** `TestRevokeDeviceWhileTheLeadersClockIsAhead` is expected to fail. `TestLateDateHeaderAdmitsNoExpiredToken` fails with the reverted change.
+The first version changed only the verifier. Its test then failed in two of six cases, because devices adopt their gateway's time and had dated KeyPackages a day ahead.
+Gateways now report the majority's time too.
+
+**Cost.** Four small calls of each node every 10 s. A majority of wrong clocks that agree now misleads the remaining nodes too, so the help desk can no longer go through one of those.
+
+**Still open.** With no majority of right clocks, reports are refused as before. Nodes that are all a day ahead see a fresh token exactly as right ones see a token of
+yesterday. A challenge of the service in the nonce would separate the two for a device, but an administrator's token has no nonce. Lifetimes of KeyPackages are still checked by the leader's own clock.
+
+**Tests.** `TestRevokeDeviceWhileOneClockIsWrong`, `TestClockThatIsBehindAdmitsNoExpiredToken` and `TestOnlyAMajorityOverridesTheWallClock`. `TestRevokeDeviceWhileTheLeadersClockIsAhead`
+shifts all three nodes, and is expected to fail. `TestLateDateHeaderAdmitsNoExpiredToken` fails with the reverted change.

@@ -30,6 +30,7 @@ const (
 	methodDiscover
 	methodRecoverUnsafely
 	methodGetSpeeds
+	methodGetWallClock
 )
 
 const (
@@ -56,6 +57,7 @@ type Node struct {
 	earlierOfferedIDs []rafthost.ReplicaID
 
 	isCheckingSuccessor atomic.Bool
+	clockCorrection     atomic.Pointer[clockCorrection]
 
 	generation directoryGeneration
 
@@ -139,6 +141,7 @@ func (n *Node) registerHandlers() {
 	n.transport.RegisterHandler(methodDiscover, n.handleDiscover)
 	n.transport.RegisterHandler(methodGetSpeeds, n.speed.handleGetSpeeds)
 	if n.host != nil {
+		n.transport.RegisterHandler(methodGetWallClock, handleGetWallClock)
 		n.transport.RegisterHandler(methodShardRequest, n.router.handleShardRequest)
 		n.transport.RegisterHandler(methodFindLeader, n.router.handleFindLeader)
 		n.transport.RegisterHandler(methodRecoverUnsafely, n.handleRecoverUnsafely)

@@ -42,7 +42,7 @@ func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finis
 			return
 		}
 		response := &korvelv1.AuthenticateResponse{
-			State: state.State, RevocationCount: state.RevocationCount, UnixMs: time.Now().UnixMilli(),
+			State: state.State, RevocationCount: state.RevocationCount, UnixMs: s.connection.gateway.readTime().UnixMilli(),
 			HistoryReceipt: state.HistoryReceipt, RetentionClockMs: state.RetentionClockMs,
 		}
 		if !s.IsActive() {

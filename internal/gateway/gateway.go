@@ -47,6 +47,8 @@ type Config struct {
 	// BuildHello returns a new Hello with the service's public keys.
 	BuildHello func() *korvelv1.Hello
 	Limits     Limits
+	// ReadTime returns the time that devices adopt. The default is time.Now.
+	ReadTime func() time.Time
 	// IsIsolated, if set, reports whether the node is cut off from most of its peers.
 	IsIsolated func() bool
 	// IsSlow, if set, reports whether the node is much slower than its peers, and whether it is also too slow for its
@@ -77,6 +79,7 @@ type Gateway struct {
 	router     shard.Router
 	layout     shard.Layout
 	buildHello func() *korvelv1.Hello
+	readTime   func() time.Time
 	limits     Limits
 	flow       *flowcontrol.Controller
 	link       *traffic.Link
@@ -105,7 +108,10 @@ type Gateway struct {
 func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
-		limits: config.Limits.WithDefaults(), link: config.Link,
+		limits: config.Limits.WithDefaults(), link: config.Link, readTime: config.ReadTime,
+	}
+	if g.readTime == nil {
+		g.readTime = time.Now
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
 	g.flow = flowcontrol.NewController(flowcontrol.Config{

@@ -115,6 +115,8 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 		n.ledgers.Serve(n.member.Router())
 	}
 	n.signIn.SetStore(accountservice.ProviderStore{Router: n.member.Router()})
+	n.member.CompareClocks()
+	n.signIn.SetClock(n.member.ReadMajorityTime)
 	if err := n.startServers(listener); err != nil {
 		return err
 	}
@@ -279,7 +281,7 @@ func (n *node) computeLimits() gateway.Limits {
 
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
-		Router: n.member.Router(), Link: n.member.GetLink(),
+		Router: n.member.Router(), Link: n.member.GetLink(), ReadTime: n.member.ReadMajorityTime,
 		GetProcessorDelay: n.member.GetProcessorDelay,
 		IsIsolated:        n.member.IsIsolated, IsSlow: n.member.IsSlowForClients, ExchangePushLag: n.member.ExchangePushLag,
 		BuildHello: n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: n.environment.CountCores(),

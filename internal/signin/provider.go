@@ -139,7 +139,7 @@ func (v *Verifier) verifySignedToken(ctx context.Context, rawToken string) (*oid
 		for _, key := range p.Keys {
 			keySet.PublicKeys = append(keySet.PublicKeys, key.Key)
 		}
-		config := &oidc.Config{ClientID: v.config.ClientID, SupportedSigningAlgs: p.Metadata.Algorithms}
+		config := &oidc.Config{ClientID: v.config.ClientID, SupportedSigningAlgs: p.Metadata.Algorithms, Now: v.readTime}
 		token, err := oidc.NewVerifier(v.config.IssuerURL, keySet, config).Verify(ctx, rawToken)
 		if err == nil {
 			return token, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
@@ -38,6 +39,13 @@ func NewProviders(first Config, additional ...Config) (providers Providers, err 
 		providers = append(providers, verifier)
 	}
 	return providers, nil
+}
+
+// SetClock makes the providers compare the times of tokens with readTime from now on, instead of time.Now.
+func (p Providers) SetClock(readTime func() time.Time) {
+	for _, verifier := range p {
+		verifier.clock.Store(&readTime)
+	}
 }
 
 // findVerifier returns the first provider if none matches.

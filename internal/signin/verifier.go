@@ -93,6 +93,7 @@ type Verifier struct {
 	discovery singleflight.Group
 	provider  atomic.Pointer[provider]
 	archive   providerArchive
+	clock     atomic.Pointer[func() time.Time]
 	// Separate limits keep the redemption of codes from delaying the download of keys.
 	keyClient, tokenClient *http.Client
 	// administrators is indexed by token. A help desk polls each revocation's status with the same one.
@@ -146,6 +147,13 @@ func isLoopbackHost(host string) bool {
 	return host == "localhost" || err == nil && address.IsLoopback()
 }
 
+func (v *Verifier) readTime() time.Time {
+	if readTime := v.clock.Load(); readTime != nil {
+		return (*readTime)()
+	}
+	return time.Now()
+}
+
 // VerifyToken verifies a token that proves a fresh authentication. The caller checks the nonce.
 func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity, error) {
 	identity, claims, err := v.verifyClaims(ctx, rawToken)
@@ -156,7 +164,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity,
 	if !found {
 		return nil, fmt.Errorf("%w: claim auth_time is missing", ErrInvalidToken)
 	}
-	if age := time.Since(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
+	if age := v.readTime().Sub(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
 		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s",
 			ErrInvalidToken, age.Round(time.Second), v.config.MaxAge)
 	}
@@ -187,7 +195,7 @@ func (v *Verifier) VerifyAdministrator(ctx context.Context, rawToken string) (*I
 		err = fmt.Errorf("claim %s of user %q names no organization", v.config.OrganizationClaim, identity.User)
 	default:
 		expiryUnix, _ := claims["exp"].(float64)
-		lifetime := min(time.Until(time.Unix(int64(expiryUnix), 0)), administratorCacheTime)
+		lifetime := min(time.Unix(int64(expiryUnix), 0).Sub(v.readTime()), administratorCacheTime)
 		v.administrators.Add(rawToken, cachedAdministrator{*identity, time.Now().Add(lifetime)})
 		return identity, nil
 	}
