@@ -125,7 +125,7 @@ func (b *commitBuilder) collectProposals() error {
 		if err != nil {
 			return err
 		}
-		proposals[i] = VerifiedProposal{content.Proposal, content.Sender, content.computeProposalRef(g.suite())}
+		proposals[i] = VerifiedProposal{content.Proposal, content.Sender, content.computeProposalRef(g.suite()), content.AuthenticatedData}
 		b.commit.Proposals[i].Reference = proposals[i].Reference
 		return g.public.verifyHandshakeSignature(g.config, content)
 	})

@@ -124,7 +124,8 @@ func (p *PublicGroup) resolveProposals(
 			return nil, fmt.Errorf("%w: reference %x occurs twice", ErrInvalidProposal, entry.Reference)
 		}
 		supplied[string(entry.Reference)] = nil
-		proposals[i], referenced = VerifiedProposal{content.Proposal, content.Sender, entry.Reference}, append(referenced, content)
+		proposals[i] = VerifiedProposal{content.Proposal, content.Sender, entry.Reference, content.AuthenticatedData}
+		referenced = append(referenced, content)
 	}
 	if config.SkipsProposalSignatures {
 		return proposals, nil

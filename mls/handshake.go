@@ -179,15 +179,16 @@ func (g *Group) newReplacementLeaf(previous *LeafNode, options LeafOptions, sour
 
 // NewExternalProposal signs proposal as entry senderIndex of the group's
 // external_senders extension (RFC 9420 section 12.1.8). Its authenticated_data is
-// an empty SafeAAD, which is valid whether or not the group requires that framing.
+// the SafeAAD of items, which is valid whether or not the group requires that framing.
 func NewExternalProposal(
 	suite *ciphersuite.Suite, groupID []byte, epoch uint64, senderIndex uint32, signatureKey []byte, proposal *Proposal,
+	items ...ComponentData,
 ) (*Message, error) {
 	if err := checkOwnProposal(proposal, time.Now()); err != nil {
 		return nil, err
 	}
 	content, err := signContent(&GroupContext{Suite: suite, GroupID: groupID, Epoch: epoch}, wirePublicMessage, FramedContent{
-		Sender: Sender{SenderExternal, senderIndex}, AuthenticatedData: Components{}.Marshal(),
+		Sender: Sender{SenderExternal, senderIndex}, AuthenticatedData: Components(items).Marshal(),
 		ContentType: ContentProposal, Proposal: proposal,
 	}, KeyPair{Private: signatureKey})
 	if err != nil {

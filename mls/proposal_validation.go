@@ -11,6 +11,8 @@ type VerifiedProposal struct {
 	Sender   Sender
 	// Reference is the ProposalRef, or nil for a proposal that a commit carries by value.
 	Reference []byte
+	// AuthenticatedData is that of the proposal's own message, if it has one.
+	AuthenticatedData []byte
 }
 
 // VerifyProposal authenticates a proposal in a PublicMessage and validates it on
@@ -40,7 +42,7 @@ func (p *PublicGroup) verifyProposal(config *Config, content *authenticatedConte
 	if err := p.verifyHandshakeSignature(config, content); err != nil {
 		return nil, err
 	}
-	proposal := VerifiedProposal{content.Proposal, content.Sender, content.computeProposalRef(p.context.Suite)}
+	proposal := VerifiedProposal{content.Proposal, content.Sender, content.computeProposalRef(p.context.Suite), content.AuthenticatedData}
 	stage, err := p.stageProposals(config, Sender{SenderMember, uint32(NoLeaf)}, []VerifiedProposal{proposal})
 	if err == nil && stage.hasNewLeaves() {
 		_, err = stage.editor.finish(true)

@@ -32,6 +32,12 @@ func BuildSealRequests(reader shard.Reader, user string, layout shard.Layout) ma
 			addGroup(membership.GroupId)
 		}
 	})
+	escrowKey := findCommonEscrowKey(requests.account.GetActiveKeys(), func(deviceKey []byte) []byte {
+		return getDevice(reader, user, deviceKey).GetEscrowKey()
+	})
+	for _, request := range requests.byShard {
+		request.EscrowKey = escrowKey
+	}
 	return requests.byShard
 }
 

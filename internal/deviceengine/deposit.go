@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/escrow/escrowpb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -53,13 +54,13 @@ func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *kor
 	if err != nil {
 		return err
 	}
-	signingKeys := make([][]byte, len(users))
+	orderedEvictions := make([]*escrowpb.Eviction, len(users))
 	for index, user := range users {
-		signingKeys[index] = evictions[user].GetSigningKey()
+		orderedEvictions[index] = evictions[user]
 	}
 	body := &korvelv1.Request_DepositEscrow{}
 	err = g.device.config.Shared.limiter.run(ctx, func() error {
-		innerLayer, userKeys, err := escrow.EncryptForUsers(g.id[:], epoch, messageKeys, signingKeys)
+		innerLayer, userKeys, err := escrow.EncryptForEvictions(g.id[:], epoch, messageKeys, orderedEvictions)
 		if err == nil {
 			body.DepositEscrow, err = escrow.EncryptDeposit(g.id[:], epoch, innerLayer, recipients)
 			body.DepositEscrow.UserKeys = userKeys

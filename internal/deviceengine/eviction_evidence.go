@@ -87,7 +87,7 @@ func (v *evictionVerifier) verifyByAttestation(ctx context.Context, users []stri
 	attested, evictions := escrow.IndexEvictions(statement.Evictions), escrow.Evictions{}
 	for _, user := range users {
 		if key := attested.FindSigningKey(user, v.epoch); key != nil {
-			evictions[user] = &escrowpb.Eviction{User: user, SigningKey: key, FirstEpoch: v.epoch}
+			evictions[user] = &escrowpb.Eviction{User: user, SigningKey: key, FallbackKey: attested[user].FallbackKey, FirstEpoch: v.epoch}
 		}
 	}
 	if len(evictions) == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine/groupstate"
+	"korvel.example/korvel/internal/escrow"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -253,7 +254,7 @@ func (t *transaction) defersEvictions(plan commitPlan) bool {
 // finishRebuild commits the evictions that the service proposes for the members who got no Welcome. They read
 // the next messages from escrow when they rejoin.
 func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error {
-	plan := commitPlan{needsPath: true, finishesRebuild: true}
+	plan := commitPlan{needsPath: true, finishesRebuild: true, authenticatedData: []byte(escrow.RebuildLabel)}
 	for attemptCount := 0; ; attemptCount++ {
 		_, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence})
 		if !hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {

@@ -15,10 +15,11 @@ import (
 
 const maxRetiredSigningKeys = 64
 
-// dropEpoch deletes a derivation epoch, but keeps its signing key if that is an escrow key. The caller holds a.mutex.
+// dropEpoch deletes a derivation epoch, but keeps its signing key if that is an escrow key, or the fallback for one that
+// the device lacks. The caller holds a.mutex.
 func (a *account) dropEpoch(id []byte) {
 	if epoch := a.device.keyring.FindEpoch(id); epoch != nil {
-		if issued, err := credential.Parse(epoch.Credential()); err == nil && isOwnEscrowKey(issued) {
+		if issued, err := credential.Parse(epoch.Credential()); err == nil && (isOwnEscrowKey(issued) || !a.holdsEscrowKey(issued)) {
 			a.addRetiredSigningSeeds(epoch.ExportSigningKey().Private)
 		}
 	}

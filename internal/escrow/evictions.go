@@ -49,18 +49,20 @@ func AffectsEvictions(summary *mls.CommitSummary) bool {
 // ApplyCommit applies the verified commit that started epoch. A user who rejoins stays listed until that
 // leaf is removed too, so the caller excludes the users who have a leaf.
 func (e Evictions) ApplyCommit(summary *mls.CommitSummary, epoch uint64) {
-	isProposedByService := map[mls.LeafIndex]bool{}
-	for _, entry := range summary.Proposals {
+	proposalsByService := map[mls.LeafIndex]*mls.VerifiedProposal{}
+	for index, entry := range summary.Proposals {
 		if entry.Proposal.Type == mls.ProposalRemove && entry.Sender.Type == mls.SenderExternal {
-			isProposedByService[entry.Proposal.Removed] = true
+			proposalsByService[entry.Proposal.Removed] = &summary.Proposals[index]
 		}
 	}
 	for _, removal := range summary.Removed {
 		owner, err := credential.Parse(removal.Old.Credential.Identity)
-		switch {
+		switch proposal := proposalsByService[removal.Index]; {
 		case err != nil: // No validated tree has such a leaf.
-		case isProposedByService[removal.Index]:
-			e[owner.User] = &escrowpb.Eviction{User: owner.User, SigningKey: owner.GetEscrowKey(), FirstEpoch: epoch}
+		case proposal != nil:
+			e[owner.User] = &escrowpb.Eviction{
+				User: owner.User, SigningKey: owner.GetEscrowKey(), FallbackKey: selectFallbackKey(owner, proposal, summary), FirstEpoch: epoch,
+			}
 		default:
 			delete(e, owner.User)
 		}

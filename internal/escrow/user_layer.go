@@ -13,9 +13,11 @@ import (
 
 const (
 	// UserKeyBytes is the size of a prefix of the recipient's signing key and a wrapped key.
-	UserKeyBytes   = keyPrefixBytes + WrappedKeyBytes
-	keyPrefixBytes = 4
-	userLabel      = "korvel escrow user"
+	UserKeyBytes = keyPrefixBytes + WrappedKeyBytes
+	// MaxUserKeyBytes is the size for an escrow key and a fallback key.
+	MaxUserKeyBytes = 2 * UserKeyBytes
+	keyPrefixBytes  = 4
+	userLabel       = "korvel escrow user"
 )
 
 // EncryptForUsers builds the inner layer of a deposit. It returns one of userKeys for each of signingKeys,
@@ -39,7 +41,7 @@ func EncryptForUsers(groupID []byte, epoch uint64, messageKeys []byte, signingKe
 	return ciphertext, userKeys, err
 }
 
-// DecryptForUser reverses EncryptForUsers with whichever of signingKeys userKey is for. A deposit of
+// DecryptForUser reverses EncryptForEvictions with whichever of signingKeys userKey is for. A deposit of
 // release 0.2.0 has no inner layer and an empty userKey.
 func DecryptForUser(
 	groupID []byte, epoch uint64, signingKeys []ciphersuite.KeyPair, userKey, ciphertext []byte,
@@ -47,12 +49,14 @@ func DecryptForUser(
 	if len(userKey) == 0 {
 		return ciphertext, nil
 	}
-	for _, key := range signingKeys {
-		if wrappedKey, found := bytes.CutPrefix(userKey, key.Public[:keyPrefixBytes]); found {
-			seed := key.Private[:ed25519.SeedSize]
-			messageKeys, err := decryptLayer(userLabel, buildContext(groupID, epoch), seed, wrappedKey, ciphertext)
-			if err == nil {
-				return messageKeys, nil
+	for part := range slices.Chunk(userKey[:min(len(userKey), MaxUserKeyBytes)], UserKeyBytes) {
+		for _, key := range signingKeys {
+			if wrappedKey, found := bytes.CutPrefix(part, key.Public[:keyPrefixBytes]); found {
+				seed := key.Private[:ed25519.SeedSize]
+				messageKeys, err := decryptLayer(userLabel, buildContext(groupID, epoch), seed, wrappedKey, ciphertext)
+				if err == nil {
+					return messageKeys, nil
+				}
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -237,6 +238,10 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) (err error) {
 			proposedByService[entry.Proposal.Removed] = true
 		}
 	}
+	evictions := escrow.Evictions{}
+	if len(proposedByService) > 0 {
+		evictions.ApplyCommit(summary, 0)
+	}
 	a.removedByService = map[string]bool{}
 	for _, change := range summary.Removed {
 		command.EndsMessageWindow = true
@@ -250,7 +255,7 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) (err error) {
 		} else {
 			removal := a.addChange(removed.User, korvelv1.Membership_REMOVED, removed.RevocationCount)
 			if removal.IsRemovedByMember = !isByService; isByService {
-				removal.EscrowKey = removed.GetEscrowKey()
+				removal.EscrowKey, removal.FallbackKey = removed.GetEscrowKey(), evictions[removed.User].GetFallbackKey()
 			}
 		}
 	}

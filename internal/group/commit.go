@@ -159,9 +159,9 @@ func (t *transaction) changeCommitter(
 			EvictionSequence: evictionSequence, IsReplacement: isReplacement(change),
 		})
 	}
-	member.IsDelegated, member.IsReinstated, member.EscrowKey = change.IsDelegated, change.IsReinstated, nil
+	member.IsDelegated, member.IsReinstated, member.EscrowKey, member.FallbackKey = change.IsDelegated, change.IsReinstated, nil, nil
 	if isEvicted(member) {
-		member.EscrowKey = change.EscrowKey
+		member.EscrowKey, member.FallbackKey = change.EscrowKey, change.FallbackKey
 	}
 	minimum := t.GetMinimum(change.User)
 	if isRefresh && minimum.GetRevocationCount() < change.RevocationCount { // No seal has named the revoked device yet.

@@ -35,8 +35,12 @@ func (v *View) BuildAttestation(id ID, request *korvelv1.DepositEscrowRequest) (
 		return nil, newInvalidError("attestation is of epoch %d, expected %d", statement.Epoch, request.Epoch)
 	}
 	for _, eviction := range statement.Evictions {
-		member := v.GetMember(id, eviction.User)
-		if member == nil || len(member.EscrowKey) > 0 && !bytes.Equal(member.EscrowKey, eviction.SigningKey) {
+		member, fallbackKey := v.GetMember(id, eviction.User), eviction.FallbackKey
+		if len(fallbackKey) == 0 {
+			fallbackKey = eviction.SigningKey
+		}
+		if member == nil || len(member.EscrowKey) > 0 && !bytes.Equal(member.EscrowKey, eviction.SigningKey) ||
+			len(member.FallbackKey) > 0 && !bytes.Equal(member.FallbackKey, fallbackKey) {
 			return nil, newInvalidError("attestation has a key for user %.255q that is not the evicted leaf's", eviction.User)
 		}
 	}

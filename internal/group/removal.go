@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"korvel.example/korvel/internal/escrow"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/mls"
@@ -27,8 +28,17 @@ func (v *View) ListRemovals(id ID, row *grouppb.Group) (removals []*grouppb.Remo
 			member := v.GetMember(id, removal.User)
 			removal.IsExpelled, removal.IsReinstated = member.GetState() != korvelv1.Membership_MEMBER, member.GetIsReinstated()
 		}
+		removal.EscrowKey = v.FindRebuildEscrowKey(row, removal.User)
 	}
 	return removals
+}
+
+// FindRebuildEscrowKey returns Removal.EscrowKey for the group whose row is given.
+func (v *View) FindRebuildEscrowKey(row *grouppb.Group, user string) []byte {
+	if row.GetRebuild() == nil {
+		return nil
+	}
+	return v.GetMinimum(user).GetEscrowKey()
 }
 
 // BuildRemoval returns the command that stores removal and proposes it in epoch.
@@ -47,7 +57,8 @@ func (a *Admitter) signRemoval(public *mls.PublicGroup, removal *grouppb.Removal
 	if leaf == nil {
 		return NewNotMemberError(ID(context.GroupID), removal.User)
 	}
-	message, err := mls.NewExternalProposal(context.Suite, context.GroupID, context.Epoch, 0, a.senderKey.Seed(), mls.NewRemoveProposal(index))
+	message, err := mls.NewExternalProposal(context.Suite, context.GroupID, context.Epoch, 0, a.senderKey.Seed(), mls.NewRemoveProposal(index),
+		escrow.BuildProposalItems(removal.EscrowKey)...)
 	if err == nil {
 		removal.Proposal = message.Marshal()
 	}

@@ -855,7 +855,9 @@ type SealRequest struct {
 	// The account's active devices at revocation_count.
 	DeviceKeys [][]byte `protobuf:"bytes,4,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
 	// As in ListDevicesResponse. Only a group that evicts the user sets it.
-	ApprovedKeys  [][]byte `protobuf:"bytes,5,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
+	ApprovedKeys [][]byte `protobuf:"bytes,5,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
+	// The escrow key that all of device_keys have named, if the sender knows one.
+	EscrowKey     []byte `protobuf:"bytes,6,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *SealRequest) GetDeviceKeys() [][]byte {
 func (x *SealRequest) GetApprovedKeys() [][]byte {
 	if x != nil {
 		return x.ApprovedKeys
+	}
+	return nil
+}
+
+func (x *SealRequest) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
 	}
 	return nil
 }
@@ -1963,14 +1972,16 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x02 \x03(\fR\bgroupIds\x12)\n" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
-	"may_rejoin\x18\x04 \x01(\bR\tmayRejoin\"\xaf\x01\n" +
+	"may_rejoin\x18\x04 \x01(\bR\tmayRejoin\"\xce\x01\n" +
 	"\vSealRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1b\n" +
 	"\tgroup_ids\x18\x03 \x03(\fR\bgroupIds\x12\x1f\n" +
 	"\vdevice_keys\x18\x04 \x03(\fR\n" +
 	"deviceKeys\x12#\n" +
-	"\rapproved_keys\x18\x05 \x03(\fR\fapprovedKeys\"\xa4\x01\n" +
+	"\rapproved_keys\x18\x05 \x03(\fR\fapprovedKeys\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x06 \x01(\fR\tescrowKey\"\xa4\x01\n" +
 	"\fOfferRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x128\n" +

@@ -368,6 +368,11 @@ func (m *SealRequest) CloneVT() *SealRequest {
 		}
 		r.ApprovedKeys = tmpContainer
 	}
+	if rhs := m.EscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1603,6 +1608,13 @@ func (m *SealRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EscrowKey) > 0 {
+		i -= len(m.EscrowKey)
+		copy(dAtA[i:], m.EscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKey)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.ApprovedKeys) > 0 {
 		for iNdEx := len(m.ApprovedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2997,6 +3009,10 @@ func (m *SealRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5427,6 +5443,40 @@ func (m *SealRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ApprovedKeys = append(m.ApprovedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ApprovedKeys[len(m.ApprovedKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKey == nil {
+				m.EscrowKey = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -27,8 +27,10 @@ const (
 type Eviction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	// The signature key of that leaf.
+	// The escrow key of that leaf.
 	SigningKey []byte `protobuf:"bytes,2,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	// For a device that lacks signing_key: the leaf's signature key, or in a rebuild the escrow key that the proposal names.
+	FallbackKey []byte `protobuf:"bytes,6,opt,name=fallback_key,json=fallbackKey,proto3" json:"fallback_key,omitempty"`
 	// The first epoch whose message keys the user may get.
 	FirstEpoch uint64 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// Only in VerifiedEvictions: the application has had MemberEvicted.
@@ -79,6 +81,13 @@ func (x *Eviction) GetUser() string {
 func (x *Eviction) GetSigningKey() []byte {
 	if x != nil {
 		return x.SigningKey
+	}
+	return nil
+}
+
+func (x *Eviction) GetFallbackKey() []byte {
+	if x != nil {
+		return x.FallbackKey
 	}
 	return nil
 }
@@ -329,11 +338,12 @@ var File_internal_escrow_escrowpb_escrow_proto protoreflect.FileDescriptor
 
 const file_internal_escrow_escrowpb_escrow_proto_rawDesc = "" +
 	"\n" +
-	"%internal/escrow/escrowpb/escrow.proto\x12\rkorvel.escrow\"\xaf\x01\n" +
+	"%internal/escrow/escrowpb/escrow.proto\x12\rkorvel.escrow\"\xd2\x01\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1f\n" +
 	"\vsigning_key\x18\x02 \x01(\fR\n" +
-	"signingKey\x12\x1f\n" +
+	"signingKey\x12!\n" +
+	"\ffallback_key\x18\x06 \x01(\fR\vfallbackKey\x12\x1f\n" +
 	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
 	"firstEpoch\x12\x1f\n" +
 	"\vis_reported\x18\x04 \x01(\bR\n" +

@@ -33,6 +33,11 @@ func (m *Eviction) CloneVT() *Eviction {
 		copy(tmpBytes, rhs)
 		r.SigningKey = tmpBytes
 	}
+	if rhs := m.FallbackKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FallbackKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -174,6 +179,13 @@ func (m *Eviction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FallbackKey) > 0 {
+		i -= len(m.FallbackKey)
+		copy(dAtA[i:], m.FallbackKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FallbackKey)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.LastDepositEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDepositEpoch))
@@ -438,6 +450,10 @@ func (m *Eviction) SizeVT() (n int) {
 	if m.LastDepositEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDepositEpoch))
 	}
+	l = len(m.FallbackKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -675,6 +691,40 @@ func (m *Eviction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FallbackKey = append(m.FallbackKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.FallbackKey == nil {
+				m.FallbackKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

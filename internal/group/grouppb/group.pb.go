@@ -560,7 +560,9 @@ type Member struct {
 	// The latest commit that added the user after a removal.
 	ReadmissionSequence uint64 `protobuf:"varint,62,opt,name=readmission_sequence,json=readmissionSequence,proto3" json:"readmission_sequence,omitempty"`
 	// With EVICTED: that of the evicted leaf's credential. It is empty after an eviction by release 0.2.0.
-	EscrowKey     []byte `protobuf:"bytes,63,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	EscrowKey []byte `protobuf:"bytes,63,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	// With EVICTED: as in korvel.escrow.Eviction. It is empty after an eviction by an earlier version.
+	FallbackKey   []byte `protobuf:"bytes,140,opt,name=fallback_key,json=fallbackKey,proto3" json:"fallback_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +684,13 @@ func (x *Member) GetReadmissionSequence() uint64 {
 func (x *Member) GetEscrowKey() []byte {
 	if x != nil {
 		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *Member) GetFallbackKey() []byte {
+	if x != nil {
+		return x.FallbackKey
 	}
 	return nil
 }
@@ -1028,7 +1037,9 @@ type Removal struct {
 	// With is_expelled: as in Member.
 	IsReinstated bool `protobuf:"varint,14,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
 	// The leaf is evicted unless the user has a new join first.
-	AwaitsJoin    bool `protobuf:"varint,15,opt,name=awaits_join,json=awaitsJoin,proto3" json:"awaits_join,omitempty"`
+	AwaitsJoin bool `protobuf:"varint,15,opt,name=awaits_join,json=awaitsJoin,proto3" json:"awaits_join,omitempty"`
+	// Before a rebuild: that of the user's Minimum, which the proposal names.
+	EscrowKey     []byte `protobuf:"bytes,16,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,13 +1130,22 @@ func (x *Removal) GetAwaitsJoin() bool {
 	return false
 }
 
+func (x *Removal) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
+}
+
 // Minimum is the row of a user with a revocation. It applies to all groups of the shard.
 type Minimum struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RevocationCount uint64                 `protobuf:"varint,1,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	DeviceKeys      [][]byte               `protobuf:"bytes,2,rep,name=device_keys,json=deviceKeys,proto3" json:"device_keys,omitempty"`
 	// Those of all seals with revocation_count, oldest first, without device_keys.
-	ApprovedKeys  [][]byte `protobuf:"bytes,3,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
+	ApprovedKeys [][]byte `protobuf:"bytes,3,rep,name=approved_keys,json=approvedKeys,proto3" json:"approved_keys,omitempty"`
+	// As in SealRequest.
+	EscrowKey     []byte `protobuf:"bytes,4,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1197,13 @@ func (x *Minimum) GetDeviceKeys() [][]byte {
 func (x *Minimum) GetApprovedKeys() [][]byte {
 	if x != nil {
 		return x.ApprovedKeys
+	}
+	return nil
+}
+
+func (x *Minimum) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
 	}
 	return nil
 }
@@ -1430,6 +1457,8 @@ type MemberChange struct {
 	// That of a leaf whose removal the service has proposed.
 	EscrowKey []byte `protobuf:"bytes,9,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	// As in Member.
+	FallbackKey []byte `protobuf:"bytes,10,opt,name=fallback_key,json=fallbackKey,proto3" json:"fallback_key,omitempty"`
+	// As in Member.
 	IsReinstated  bool `protobuf:"varint,15,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1524,6 +1553,13 @@ func (x *MemberChange) GetIsRemovedByMember() bool {
 func (x *MemberChange) GetEscrowKey() []byte {
 	if x != nil {
 		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *MemberChange) GetFallbackKey() []byte {
+	if x != nil {
+		return x.FallbackKey
 	}
 	return nil
 }
@@ -2952,7 +2988,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
 	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\x12\x1b\n" +
 	"\tis_undone\x18\x06 \x01(\bR\bisUndone\x122\n" +
-	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\xc1\x04\n" +
+	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\xe5\x04\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -2967,7 +3003,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\x121\n" +
 	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\x12\x1d\n" +
 	"\n" +
-	"escrow_key\x18? \x01(\fR\tescrowKey\"\xd5\x02\n" +
+	"escrow_key\x18? \x01(\fR\tescrowKey\x12\"\n" +
+	"\ffallback_key\x18\x8c\x01 \x01(\fR\vfallbackKey\"\xd5\x02\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +
@@ -3000,7 +3037,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12#\n" +
 	"\rwelcome_index\x18\x04 \x01(\rR\fwelcomeIndex\x12+\n" +
 	"\x11eviction_sequence\x18\x05 \x01(\x04R\x10evictionSequence\x12%\n" +
-	"\x0eis_replacement\x18\x06 \x01(\bR\risReplacement\"\x9c\x02\n" +
+	"\x0eis_replacement\x18\x06 \x01(\bR\risReplacement\"\xbb\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\x0fleaving_devices\x18\x02 \x03(\fR\x0eleavingDevices\x12*\n" +
@@ -3011,12 +3048,16 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"isExpelled\x12#\n" +
 	"\ris_reinstated\x18\x0e \x01(\bR\fisReinstated\x12\x1f\n" +
 	"\vawaits_join\x18\x0f \x01(\bR\n" +
-	"awaitsJoin\"z\n" +
+	"awaitsJoin\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x10 \x01(\fR\tescrowKey\"\x99\x01\n" +
 	"\aMinimum\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
 	"deviceKeys\x12#\n" +
-	"\rapproved_keys\x18\x03 \x03(\fR\fapprovedKeys\"\xaf\x01\n" +
+	"\rapproved_keys\x18\x03 \x03(\fR\fapprovedKeys\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x04 \x01(\fR\tescrowKey\"\xaf\x01\n" +
 	"\x06Escrow\x12!\n" +
 	"\fmessage_keys\x18\x01 \x01(\fR\vmessageKeys\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
@@ -3039,7 +3080,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
 	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\x9b\x03\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xbe\x03\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
@@ -3050,7 +3091,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\fis_delegated\x18\a \x01(\bR\visDelegated\x12/\n" +
 	"\x14is_removed_by_member\x18\b \x01(\bR\x11isRemovedByMember\x12\x1d\n" +
 	"\n" +
-	"escrow_key\x18\t \x01(\fR\tescrowKey\x12#\n" +
+	"escrow_key\x18\t \x01(\fR\tescrowKey\x12!\n" +
+	"\ffallback_key\x18\n" +
+	" \x01(\fR\vfallbackKey\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\"\x9e\x04\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +

@@ -188,6 +188,11 @@ func (m *Member) CloneVT() *Member {
 		copy(tmpBytes, rhs)
 		r.EscrowKey = tmpBytes
 	}
+	if rhs := m.FallbackKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FallbackKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -313,6 +318,11 @@ func (m *Removal) CloneVT() *Removal {
 		copy(tmpBytes, rhs)
 		r.Proposal = tmpBytes
 	}
+	if rhs := m.EscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -347,6 +357,11 @@ func (m *Minimum) CloneVT() *Minimum {
 			tmpContainer[k] = tmpBytes
 		}
 		r.ApprovedKeys = tmpContainer
+	}
+	if rhs := m.EscrowKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EscrowKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -504,6 +519,11 @@ func (m *MemberChange) CloneVT() *MemberChange {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.EscrowKey = tmpBytes
+	}
+	if rhs := m.FallbackKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FallbackKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1583,6 +1603,15 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FallbackKey) > 0 {
+		i -= len(m.FallbackKey)
+		copy(dAtA[i:], m.FallbackKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FallbackKey)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.RecipientCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecipientCount))
 		i--
@@ -1992,6 +2021,15 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EscrowKey) > 0 {
+		i -= len(m.EscrowKey)
+		copy(dAtA[i:], m.EscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.AwaitsJoin {
 		i--
 		if m.AwaitsJoin {
@@ -2092,6 +2130,13 @@ func (m *Minimum) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EscrowKey) > 0 {
+		i -= len(m.EscrowKey)
+		copy(dAtA[i:], m.EscrowKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EscrowKey)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.ApprovedKeys) > 0 {
 		for iNdEx := len(m.ApprovedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2417,6 +2462,13 @@ func (m *MemberChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if len(m.FallbackKey) > 0 {
+		i -= len(m.FallbackKey)
+		copy(dAtA[i:], m.FallbackKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FallbackKey)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.EscrowKey) > 0 {
 		i -= len(m.EscrowKey)
@@ -4146,6 +4198,10 @@ func (m *Member) SizeVT() (n int) {
 	if m.RecipientCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecipientCount))
 	}
+	l = len(m.FallbackKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4294,6 +4350,10 @@ func (m *Removal) SizeVT() (n int) {
 	if m.AwaitsJoin {
 		n += 2
 	}
+	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4318,6 +4378,10 @@ func (m *Minimum) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4467,6 +4531,10 @@ func (m *MemberChange) SizeVT() (n int) {
 		n += 2
 	}
 	l = len(m.EscrowKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FallbackKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6582,6 +6650,40 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FallbackKey = append(m.FallbackKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.FallbackKey == nil {
+				m.FallbackKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7500,6 +7602,40 @@ func (m *Removal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsJoin = bool(v != 0)
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKey == nil {
+				m.EscrowKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7633,6 +7769,40 @@ func (m *Minimum) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ApprovedKeys = append(m.ApprovedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ApprovedKeys[len(m.ApprovedKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EscrowKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.EscrowKey == nil {
+				m.EscrowKey = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8564,6 +8734,40 @@ func (m *MemberChange) UnmarshalVT(dAtA []byte) error {
 			m.EscrowKey = append(m.EscrowKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.EscrowKey == nil {
 				m.EscrowKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FallbackKey = append(m.FallbackKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.FallbackKey == nil {
+				m.FallbackKey = []byte{}
 			}
 			iNdEx = postIndex
 		case 15:

@@ -26,5 +26,7 @@ func TestAttestationMustHaveTheEvictedKeyAndItsEpoch(t *testing.T) {
 		falseEviction := &escrowpb.Eviction{User: evicted.User, SigningKey: generateDeviceKey()}
 		f.requireError(signer, f.buildAttestation(signer, epoch, eviction, falseEviction), korvelv1.Error_INVALID_ARGUMENT)
 		f.requireError(signer, f.buildAttestation(signer, epoch+1, eviction), korvelv1.Error_INVALID_ARGUMENT)
+		eviction.FallbackKey = generateDeviceKey()
+		f.requireError(signer, f.buildAttestation(signer, epoch, eviction), korvelv1.Error_INVALID_ARGUMENT)
 	})
 }

@@ -125,6 +125,7 @@ func (c *call) readRemoval(user string) (member *grouppb.Member, removal *groupp
 		if member, removal = view.GetMember(c.id, user), view.GetRemoval(c.id, user); removal == nil {
 			removal = &grouppb.Removal{User: user}
 		}
+		removal.EscrowKey = view.FindRebuildEscrowKey(view.GetGroup(c.id), user)
 		return nil
 	})
 	return member, removal, err
