@@ -11,8 +11,14 @@
 - **Cost.** In a group that was ever restored, a proposal that coincides with a removal or replacement needs its own commit.
 - **The same after a restart.** Only memory recorded the pending rebuild, so a restarted device's leaf update committed the eviction. A device now asks once in each
   process before it commits in a group that was ever restored, which costs two round trips.
-- **Still open.** The gap remains if the user has no usable KeyPackage at the rebuild. A sender then has no verified key that the user holds: the restore has lost the
-  recovered leaf, and a key that the service names would let it read the group unnoticed. Refusing messages would stop the group until that user returns.
-  By reading, the gap also remains if a device of 0.2.0 rebuilds.
-- **Tests.** `TestFaultRestoreCostsARecoveredUserNewMessages`, `TestFaultRestartBeforeTheRebuildEvictsARecoveredUser`, and the expected failure
-  `TestFaultRebuildEvictsARecoveredUserWithoutKeyPackage`.
+- **The same without a KeyPackage.** The rebuild must then evict the restored leaf. We had argued that a key which the service names would let it read the group. That holds for
+  other evictions, but a rebuilder has just offered to add whichever KeyPackage the service hands out, and the service could have that leaf evicted. So seals now carry the account's escrow key,
+  the Remove proposals of a group that awaits its rebuild name it, and it becomes the eviction's fallback key. That needs both parties: the proposal has the service's signature, and the commit the label
+  `korvel rebuild`, which only `finishRebuild` sets. Both are in the transcript, so a later member verifies them from the commits.
+- **Rejected for that.** If the rebuilder named the key alone, a thief could name its own and read through a proxy after its removal. The senders' memory of the lost leaf fails for those
+  who never saw it. Refusing messages would stop the group until the user returns.
+- **Cost of that.** A seal reads the rows of the account's active devices, and has 34 more bytes.
+- **Still open.** A rebuilder of 0.2.0 sets no label, so the epochs without a deposit of 0.2.0 are a gap. Without the label a sender cannot tell that commit from any eviction in which a
+  compromised node names its own key.
+- **Tests.** `TestFaultRestoreCostsARecoveredUserNewMessages`, `TestFaultRestartBeforeTheRebuildEvictsARecoveredUser`, `TestFaultRebuildEvictsARecoveredUserWithoutKeyPackage`,
+  `TestOnlyARebuildAcceptsTheKeyThatTheServiceNames`, and the expected failure `TestFaultRebuildByPreviousReleaseEvictsARecoveredUser`.
