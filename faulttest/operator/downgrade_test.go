@@ -50,8 +50,8 @@ func TestFaultGoingBackToPreviousRelease(t *testing.T) {
 	c.expectConversation(group)
 }
 
-// Upgraded devices cannot go back with the nodes, because their stores have a newer format (P7, B2).
-func TestFaultUpgradedDevicesAfterGoingBack(t *testing.T) {
+// startClusterThatWentBack returns nodes of release 0.2.0 whose phones were upgraded before the nodes went back.
+func startClusterThatWentBack(t *testing.T) (*cluster, commandLine, string) {
 	c, devices, group := startRelease(t, "KORVEL_SECOND_RELEASE_BINARY", clusterOptions{})
 	previousBinary := c.binary
 	c.stopAllNodes()
@@ -62,6 +62,12 @@ func TestFaultUpgradedDevicesAfterGoingBack(t *testing.T) {
 		devices.requireDevice(storeName, "receive")
 	}
 	c.goBackToRelease(previousBinary)
+	return c, devices, group
+}
+
+// Upgraded devices cannot go back with the nodes, because their stores have a newer format (P7, B2).
+func TestFaultUpgradedDevicesAfterGoingBack(t *testing.T) {
+	_, devices, group := startClusterThatWentBack(t)
 	expectDelivery := func(group, storeName, text string) {
 		devices.requireDevice("ama-phone", "send", group, text)
 		if output, err := devices.runDevice(storeName, "receive"); !strings.Contains(output, text) {
@@ -72,6 +78,34 @@ func TestFaultUpgradedDevicesAfterGoingBack(t *testing.T) {
 	expectDelivery(devices.requireDevice("ama-phone", "create", "kofi"), "kofi-phone", "in a new group")
 	devices.requireDevice("kofi-phone", "revoke", "laptop")
 	expectDelivery(group, "kofi-phone", "after a revocation")
+}
+
+// returnFromEviction evicts kofi on nodes that went back. It returns what his upgraded phone prints from its return
+// until a later message.
+func returnFromEviction(t *testing.T) string {
+	c, devices, group := startClusterThatWentBack(t)
+	devices.requireDevice("ama-phone", "send", group, "after going back")
+	devices.requireDevice("kofi-phone", "receive")
+	c.requireAdmin("revoke", "kofi", "laptop")
+	devices.requireDevice("ama-phone", "--timeout", "60s", "send", group, "during the eviction")
+	output := devices.requireDevice("kofi-phone", "receive")
+	devices.requireDevice("ama-phone", "send", group, "after the return")
+	return output + devices.requireDevice("kofi-phone", "receive")
+}
+
+// B2: the phone reads on, and P7: it reports what it has missed.
+func TestFaultUpgradedDeviceRejoinsAfterGoingBack(t *testing.T) {
+	output := returnFromEviction(t)
+	if !strings.Contains(output, "after the return") || !strings.Contains(output, "gap") && !strings.Contains(output, "during the eviction") {
+		t.Errorf("receive printed %q, expected the later message, and the earlier one or a gap", output)
+	}
+}
+
+// P7: nodes of 0.2.0 serve no commit history, by which the phone would authenticate the epochs of the eviction.
+func TestFaultEvictionAfterGoingBackIsAGap(t *testing.T) {
+	if output := returnFromEviction(t); !strings.Contains(output, "during the eviction") {
+		t.Errorf("kofi-phone lacks the message of the eviction; receive printed %q", output)
+	}
 }
 
 // Release 0.3.0 has restored a backup, and a device has followed that, before the operator goes back (P7, O17).

@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"strings"
 	"testing"
 )
 
@@ -24,4 +25,36 @@ func TestFaultResumeRefusesIntactLedgersAfterARestoreByPreviousRelease(t *testin
 		c.restoreCluster(newer)
 		c.expectConversation(group)
 	})
+}
+
+// B5, P7: a phone of release 0.1.0 passes a restore that has lost several epochs, and is then upgraded.
+func TestFaultDeviceOfTheFirstReleasePassesARestore(t *testing.T) {
+	t.Parallel()
+	t.Run("before the rebuild", func(t *testing.T) { passRestoreWithFirstRelease(t, false) })
+	t.Run("after the rebuild", func(t *testing.T) { passRestoreWithFirstRelease(t, true) })
+}
+
+func passRestoreWithFirstRelease(t *testing.T, isRebuilt bool) {
+	c, previous, group := startPreviousRelease(t, clusterOptions{})
+	c.upgradeNodes()
+	upgraded := commandLine{c, c.binary}
+	upgraded.requireDevice("yaw-phone", "enrol", "yaw", "phone")
+	backupDirectory := c.createBackup("backup")
+	for range 4 {
+		upgraded.requireDevice("ama-phone", "add", group, "yaw")
+		upgraded.requireDevice("ama-phone", "remove", group, "yaw")
+	}
+	previous.requireDevice("kofi-phone", "sync")
+	c.restoreCluster(backupDirectory)
+	if isRebuilt {
+		upgraded.requireDevice("ama-phone", "--timeout", "30s", "send", group, "after the restore")
+	}
+	output, err := previous.runDevice("kofi-phone", "receive")
+	t.Logf("receive of 0.1.0 returned %v and printed %q", err, output)
+
+	upgraded.requireDevice("kofi-phone", "--timeout", "60s", "revoke", "laptop")
+	upgraded.requireDevice("ama-phone", "--timeout", "30s", "send", group, "after the upgrade")
+	if output := upgraded.requireDevice("kofi-phone", "receive"); !strings.Contains(output, "after the upgrade") {
+		t.Errorf("receive printed %q, expected the new message", output)
+	}
 }

@@ -21,7 +21,7 @@ var errEvictable = errors.New("device: a group may evict the user")
 func (d *Device) prepareLink(ctx context.Context, key []byte) error {
 	body := &korvelv1.Request_PrepareLink{PrepareLink: &korvelv1.PrepareLinkRequest{DeviceKey: key}}
 	_, err := d.call(ctx, &korvelv1.Request{Body: body})
-	if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) { // A node of release 0.2.0 does not know the request.
+	if isUnknownRequest(err) {
 		return nil
 	}
 	return err

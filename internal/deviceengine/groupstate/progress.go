@@ -227,5 +227,13 @@ func DecodeProgress(stored *storepb.Progress) Progress {
 	if p.phase == phaseLost && stored.DesynchronizedEpoch != nil {
 		p.phase, p.desynchronizedEpoch = phaseDesynchronized, *stored.DesynchronizedEpoch
 	}
+	// Release 0.1.0 skips a RESTORE record. It keeps the lost history's secrets until the next commit, and then its epoch.
+	if incarnation := korvelv1.GetIncarnation(p.Sequence); stored.JoinSequence == nil && incarnation > 0 {
+		if p.Sequence == korvelv1.ComputeIncarnationStart(incarnation) {
+			p.Sequence--
+		} else if !p.IsActive() {
+			p.Epoch, p.RevocationCount = 0, 0
+		}
+	}
 	return p
 }
