@@ -150,7 +150,7 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 		return 0, err
 	}
 	template := *configs[len(configs)-1]
-	template.GatewayOnly, template.Cluster.SeedMembers = gatewayOnly, nil
+	template.GatewayOnly, template.Cluster.SeedMembers, template.Cluster.ClientAddress = gatewayOnly, nil, ""
 	for _, config := range configs {
 		if !config.GatewayOnly && config.Cluster.AdvertiseAddress != "" {
 			template.Cluster.SeedMembers = append(template.Cluster.SeedMembers,

@@ -152,3 +152,22 @@ func TestAddNodeKeepsRelativePaths(t *testing.T) {
 		t.Errorf("the new configuration is %+v with error %v, expected data_directory %q", config, err, "data")
 	}
 }
+
+func TestAddNodeCopiesNoClientAddress(t *testing.T) {
+	directory := createDirectory(t)
+	newest, err := node.ReadConfig(directory.GetConfigPath(2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	newest.Cluster.ClientAddress = "public-2.example.com:7400"
+	if err := newest.Save(directory.GetConfigPath(2)); err != nil {
+		t.Fatal(err)
+	}
+	id, err := directory.AddNode(Host{Name: "c.example.com", Port: DefaultPort}, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if config, err := node.ReadConfig(directory.GetConfigPath(id)); err != nil || config.Cluster.ClientAddress != "" {
+		t.Errorf("the new configuration is %+v with error %v, expected no client_address", config, err)
+	}
+}

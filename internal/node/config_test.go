@@ -55,6 +55,8 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 		{`"48h"`, `"30d"`, `unknown unit "d"`},
 		{`"48h"`, `"-1h"`, "service.retention is -1h"},
 		{"= 10", "= -10", "limits.max_sessions is -10"},
+		{"[listen]", "[storage]\nmemtable_bytes = 64\n[listen]", "storage.memtable_bytes is 64"},
+		{"[listen]", "[storage]\nmemtable_bytes = 4294967296\n[listen]", "storage.memtable_bytes is 4294967296"},
 		{`":7400"`, `"7400"`, "listen.client"},
 		{"node_id = 1", "", "node_id is required"},
 		{"node_id = 1", "node_id = 2", "cluster.advertise_address"},

@@ -31,6 +31,10 @@ func (c *Config) Validate() error {
 	if limit := c.Quotas.LinksPerDay; limit != 0 && limit < korvelv1.MaxDevices {
 		problems = append(problems, fmt.Errorf("quotas.links_per_day is %d, expected at least %d", limit, korvelv1.MaxDevices))
 	}
+	const minMemTableBytes, maxMemTableBytes = 256 << 10, 4095 << 20
+	if size := int64(c.Storage.MemTableBytes); size > 0 && size < minMemTableBytes || size > maxMemTableBytes {
+		problems = append(problems, fmt.Errorf("storage.memtable_bytes is %d, expected 256 KiB to 4095 MiB", size))
+	}
 	require(c.NodeID != 0, "node_id")
 	require(c.GatewayOnly || c.DataDirectory != "", "data_directory")
 	require(c.GatewayOnly || c.RuntimeDirectory != "", "runtime_directory")

@@ -143,6 +143,9 @@ func (s *storage) openState(replay logReplay, fail func(error)) error {
 	}
 	s.stateFS = newStateFS(s.config.DataFS, func(err error) { fail(classifyDamage(err, pebble.ErrCorruption)) })
 	s.options = buildPebbleOptions(s.config, s.stateFS)
+	if err := s.options.Validate(); err != nil { // inspectState would take that error for corruption.
+		return fmt.Errorf("invalid storage options: %w", err)
+	}
 	err := s.inspectState(replay)
 	if pebble.IsCorruptionError(err) {
 		clear(s.stateFS.files)
