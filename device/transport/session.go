@@ -30,6 +30,8 @@ type Handler struct {
 	HandlesDeposits bool
 	// GetHistory returns AuthenticateRequest.account_sequence and history_receipts. It must not use the Client.
 	GetHistory func() (accountSequence uint64, receipts []*korvelv1.HistoryReceipt)
+	// CheckHello precedes every authentication. Its error ends the session, and goes to Ended. It must not use the Client.
+	CheckHello func(*korvelv1.Hello) error
 }
 
 // Session is one device's authenticated use of a Client. It is safe for concurrent use.
@@ -155,6 +157,13 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 
 // authenticate queues an authentication on conn and handles its response in the background.
 func (s *Session) authenticate(conn *connection, attemptCount int) {
+	if s.handler.CheckHello != nil {
+		if err := s.handler.CheckHello(conn.hello); err != nil {
+			s.cancel(err) // No call reaches conn. The caller holds the mutex that end needs.
+			go s.end(err)
+			return
+		}
+	}
 	request, start := s.buildAuthentication(conn), time.Now()
 	s.authenticationMutex.Lock()
 	count, reply := s.authenticationCount.Add(1), conn.enqueue(s.ctx, request, callOptions{hasPriority: true})

@@ -143,7 +143,7 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 func (d *Device) markEnrolled() {
 	d.account.revocationCount.Store(d.account.stored.RevocationCount)
 	d.refresher.reportAccount(refresh.AccountChanged{OwnCount: d.account.stored.RevocationCount}, nil)
-	d.history.setAccountSequence(d.account.stored.Sequence)
+	d.history.setEnrolment(d.account.stored)
 	d.isEnrolled.Store(true)
 }
 

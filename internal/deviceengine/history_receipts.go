@@ -1,11 +1,14 @@
 package deviceengine
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine/persist"
+	"korvel.example/korvel/internal/deviceengine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -17,6 +20,8 @@ type historyEvidence struct {
 	mutex sync.Mutex
 	// accountSequence is zero until the device is enrolled.
 	accountSequence uint64
+	// externalSenders is empty until then. It has the sender key, which identifies the deployment.
+	externalSenders []byte
 	// receipts is replaced, never modified. It has that of the account's shard, and then those of group shards,
 	// most recent first.
 	receipts []*korvelv1.HistoryReceipt
@@ -32,10 +37,21 @@ func (h *historyEvidence) load(source store.Store) error {
 	return err
 }
 
-func (h *historyEvidence) setAccountSequence(sequence uint64) {
+func (h *historyEvidence) setEnrolment(stored *storepb.Account) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.accountSequence = sequence
+	h.accountSequence, h.externalSenders = stored.Sequence, stored.ExternalSenders
+}
+
+// checkDeployment keeps the evidence from an unrelated cluster. After a restore of its own, that would take the device
+// for a lost one and lock it out.
+func (h *historyEvidence) checkDeployment(hello *korvelv1.Hello) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.externalSenders) == 0 || bytes.Equal(h.externalSenders, hello.ExternalSenders) {
+		return nil
+	}
+	return fmt.Errorf("device: node %d belongs to another deployment than this device; check the profile or addresses", hello.NodeId)
 }
 
 func (h *historyEvidence) getEvidence() (accountSequence uint64, receipts []*korvelv1.HistoryReceipt) {
