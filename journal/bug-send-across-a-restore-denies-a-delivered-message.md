@@ -16,3 +16,4 @@ repeat a removed user's message for ever, with no restore.
 **Cost.** An error after a lost reply takes one more round trip, and two for a former member.
 
 **Test.** `TestFaultSendAcrossARestoreDeniesADeliveredMessage` and `TestFaultCallAcrossARestoreDeniesItsEffect` in `faulttest/history`.
+`TestFaultRefusalOfARemovedSenderIsFinal` covers the case without a restore.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
@@ -95,4 +96,21 @@ func TestFaultCallAcrossARestoreDeniesItsEffect(t *testing.T) {
 			t.Errorf("the repeated SendWithKey returned %v, expected %v", err, expected)
 		}
 	})
+}
+
+// C6, C9. Without a restore, the refusal of a removed sender is final, so an outbox stops repeating the call.
+func TestFaultRefusalOfARemovedSenderIsFinal(t *testing.T) {
+	c := startCluster(t, defaultCluster)
+	alice, bob := c.enrolUser("alice"), c.enrolUser("bob")
+	id := bob.createGroup(alice)
+	alice.sendMessage(id, "first")
+	alice.isUplinkStalled.Store(true)
+	_, err := alice.instance.Load().SendWithKey(harness.CreateContext(t, time.Second), id, []byte("order 17"), "key")
+	t.Log("the first call returned", err)
+	bob.removeMember(id, alice.user)
+	alice.isUplinkStalled.Store(false)
+	_, err = alice.instance.Load().SendWithKey(c.createContext(), id, []byte("order 17"), "key")
+	if !errors.Is(err, device.ErrNotMember) || errors.Is(err, device.ErrOutcomeUnknown) {
+		t.Errorf("the repeated SendWithKey returned %v, expected only ErrNotMember", err)
+	}
 }
