@@ -7,4 +7,5 @@
   revoked devices (P9). Ignoring the receipt would also leave the device's cursors in the trial's incarnation, above every new sequence.
   Telling the two apart needs the operator to declare a trial, which is a new mode. No code was tried.
 - **Changed.** The refusal of `resume` names this cause too, and the manual says which devices may use a trial.
+- **Cost.** None: there is no fix.
 - **Test.** `TestFaultDeviceOfATrialRestoreFencesProduction`, an expected failure.

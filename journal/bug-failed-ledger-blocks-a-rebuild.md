@@ -19,4 +19,6 @@ two directories would readmit the device. Two of three copies have failed, so wa
 | Continue in memory or in the data directory | An acknowledged revocation would be in only one ledger |
 | Release reserved space | It only delays the failure, and does nothing for write errors |
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultOneFailedLedgerBlocksTheRebuildOfADeadNode` is expected to fail.

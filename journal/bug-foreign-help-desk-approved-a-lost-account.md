@@ -13,4 +13,6 @@ The help desk of an additional provider is refused at once, because its users ca
 organization: groups and credentials hold only the ID. Refusing every approval would lock the owner out for good, because the ID also blocks an enrolment.
 A fix needs the organization in the groups' member rows, which would not cover the existing ones.
 
+**Cost.** One more field in the command and the stored approval.
+
 **Test.** `TestFaultForeignHelpDeskApprovesRecoveryOfALostAccount`. `TestFaultNewHolderInAnotherOrganizationRecoversALostAccount` is an expected failure.

@@ -8,4 +8,6 @@
 
 **No fix.** Both programs involved are those of 0.2.0, and 0.3.0 needs the shorter period so that [no incarnation is used twice](restore.md). The procedure now states the condition.
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultGoingBackAfterARestoreLowersSequences` in `faulttest/operator`, an expected failure.

@@ -7,4 +7,5 @@
 - **Why it is open.** Nothing that survives has the owner's name, subject or provider. A wider match could give the groups to another person, and changes how account commands are applied.
   A fix needs an approval by which the help desk binds a sign-in to an ID. It was not attempted.
   Matching the ID without its number would let any holder of the name ask for it, and an ID has a number because that name has had several holders, perhaps in several organizations.
+- **Cost.** None: there is no fix.
 - **Test.** `TestFaultLostAccountOfANumberedUserIsUnrecoverable`, an expected failure. It does not cover the additional provider.

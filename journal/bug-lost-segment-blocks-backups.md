@@ -9,4 +9,6 @@
 **Why it is open.** Omitting a segment that no node supplies would also omit one whose only holder is down, and report that backup as complete.
 A manifest that lists the omitted segments needs a new version of the format, and a decision of the operator. Neither is built.
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultLostSegmentBlocksBackups` is expected to fail.

@@ -9,4 +9,6 @@ reading them also took access to a node's data. The same list decides whose dela
 
 **Fix.** The leader reads the minimum before the devices, as it already did for the proposal.
 
+**Cost.** None.
+
 **Test.** `TestDeviceRevokedDuringTheCommitOfAnEvictionGetsNoDeposit`.

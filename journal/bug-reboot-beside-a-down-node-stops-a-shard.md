@@ -15,4 +15,6 @@ acknowledged revocation in the first (I8).
 acknowledges an entry before it writes either, so they can prove a disk old, but never current. A witness outside the shard would have to take part in every acknowledgement, which is
 a further replica. Five replicas do tolerate this: `TestRandomRebootBesideALostDisk` and `TestQuorumReadmitsUnverifiableReplica` in `internal/cluster`.
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultRebootBesideADownNodeStopsShards` in `faulttest/storage` is expected to fail.

@@ -18,4 +18,6 @@ decrypt it at the recovery. That is a revoked device, which must not; the servic
 real recovery from one that the issuer has forged. Otherwise the message must not be accepted. A bounded delay only moves the gap, and an unbounded one breaks the
 promise that a sender waits at most 60 s for an eviction.
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultRecoveredUserLosesTheEvictedPeriod`, an expected failure.

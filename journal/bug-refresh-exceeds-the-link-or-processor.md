@@ -20,4 +20,6 @@ Two further runs of the worst flood, on 14 shared cores without priority, took 5
 **Nodes that are slower than the phone** do worse than their links demand. At 1 Mbit/s and below, the phone's 8 Mbit/s filled a node's incoming link, it repeated over 1,300 commits, and in half of 14 runs no seal was
 reported until the limit ended. At 2 and 4 Mbit/s the seal took 0.3 s, and the refresh 28 and 8 s.
 
+**Cost.** None: there is no fix.
+
 **Tests.** `TestFaultCommitsExceedThePhonesUplink`, which also requires the seal within 3 s and no other violation, `TestFaultCommitsExceedTheNodesLinks` and `TestFaultLoneBrowserRefreshesTooSlowly`.

@@ -16,4 +16,6 @@ Serving it is `--trust-ledger`. Without either option, `resume` opens nothing.
 | Siblings or colleagues present the revocation | The thief can connect first, and a help desk's revocation may have reached no device |
 | Receipts fence a trusted resume | The same. A lost link, which is harmless, would also stop the whole cluster |
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultTrustedCopyLacksAnAcknowledgedRevocation` is expected to fail.

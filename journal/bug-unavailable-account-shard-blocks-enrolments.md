@@ -10,4 +10,6 @@ of another spelling of the name. Skipping it would let a deactivated person enro
 **Not attempted.** A safe fix needs indexes that are sharded by subject and by name, filled from existing accounts, and repaired after a restore. The subject's
 reservation is no such index: earlier releases wrote none, and the ledger does not keep it.
 
+**Cost.** None: there is no fix.
+
 **Test.** `TestFaultUnavailableAccountShardBlocksEveryEnrolment`, an expected failure.

@@ -5,4 +5,5 @@
 - **Cause.** `endUnreportedEvictions` reads every group's log before and after the inner commit.
 - **Why it is open.** Only that log shows an eviction that the account has not heard of. If the approver skipped the group, that eviction's deposits would omit the new device, which would lose those messages.
   A fix needs an intent in the account for each eviction. It was not attempted.
+- **Cost.** None: there is no fix.
 - **Test.** `TestFaultUnavailableGroupShardBlocksALink`, an expected failure.
