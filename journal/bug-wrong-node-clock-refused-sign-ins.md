@@ -16,6 +16,9 @@ time, it verifies tokens by that one. Leadership does not move: that would leave
 The first version changed only the verifier. Its test then failed in two of six cases, because devices adopt their gateway's time and had dated KeyPackages a day ahead.
 Gateways now report the majority's time too.
 
+The tests then failed in 2 of 5 runs, one by accepting an expired token: a new cluster served before the first poll. A verifier now polls itself until a majority has once agreed.
+An authentication cannot wait, so a device still gets the wrong time in the first 250 ms, and keeps it until it reconnects.
+
 **Cost.** Four small calls of each node every 10 s. A majority of wrong clocks that agree now misleads the remaining nodes too, so the help desk can no longer go through one of those.
 
 **Still open.** With no majority of right clocks, reports are refused as before. Nodes that are all a day ahead see a fresh token exactly as right ones see a token of

@@ -3,6 +3,8 @@
 package scenarios
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -53,6 +55,13 @@ func TestRevokeDeviceWhileOneClockIsWrong(t *testing.T) {
 		for _, offset := range []time.Duration{day, -10 * time.Minute} {
 			t.Run(fmt.Sprintf("node %d by %s", id, offset), func(t *testing.T) {
 				c := startWithWrongClock(t, id, offset)
+				// A device that authenticates before the node's first poll gets the wrong time.
+				harness.RequireSuccess(t, "wait for the comparison", retryCall(callTimeout, func() error {
+					if !bytes.Contains(harness.ReadFile(t, c.buildPath("node-%d.log", id)), []byte("the wall clock differs")) {
+						return errors.New("the node has logged no difference")
+					}
+					return nil
+				}))
 				s := c.prepareTheft()
 				harness.RequireSuccess(t, "revoke", s.phone.revokeDevice(s.laptop.ID()))
 				s.expectLockout()

@@ -17,6 +17,7 @@ const (
 	clockPollInterval = 10 * time.Second
 	// clockCheckInterval bounds the time until a poll follows a jump of the node's wall clock, or a poll without a majority.
 	clockCheckInterval = 250 * time.Millisecond
+	joinCheckInterval  = 10 * time.Millisecond
 )
 
 // clockCorrection is the majority's wall clock minus the node's at pollTime.
@@ -33,6 +34,23 @@ func (n *Node) ReadMajorityTime() time.Time {
 		return c.pollTime.Round(0).Add(c.offset + time.Since(c.pollTime))
 	}
 	return time.Now()
+}
+
+// ObtainMajorityTime is ReadMajorityTime, but polls first if no majority has agreed since the node's start. It then
+// waits up to clockPollTimeout for the topology, and as long for the replies.
+func (n *Node) ObtainMajorityTime() time.Time {
+	if n.clockCorrection.Load() == nil {
+		ctx, cancel := context.WithTimeout(n.ctx, clockPollTimeout)
+		defer cancel()
+		for n.topology.Load() == nil && shard.SleepContext(ctx, joinCheckInterval) {
+		}
+		now := time.Now()
+		offset, found := n.pollClocks(now)
+		if found {
+			n.clockCorrection.CompareAndSwap(nil, &clockCorrection{offset, now})
+		}
+	}
+	return n.ReadMajorityTime()
 }
 
 // CompareClocks polls up to maxComparedPeers data nodes in the background, until the node is closed. Without a

@@ -116,7 +116,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	}
 	n.signIn.SetStore(accountservice.ProviderStore{Router: n.member.Router()})
 	n.member.CompareClocks()
-	n.signIn.SetClock(n.member.ReadMajorityTime)
+	n.signIn.SetClock(n.member.ObtainMajorityTime)
 	if err := n.startServers(listener); err != nil {
 		return err
 	}
