@@ -71,6 +71,8 @@ type transaction struct {
 	// formatVersion and linksPerDay are the command's.
 	formatVersion uint32
 	linksPerDay   uint64
+	// awaitsFormerGroups is the command's.
+	awaitsFormerGroups bool
 }
 
 // editor modifies one account within a transaction.
@@ -93,7 +95,7 @@ func Apply(store shard.Store, command *accountpb.Command) *Result {
 
 func (t *transaction) applyCommand(command *accountpb.Command) {
 	t.formatVersion, t.linksPerDay = command.FormatVersion, command.DefaultQuota.GetLinksPerDay()
-	t.signInOrganization = command.SignIn.GetOrganization()
+	t.signInOrganization, t.awaitsFormerGroups = command.SignIn.GetOrganization(), command.AwaitsFormerGroups
 	t.result.Err = t.checkSignIn(command)
 	if t.result.Err == nil {
 		t.result.Err = t.executeCommand(command)
@@ -163,6 +165,7 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.editAccount(body.RecordEviction.User).recordEviction(body.RecordEviction)
 	case *accountpb.Command_RecordSeal:
 		t.editAccount(t.caller.User).recordSeal(body.RecordSeal)
+		t.editAccount(t.caller.User).recordNotification(command.NotifiedCount)
 	case *accountpb.Command_ConfirmAnnouncement:
 		t.confirmAnnouncement(t.caller.User, body.ConfirmAnnouncement)
 	case *accountpb.Command_RecordUndo:

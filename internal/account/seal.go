@@ -99,6 +99,17 @@ func (e *editor) recordSeal(progress *accountpb.SealProgress) {
 	e.markVisibleChange()
 }
 
+// recordNotification takes Command.notified_count.
+func (e *editor) recordNotification(revocationCount uint64) {
+	switch {
+	case e.FirstUnnotifiedCount == 0 || revocationCount < e.FirstUnnotifiedCount:
+	case revocationCount < e.RevocationCount:
+		e.FirstUnnotifiedCount = revocationCount + 1
+	default:
+		e.FirstUnnotifiedCount = 0
+	}
+}
+
 // settleSeal completes status, whose PendingCount is that of the stale leaves and open attempts.
 func (e *editor) settleSeal(status *korvelv1.RevocationStatus) {
 	if status.Sealed {

@@ -220,9 +220,11 @@ type Account struct {
 	ReplacementCount uint64 `protobuf:"varint,90,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
 	// The revocations up to this count are acknowledged only once they are sealed, which voids a Replacement (P2)
 	// and the device's writes in flight.
-	VoidingCount  uint64 `protobuf:"varint,91,opt,name=voiding_count,json=voidingCount,proto3" json:"voiding_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoidingCount uint64 `protobuf:"varint,91,opt,name=voiding_count,json=voidingCount,proto3" json:"voiding_count,omitempty"`
+	// Unless it is zero, the revocations from this count on are not done, because a group that the user has left may not know them.
+	FirstUnnotifiedCount uint64 `protobuf:"varint,150,opt,name=first_unnotified_count,json=firstUnnotifiedCount,proto3" json:"first_unnotified_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -517,6 +519,13 @@ func (x *Account) GetReplacementCount() uint64 {
 func (x *Account) GetVoidingCount() uint64 {
 	if x != nil {
 		return x.VoidingCount
+	}
+	return 0
+}
+
+func (x *Account) GetFirstUnnotifiedCount() uint64 {
+	if x != nil {
+		return x.FirstUnnotifiedCount
 	}
 	return 0
 }
@@ -1319,6 +1328,10 @@ type Command struct {
 	SignIn *servicepb.VerifiedSignIn `protobuf:"bytes,43,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
 	// With reserve_subject: a user ID that belongs to another subject, so that its reservation is void.
 	TakenUser string `protobuf:"bytes,122,opt,name=taken_user,json=takenUser,proto3" json:"taken_user,omitempty"`
+	// The command's revocations set Account.first_unnotified_count. Earlier entries and those of the ledger lack it.
+	AwaitsFormerGroups bool `protobuf:"varint,150,opt,name=awaits_former_groups,json=awaitsFormerGroups,proto3" json:"awaits_former_groups,omitempty"`
+	// With record_seal: the groups that the user has left have applied a seal of this revocation count.
+	NotifiedCount uint64 `protobuf:"varint,151,opt,name=notified_count,json=notifiedCount,proto3" json:"notified_count,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Enrol
@@ -1426,6 +1439,20 @@ func (x *Command) GetTakenUser() string {
 		return x.TakenUser
 	}
 	return ""
+}
+
+func (x *Command) GetAwaitsFormerGroups() bool {
+	if x != nil {
+		return x.AwaitsFormerGroups
+	}
+	return false
+}
+
+func (x *Command) GetNotifiedCount() uint64 {
+	if x != nil {
+		return x.NotifiedCount
+	}
+	return 0
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -3168,7 +3195,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12*\n" +
 	"\x11is_legacy_indexed\x18( \x01(\bR\x0fisLegacyIndexed\x12.\n" +
 	"\x13legacy_index_cursor\x18) \x01(\fR\x11legacyIndexCursor\x12,\n" +
-	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\xd8\r\n" +
+	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\x8f\x0e\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
 	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
@@ -3210,7 +3237,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x12recovery_approvals\x18Q \x03(\v2 .korvel.account.RecoveryApprovalR\x11recoveryApprovals\x12+\n" +
 	"\x12links_full_unix_ns\x18R \x01(\x03R\x0flinksFullUnixNs\x12+\n" +
 	"\x11replacement_count\x18Z \x01(\x04R\x10replacementCount\x12#\n" +
-	"\rvoiding_count\x18[ \x01(\x04R\fvoidingCount\"\xa8\x01\n" +
+	"\rvoiding_count\x18[ \x01(\x04R\fvoidingCount\x125\n" +
+	"\x16first_unnotified_count\x18\x96\x01 \x01(\x04R\x14firstUnnotifiedCount\"\xa8\x01\n" +
 	"\x10RecoveryApproval\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12!\n" +
 	"\fapprover_key\x18\x02 \x01(\fR\vapproverKey\x12$\n" +
@@ -3283,7 +3311,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xd3\x11\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xae\x12\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3291,7 +3319,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\rdefault_quota\x18( \x01(\v2\x15.korvel.service.QuotaR\fdefaultQuota\x127\n" +
 	"\asign_in\x18+ \x01(\v2\x1e.korvel.service.VerifiedSignInR\x06signIn\x12\x1d\n" +
 	"\n" +
-	"taken_user\x18z \x01(\tR\ttakenUser\x12-\n" +
+	"taken_user\x18z \x01(\tR\ttakenUser\x121\n" +
+	"\x14awaits_former_groups\x18\x96\x01 \x01(\bR\x12awaitsFormerGroups\x12&\n" +
+	"\x0enotified_count\x18\x97\x01 \x01(\x04R\rnotifiedCount\x12-\n" +
 	"\x05enrol\x18\x04 \x01(\v2\x15.korvel.account.EnrolH\x00R\x05enrol\x12@\n" +
 	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12C\n" +
 	"\fprepare_link\x18\x8c\x01 \x01(\v2\x1d.korvel.v1.PrepareLinkRequestH\x00R\vprepareLink\x12D\n" +

@@ -88,6 +88,7 @@ func (m *Account) CloneVT() *Account {
 	r.LinksFullUnixNs = m.LinksFullUnixNs
 	r.ReplacementCount = m.ReplacementCount
 	r.VoidingCount = m.VoidingCount
+	r.FirstUnnotifiedCount = m.FirstUnnotifiedCount
 	if rhs := m.ActiveKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -538,6 +539,8 @@ func (m *Command) CloneVT() *Command {
 	r.FormatVersion = m.FormatVersion
 	r.UnixMs = m.UnixMs
 	r.TakenUser = m.TakenUser
+	r.AwaitsFormerGroups = m.AwaitsFormerGroups
+	r.NotifiedCount = m.NotifiedCount
 	if rhs := m.Caller; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *servicepb.Caller }); ok {
 			r.Caller = vtpb.CloneVT()
@@ -1552,6 +1555,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstUnnotifiedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnnotifiedCount))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.ApprovedKeys) > 0 {
 		for iNdEx := len(m.ApprovedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2734,6 +2744,25 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.NotifiedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotifiedCount))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.AwaitsFormerGroups {
+		i--
+		if m.AwaitsFormerGroups {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.TakenUser) > 0 {
 		i -= len(m.TakenUser)
@@ -4924,6 +4953,9 @@ func (m *Account) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FirstUnnotifiedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstUnnotifiedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5309,6 +5341,12 @@ func (m *Command) SizeVT() (n int) {
 	l = len(m.TakenUser)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsFormerGroups {
+		n += 3
+	}
+	if m.NotifiedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotifiedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7421,6 +7459,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			m.ApprovedKeys = append(m.ApprovedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ApprovedKeys[len(m.ApprovedKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnnotifiedCount", wireType)
+			}
+			m.FirstUnnotifiedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnnotifiedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11017,6 +11074,45 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_PrepareLink{PrepareLink: v}
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsFormerGroups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsFormerGroups = bool(v != 0)
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotifiedCount", wireType)
+			}
+			m.NotifiedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotifiedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

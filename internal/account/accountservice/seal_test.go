@@ -86,3 +86,25 @@ func TestConnectedSiblingIsEvictedOnlyWithoutProgress(t *testing.T) {
 		f.requireVerdict(time.Hour, servicepb.ExpediteResponse_EVICT)
 	})
 }
+
+func TestRevocationIsDoneOnlyAfterFormerGroupsAreTold(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.joinGroup("former")
+		removal := &korvelv1.Membership{GroupId: []byte("former"), State: korvelv1.Membership_REMOVED, Sequence: 2}
+		mustSucceed(servicepb.ReportMemberships.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.MembershipReports{
+			Reports: []*servicepb.MembershipReport{{User: testUser, Membership: removal}},
+		}))
+		f.cluster.SetAvailable(groupShard, false)
+		f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
+		advanceClock(time.Minute)
+		if status := f.getStatus(); !status.Acknowledged || !status.Sealed || status.Done {
+			f.Errorf("status is %v, expected acknowledged and sealed, but not done", status)
+		}
+		f.cluster.ChangeLeader(accountShard)
+		f.cluster.SetAvailable(groupShard, true)
+		advanceClock(time.Second)
+		if seals := f.seals.takeValues(); len(seals) != 1 || string(seals[0].GroupIds[0]) != "former" || !f.getStatus().Done {
+			f.Errorf("the seals are %v and the status is %v, expected one for the former group, and done", seals, f.getStatus())
+		}
+	})
+}
