@@ -115,7 +115,7 @@ func TestFaultLeaderChangeLosesTheRepairOfAFormerGroup(t *testing.T) {
 			harness.RequireSuccess(t, "wait for done", retryCall(time.Minute, func() error {
 				status, err := c.admin.GetRevocation(c.createAdminContext(), &korvelv1.GetDeviceRevocationRequest{User: "kofi", DeviceKey: laptop.id[:]})
 				if !status.GetDone() {
-					return fmt.Errorf("status {%v}, error %v", status, err)
+					return fmt.Errorf("status {%v}, error %w", status, err)
 				}
 				return nil
 			}))
