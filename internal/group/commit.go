@@ -166,6 +166,9 @@ func (t *transaction) changeCommitter(
 	minimum := t.GetMinimum(change.User)
 	if isRefresh && minimum.GetRevocationCount() < change.RevocationCount { // No seal has named the revoked device yet.
 		markRevokedCommits(group, member, func(keyDigest uint64) bool { return keyDigest != commit.GetKeyDigest() })
+	} else if isRefresh && t.rulesVersion >= partialSealRulesVersion {
+		// A seal that has raised the minimum may lack this group, and later seals omit a refreshed leaf.
+		markUnlistedDevices(group, member, minimum)
 	}
 	if commit != nil {
 		addDeviceCommit(group, member, commit)

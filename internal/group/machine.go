@@ -78,7 +78,7 @@ type Effects struct {
 }
 
 // currentRulesVersion is the Command.rules_version that a leader proposes.
-const currentRulesVersion = 4
+const currentRulesVersion = 5
 
 // EncodeCommand sets the rules version of command and returns its log entry.
 func EncodeCommand(command *grouppb.Command) ([]byte, error) {

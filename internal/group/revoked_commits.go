@@ -18,6 +18,9 @@ import (
 // maxWelcomeEpochs bounds DeviceCommits.welcome_epochs.
 const maxWelcomeEpochs = 16
 
+// partialSealRulesVersion is the first rules version in which a refresh marks the devices that the minimum lacks.
+const partialSealRulesVersion = 5
+
 // newRepairError returns a refusal that is not final: the same message may be accepted after the repair.
 func newRepairError(revoked *grouppb.DeviceCommits) error {
 	return korvelv1.Errorf(korvelv1.Error_REPAIR_REQUIRED, "a revoked device started epoch %d, which members may be unable to follow",

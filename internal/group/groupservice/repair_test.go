@@ -82,13 +82,17 @@ func TestRepairEvictsNoStaleLeaf(t *testing.T) {
 }
 
 func TestRevokedCommitRequiresARepairWhateverTheOrderOfSealAndRefresh(t *testing.T) {
-	for name, isSealFirst := range map[string]bool{"seal first": true, "refresh first": false} {
+	for _, name := range []string{"seal first", "refresh first", "refresh between the parts of a seal"} {
 		t.Run(name, func(t *testing.T) {
 			runWithGroup(t, 3, func(f *fixture) {
 				sender, owner, silent, phone := f.members[0], f.members[1], f.members[2], generateDeviceKey()
 				f.commitProposals(owner)
-				if isSealFirst {
+				switch name {
+				case "seal first":
 					f.sealMember(owner, 1, phone)
+				case "refresh between the parts of a seal":
+					part := &servicepb.SealRequest{User: owner.User, RevocationCount: 1, DeviceKeys: [][]byte{phone}}
+					grouptest.Must(servicepb.Seal.Call(f.Context(), f.cluster.Router(1), groupShard, part))
 				}
 				owner.IssueCredential(1)
 				refresh := &servicepb.DeviceRequest{
