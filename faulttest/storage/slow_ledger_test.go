@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,5 +55,40 @@ func TestFaultSlowLedgerVolumeDelaysRevocation(t *testing.T) {
 	t.Logf("the revocation ended after %v", time.Since(start))
 	if err != nil {
 		t.Errorf("the revocation is not done after 60 s: {%.300v}: %v", status, err)
+	}
+}
+
+// TestFaultSlowLedgerVolumesStopShards checks B5. The ledger volumes of all nodes are slow.
+func TestFaultSlowLedgerVolumesStopShards(t *testing.T) {
+	nodeCount := harness.ReadIntegerVariable("NODE_COUNT", 3)
+	c := startCluster(t, clusterOptions{nodeCount: nodeCount, replicationFactor: nodeCount, accountShards: 3, groupShards: 6})
+	phone := c.enrolUser("kofi")
+	groups := phone.createGroups(harness.ReadIntegerVariable("GROUP_COUNT", 150))
+	laptop := phone.linkDevice("laptop")
+	laptopID := laptop.ID()
+	laptop.closeDevice()
+	delay := time.Duration(harness.ReadIntegerVariable("SYNC_DELAY_MS", 2000)) * time.Millisecond
+	for id := 1; id <= nodeCount; id++ {
+		c.delaySyncs(id, c.buildPath("ledger-%d", id), delay)
+	}
+	var sends sync.WaitGroup
+	errs := make([]error, 100)
+	for index := range errs {
+		sends.Go(func() {
+			_, errs[index] = phone.sendMessage(30*time.Second, groups[index%len(groups)], fmt.Sprint(index), 0)
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	start, ctx := time.Now(), harness.CreateContext(t, time.Minute)
+	status, err := phone.Revoke(ctx, laptopID)
+	if err == nil {
+		status, err = phone.WatchRevocation(ctx, laptopID, nil)
+	}
+	duration := time.Since(start)
+	sends.Wait()
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	t.Logf("the revocation ended after %v, and %d sends failed", duration, len(errs))
+	if err != nil {
+		t.Errorf("the revocation is not done after 60 s: {%.200v}: %.200v\n%v", status, err, c.getStatus())
 	}
 }

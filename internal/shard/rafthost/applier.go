@@ -26,8 +26,8 @@ type applier struct {
 	observed []any // the non-nil results
 	isDone   bool
 	digest   digestCache
-	// remoteMark is the latest commit mark that another voter has synced for this one.
-	remoteMark EntryID
+	// awaitedMark is the latest commit mark that another voter has synced for this one, or whose markTimeout has passed.
+	awaitedMark EntryID
 
 	// mutex excludes View while the state or the service's caches change.
 	mutex        sync.RWMutex

@@ -14,41 +14,44 @@ import (
 // Verification reads the commit mark of every voter, so one durable mark suffices. A leader whose ledger volume is slow
 // or has failed therefore uses that of another voter, and keeps its leadership.
 
-// markHedgeDelay is the age of an unfinished markWrite at which a leader also asks the other voters.
-const markHedgeDelay = 25 * time.Millisecond
+const (
+	// markHedgeDelay is the age of an unfinished markWrite at which a leader also asks the other voters.
+	markHedgeDelay = 25 * time.Millisecond
+	// markTimeout bounds the wait after that. A batch can wait for two, which must stay below stalledApplierTicks.
+	markTimeout = time.Second
+)
 
 // waitForDurableMark runs on the applier. It returns false if the host stops first.
 func (r *replica) waitForDurableMark(batch *applyBatch) bool {
-	if batch.getLastEntryID().Compare(r.applier.remoteMark) <= 0 {
+	if batch.getLastEntryID().Compare(r.applier.awaitedMark) <= 0 {
 		return true
 	}
 	h, write := r.host, batch.markWrite
-	for delay := markHedgeDelay - time.Since(write.creationTime); h.ctx.Err() == nil; delay = h.config.TickInterval {
-		select {
-		case <-write.done:
-		case <-time.After(delay):
-		case <-h.ctx.Done():
-		}
-		if isDone, err := write.getResult(); isDone && err == nil || r.hedgeMarkWrite(batch) {
-			return true
-		}
+	select {
+	case <-write.done:
+	case <-time.After(markHedgeDelay - time.Since(write.creationTime)):
+	case <-h.ctx.Done():
 	}
-	return false
+	if write.hasSucceeded() {
+		return true
+	}
+	r.hedgeMarkWrite(batch)
+	return h.ctx.Err() == nil
 }
 
-func (w *markWrite) getResult() (isDone bool, err error) {
+func (w *markWrite) hasSucceeded() bool {
 	select {
 	case <-w.done:
-		return true, w.err
+		return w.err == nil
 	default:
-		return false, nil
+		return false
 	}
 }
 
-// hedgeMarkWrite asks each other voter once to sync the shard's latest mark, which also covers the queued batches.
-// It reports whether the batch may be applied. That needs no mark if the local write has failed, and either all
-// calls fail or a majority has no working volume: a shard serves with failed ledger directories.
-func (r *replica) hedgeMarkWrite(batch *applyBatch) bool {
+// hedgeMarkWrite asks each other voter to sync the shard's latest mark, which also covers the queued batches, and waits
+// for the first success. A shard serves with failed or slow ledger directories, so it also returns after markTimeout,
+// or if the local write has failed and either all calls fail or a majority has no working volume.
+func (r *replica) hedgeMarkWrite(batch *applyBatch) {
 	h, voterCount := r.host, len(batch.otherVoters)+1
 	committed := batch.getLastEntryID()
 	if latest := h.commitMarks.getLatestMark(r.id); latest.Replica == r.applier.state.ReplicaID {
@@ -60,31 +63,32 @@ func (r *replica) hedgeMarkWrite(batch *applyBatch) bool {
 		request := peer.Message{Method: methodSyncCommitMark, Tag: uint64(r.id), Payload: payload}
 		h.config.Transport.Call(voter.NodeID(), peer.LaneControl, request, func(_ []byte, err error) { results <- err })
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, markTimeout)
 	defer cancel()
 	localDone, hasLocalFailure, refusalCount := batch.markWrite.done, false, 0
-	for pendingCount := len(batch.otherVoters); pendingCount > 0 && (!hasLocalFailure || 2*(1+refusalCount) <= voterCount); {
+	for pendingCount := len(batch.otherVoters); !hasLocalFailure || pendingCount > 0 && 2*(1+refusalCount) <= voterCount; {
 		select {
 		case <-localDone:
 			if batch.markWrite.err == nil {
-				return true
+				return
 			}
 			localDone, hasLocalFailure = nil, true
 		case err := <-results:
 			if err == nil {
-				r.applier.remoteMark = committed
-				return true
+				r.applier.awaitedMark = committed
+				return
 			}
 			if _, isRefusal := errors.AsType[*peer.RemoteError](err); isRefusal {
 				refusalCount++
 			}
 			pendingCount--
 		case <-ctx.Done():
-			pendingCount = 0
+			if h.ctx.Err() == nil {
+				r.applier.awaitedMark = committed
+			}
+			return
 		}
 	}
-	isDone, _ := batch.markWrite.getResult()
-	return isDone && h.ctx.Err() == nil
 }
 
 func (h *Host) handleSyncCommitMark(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
