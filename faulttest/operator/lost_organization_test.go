@@ -80,3 +80,20 @@ func TestFaultNewHolderInAnotherOrganizationRecoversALostAccount(t *testing.T) {
 		t.Error("a user of acme has recovered the account")
 	}
 }
+
+// S14. The account of a user of home counts as one of the organization default until it is recovered.
+func TestFaultDefaultHelpDeskDeactivatesALostAccount(t *testing.T) {
+	s := startLostAccountScenario(t)
+	deactivateAs := func(organization string) error {
+		t.Setenv("KORVEL_ADMIN_TOKEN", s.provider.SignClaims(map[string]any{"sub": "admin", "email": "admin", "org": organization}))
+		output, err := s.runAdmin("deactivate", "kofi", "--yes")
+		t.Logf("the help desk of %s: %v: %s", organization, err, output)
+		return err
+	}
+	if deactivateAs("acme") == nil {
+		t.Fatal("the help desk of acme has deactivated the account")
+	}
+	if deactivateAs("default") == nil {
+		t.Error("the help desk of default has deactivated a user of home")
+	}
+}

@@ -28,14 +28,25 @@ func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) {
 }
 
 // A copy by hand that loses only the last second of messages must be fenced, or a sequence is used twice (P7, O14).
-func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) { rollBackLastSecond(t, false) }
+func TestFaultRollbackOfTheLastSecondReusesASequence(t *testing.T) {
+	rollBackLastSecond(t, rollbackFaults{})
+}
 
 // A power loss before that copy discards the unsynced writes of the ledger volumes.
-func TestFaultRollbackAfterAPowerLossReusesASequence(t *testing.T) { rollBackLastSecond(t, true) }
+func TestFaultRollbackAfterAPowerLossReusesASequence(t *testing.T) {
+	rollBackLastSecond(t, rollbackFaults{losesPower: true})
+}
 
-func rollBackLastSecond(t *testing.T, losesPower bool) {
+// A shard acknowledges messages while all its ledger volumes have failed, so no commit mark records them.
+func TestFaultRollbackWithFailedLedgersReusesASequence(t *testing.T) {
+	rollBackLastSecond(t, rollbackFaults{losesPower: true, failsLedgerVolumes: true})
+}
+
+type rollbackFaults struct{ losesPower, failsLedgerVolumes bool }
+
+func rollBackLastSecond(t *testing.T, faults rollbackFaults) {
 	c := startCluster(t, clusterOptions{shardCount: 1})
-	if losesPower {
+	if faults.losesPower {
 		for _, id := range c.listNodes() {
 			c.mountLedgerVolume(id)
 		}
@@ -53,6 +64,9 @@ func rollBackLastSecond(t *testing.T, losesPower bool) {
 	signalAll(syscall.SIGSTOP)
 	for _, id := range c.listNodes() {
 		copyDirectory(t, c.getDataDirectory(id), c.buildPath("copy-%d", id))
+		if faults.failsLedgerVolumes {
+			c.shutDownLedgerVolume(id, shutdownAfterJournalCommit)
+		}
 	}
 	signalAll(syscall.SIGCONT)
 	lost, err := ama.Send(ama.createContext(), group, []byte("lost"))
@@ -62,7 +76,7 @@ func rollBackLastSecond(t *testing.T, losesPower bool) {
 	for _, id := range c.listNodes() {
 		copyDirectory(t, c.buildPath("copy-%d", id), c.getDataDirectory(id))
 		harness.RequireSuccess(t, "reboot", os.RemoveAll(c.buildPath("primary/runtime-%d", id)))
-		if losesPower {
+		if faults.losesPower {
 			c.shutDownLedgerVolume(id, shutdownWithoutFlush)
 			runShell(t, "umount %[1]s; mount -o loop %[1]s.img %[1]s", c.getLedgerDirectory(id))
 		}
