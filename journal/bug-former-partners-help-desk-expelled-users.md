@@ -15,9 +15,9 @@ Another showed that foreign users whom an earlier undo had reinstated must count
 
 **Rejected.** Checking every trace makes each undo depend on more shards, and lets an added user block it by adding a partner's partner.
 
-**After a leave.** The same check after the owner's leave on another device would let a thief of two devices hide an added partner's partner. There, and after an exclusion that an added user
-causes, it applies only if a user of the administrator's own organization has added a foreign user in the trace. The service accepts that addition only during a partnership, so no thief can cause it.
-Checking that premise found a hole: a commit that covered the service's Remove of an expelled user and added that user again skipped the organization check. It is now an invitation.
+**Failed attempt after a leave.** The same check after the owner's leave on another device would let a thief of two devices hide an added partner's partner. 3346bf3 applied it there, and after an exclusion that an added user
+causes, only if a user of the administrator's own organization had added a foreign user in the trace. [That let a thief evade the undo](bug-accomplice-evaded-an-undo-after-a-partnership.md), and is reverted.
+Checking that every addition is an invitation found a hole: a commit that covered the service's Remove of an expelled user and added that user again skipped the organization check. It is now an invitation.
 
 **The lock.** The lookup held the group's lock, so an unavailable account shard delayed that group's commits, including refreshes, by up to 5 s for each undo. A seal takes no such lock.
 The undo now looks up first, and under the lock only the users who have been added meanwhile.
@@ -26,15 +26,14 @@ The undo now looks up first, and under the lock only the users who have been add
 
 **Cost.** An administrator's list or undo replays each group's change log once more. In the checked groups it needs the account shards of the traced users,
 and members must remove the foreign ones.
-If a partnership ends between a theft of two devices and its undo, members must also remove the accomplices of that partner.
 
 **Open.** Each of these has an expected failure.
 
-- If the former partner's user is still a member, or has left on the same device, that user can undo, and so can the help desk (`TestFaultFormerPartnerExpelsUsersAfterALeaveOnTheSameDevice`).
+- If the former partner's user is still a member, or has left, the help desk can undo (`TestFaultFormerPartnersHelpDeskExpelsUsersAfterALeave`, `TestFaultFormerPartnerExpelsUsersAfterALeaveOnTheSameDevice`).
   No rule separates that from a theft. "A's device added a user of B and left, and the partnership ended" is also the log of a thief with an accomplice in B, and ending the partnership is a likely response to that theft.
   Groups have no owning organization, so confining one confines the other. The undo of the theft comes first.
 - An undo is audited only in the owner's account (`TestFaultPartnersUndoIsAuditedOnlyThere`). An entry for each expelled user needs a new report in `Apply` of both kinds of shard. That was not tried.
 - The list fails without the account shards that it needs (`TestFaultUnavailableAccountShardBlocksTheListOfARemovedOwner`). Taking an unknown user as foreign would present an incomplete list as complete,
   and taking that user as a partner's would break the confinement. A fix has to store organizations in the group.
 
-**Tests.** `TestFaultFormerPartnersHelpDeskExpelsUsersAfterALeave`, `TestFaultLeaveOnASecondDeviceEvadesNoUndo`, `TestFaultRemovalOfAForeignUserEvadesTheUndo` and `TestFaultFormerPartnersHelpDeskExpelsUsers` in `faulttest/connectors`, and `TestOnlyAColleaguesRemovalConfinesAnAdministrator` and `undo_organization_test.go` in `internal/group/groupservice`.
+**Tests.** `TestFaultLeaveOnASecondDeviceEvadesNoUndo`, `TestFaultRemovalOfAForeignUserEvadesTheUndo` and `TestFaultFormerPartnersHelpDeskExpelsUsers` in `faulttest/connectors`, and `TestOnlyAColleaguesRemovalConfinesAnAdministrator` and `undo_organization_test.go` in `internal/group/groupservice`.

@@ -160,3 +160,42 @@ func TestFaultFormerPartnerReinstatesItsUser(t *testing.T) {
 		t.Errorf("expected the state \"needs add\" for intern: %s", result)
 	}
 }
+
+// H10, H12. The thief of one device adds mallory, of a partner. Mallory removes kofi, adds him again and undoes that
+// addition from her second device (in the control she only removes him). She then adds trudy. The partnership ends
+// before the help desk's undo.
+func TestFaultAccomplicesUndoEvadesTheUndoAfterAPartnershipEnds(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t, partnerOptions)
+		ama, kofi := c.enrolInOrganization("home", "ama"), c.enrolInOrganization("home", "kofi")
+		mallory, trudy := c.enrolInOrganization("acme", "mallory"), c.enrolInOrganization("acme", "trudy")
+		secondDevice := mallory.linkDevice("phone")
+		group := ama.createGroup(kofi)
+		kofi.addMember(group, mallory)
+		harness.RequireSuccess(t, "Sync", mallory.Sync(mallory.createContext()))
+		_, err := mallory.RemoveMembers(mallory.createContext(), group, "kofi")
+		harness.RequireSuccess(t, "RemoveMembers", err)
+		if hasTrigger {
+			secondDevice.addMember(group, kofi)
+			_, err = mallory.Revoke(mallory.createContext(), secondDevice.ID())
+			harness.RequireSuccess(t, "Revoke", err)
+			_, err = mallory.UndoAllMembershipChanges(mallory.createContext(), secondDevice.ID(), time.Now().Add(-time.Hour))
+			harness.RequireSuccess(t, "UndoAllMembershipChanges", err)
+		}
+		mallory.addMember(group, trudy)
+
+		token := c.provider.SignClaims(claims{"sub": "admin", "email": "admin", "org": "home"})
+		c.runAdminWithToken(token, "revoke", "kofi", "laptop")
+		c.stopNodes()
+		c.editConfigs(func(_ int, text string) string { return strings.Replace(text, partnerOptions.tables, "", 1) })
+		c.startNodes()
+		result := c.runAdminWithToken(token, "undo", "kofi", "laptop", "--all", "--since", "1h")
+		t.Log(result)
+		ama.sendMessage(group, "after the undo")
+		members, err := ama.ListMembers(group)
+		if !slices.Equal(members, []string{"ama"}) {
+			t.Errorf("ListMembers returned %q and error %v, expected only ama; mallory reads: %t, trudy reads: %t", members, err,
+				mallory.waitForMessage(5*time.Second, "after the undo"), trudy.waitForMessage(5*time.Second, "after the undo"))
+		}
+	})
+}

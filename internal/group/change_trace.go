@@ -46,10 +46,6 @@ type changeTrace struct {
 	// These describe the latest membership of the device's user: an added user has started it, and a user outside
 	// the trace has ended it.
 	isOwnerAddedByTrace, isOwnerRemovedByColleague bool
-	// isOwnerExcluded is set while the owner's own trace has changesAtExclusion.
-	isOwnerExcluded bool
-	// inviters holds, by added user, the authors of the additions through the device.
-	inviters map[string][]string
 	// foreignChanges are listed as the excluded owner sees them, and are never undone.
 	foreignChanges []*korvelv1.MembershipChange
 }
@@ -180,13 +176,9 @@ func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []s
 }
 
 // replayChanges gives an administrator only the owner's rights over the foreign users of a group from which a colleague
-// has removed the owner, or which the owner has lost otherwise if the trace crosses an ended partnership. A user is
-// foreign unless query.ForeignUsers is false for that user.
+// has removed the owner. A user is foreign unless query.ForeignUsers is false for that user.
 func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
 	trace, foreignUsers := v.replayEntries(query, first), map[string]bool{}
-	if !trace.isExcludedByColleague(v) && !trace.crossesEndedPartnership() {
-		return trace
-	}
 	for _, user := range trace.listUsersToAuthorize(v) {
 		if isForeign, isKnown := query.ForeignUsers[user]; isForeign || !isKnown {
 			foreignUsers[user] = true
@@ -237,32 +229,16 @@ func (v *View) ListUsersToLookUp(query *servicepb.ChangeQuery) (users []string) 
 	}
 }
 
-// isExcludedByColleague ignores the exclusions that a thief or an added user can cause, such as the owner's own leave,
-// so that adding a partner's partner evades no undo.
-func (t *changeTrace) isExcludedByColleague(v *View) bool {
-	return t.isOwnerRemovedByColleague || t.isOwnerUndone(v) && !t.isOwnerAddedByTrace
-}
-
-func (t *changeTrace) isOwnerUndone(v *View) bool {
-	spans := v.GetMember(t.id, t.query.User).GetSpans()
-	return len(spans) > 0 && spans[len(spans)-1].IsUndone
-}
-
-// crossesEndedPartnership reports that a user of the administrator's organization has added a foreign user. No thief can
-// cause that, because the service accepts such an addition only during a partnership.
-func (t *changeTrace) crossesEndedPartnership() bool {
-	isHomeUser := func(user string) bool { return user == t.query.User || t.query.HomeUsers[user] }
-	for user, inviters := range t.inviters {
-		if t.query.ForeignUsers[user] && slices.ContainsFunc(inviters, isHomeUser) {
-			return true
-		}
-	}
-	return false
-}
-
-// listUsersToAuthorize returns the users of an administrator's trace if the owner could not undo it.
+// listUsersToAuthorize returns the users of an administrator's trace if a colleague has excluded the owner. It ignores
+// the exclusions that an added user can cause, and the owner's own leave, so that adding a foreign user evades no undo.
 func (t *changeTrace) listUsersToAuthorize(v *View) (users []string) {
-	if len(t.query.Organizations) == 0 || hasMembership(v.GetMember(t.id, t.query.User)) || !t.isOwnerExcluded && !t.isOwnerUndone(v) {
+	if len(t.query.Organizations) == 0 {
+		return nil
+	}
+	owner := v.GetMember(t.id, t.query.User)
+	spans := owner.GetSpans()
+	isUndoneByColleague := len(spans) > 0 && spans[len(spans)-1].IsUndone && !t.isOwnerAddedByTrace
+	if hasMembership(owner) || !t.isOwnerRemovedByColleague && !isUndoneByColleague {
 		return nil
 	}
 	for key := range t.changes {
@@ -276,7 +252,7 @@ func (v *View) replayEntries(query *servicepb.ChangeQuery, first changeIndexRow)
 		query: query, id: first.id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
 		changes: map[changeKey]*korvelv1.MembershipChange{}, firstAdditions: map[string]uint64{},
 		earlierRanges: map[string][]*servicepb.UndoneRange{}, readditions: map[string][]*servicepb.ChangeLogEntry{},
-		firstReadditions: map[string]uint64{}, lostReadditions: map[string]bool{}, inviters: map[string][]string{},
+		firstReadditions: map[string]uint64{}, lostReadditions: map[string]bool{},
 	}
 	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(first.id))
 	v.reader.Scan(changeLogTable.buildNumberKey(first.id, first.number), end, func(_, value []byte) bool {
@@ -324,10 +300,10 @@ func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
 func (t *changeTrace) applyAddition(entry *servicepb.ChangeLogEntry, user string, isTraced bool) {
 	actor := entry.Actor
 	if user == t.query.User {
-		t.changesAtExclusion, t.isOwnerRemovedByColleague, t.isOwnerExcluded = nil, false, false
+		t.changesAtExclusion, t.isOwnerRemovedByColleague = nil, false
 		t.isOwnerAddedByTrace = isTraced || actor == nil && t.isOwnerAddedByTrace
 	} else if isTraced {
-		t.addedUsers[user], t.inviters[user] = true, append(t.inviters[user], actor.User)
+		t.addedUsers[user] = true
 		t.setChange(actor, changeKey{user, korvelv1.MembershipChange_ADDED}, korvelv1.MembershipChange_UNDOABLE)
 		return
 	}
@@ -421,7 +397,6 @@ func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced
 			t.settleRemovals(user, korvelv1.MembershipChange_SUPERSEDED)
 		}
 		if user == t.query.User {
-			t.isOwnerExcluded = true
 			t.isOwnerRemovedByColleague = actor.GetUser() != user && (actor != nil || !t.isOwnerAddedByTrace)
 		}
 		if user == t.query.User && !t.query.IsAdministrator {

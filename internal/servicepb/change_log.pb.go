@@ -300,9 +300,7 @@ type ChangeQuery struct {
 	// The administrator's organization and its partners.
 	Organizations []string `protobuf:"bytes,24,rep,name=organizations,proto3" json:"organizations,omitempty"`
 	// Set by the group shard, for the users whom it has looked up: true if the user belongs to none of organizations.
-	ForeignUsers map[string]bool `protobuf:"bytes,25,rep,name=foreign_users,json=foreignUsers,proto3" json:"foreign_users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The same, but true if the user belongs to the first of organizations.
-	HomeUsers     map[string]bool `protobuf:"bytes,26,rep,name=home_users,json=homeUsers,proto3" json:"home_users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ForeignUsers  map[string]bool `protobuf:"bytes,25,rep,name=foreign_users,json=foreignUsers,proto3" json:"foreign_users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,13 +415,6 @@ func (x *ChangeQuery) GetOrganizations() []string {
 func (x *ChangeQuery) GetForeignUsers() map[string]bool {
 	if x != nil {
 		return x.ForeignUsers
-	}
-	return nil
-}
-
-func (x *ChangeQuery) GetHomeUsers() map[string]bool {
-	if x != nil {
-		return x.HomeUsers
 	}
 	return nil
 }
@@ -552,7 +543,7 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12#\n" +
-	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xc9\x05\n" +
+	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xc0\x04\n" +
 	"\vChangeQuery\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -566,13 +557,8 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\radministrator\x18\x16 \x01(\tR\radministrator\x126\n" +
 	"\x17active_revocation_count\x18\x17 \x01(\x04R\x15activeRevocationCount\x12$\n" +
 	"\rorganizations\x18\x18 \x03(\tR\rorganizations\x12R\n" +
-	"\rforeign_users\x18\x19 \x03(\v2-.korvel.service.ChangeQuery.ForeignUsersEntryR\fforeignUsers\x12I\n" +
-	"\n" +
-	"home_users\x18\x1a \x03(\v2*.korvel.service.ChangeQuery.HomeUsersEntryR\thomeUsers\x1a?\n" +
+	"\rforeign_users\x18\x19 \x03(\v2-.korvel.service.ChangeQuery.ForeignUsersEntryR\fforeignUsers\x1a?\n" +
 	"\x11ForeignUsersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\x1a<\n" +
-	"\x0eHomeUsersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"#\n" +
 	"\vChangeCount\x12\x14\n" +
@@ -594,7 +580,7 @@ func file_internal_servicepb_change_log_proto_rawDescGZIP() []byte {
 	return file_internal_servicepb_change_log_proto_rawDescData
 }
 
-var file_internal_servicepb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_servicepb_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_servicepb_change_log_proto_goTypes = []any{
 	(*Actor)(nil),                           // 0: korvel.service.Actor
 	(*ChangeLogEntry)(nil),                  // 1: korvel.service.ChangeLogEntry
@@ -603,21 +589,19 @@ var file_internal_servicepb_change_log_proto_goTypes = []any{
 	(*ChangeCount)(nil),                     // 4: korvel.service.ChangeCount
 	(*UndoResult)(nil),                      // 5: korvel.service.UndoResult
 	nil,                                     // 6: korvel.service.ChangeQuery.ForeignUsersEntry
-	nil,                                     // 7: korvel.service.ChangeQuery.HomeUsersEntry
-	(*v1.UndoMembershipChangesRequest)(nil), // 8: korvel.v1.UndoMembershipChangesRequest
+	(*v1.UndoMembershipChangesRequest)(nil), // 7: korvel.v1.UndoMembershipChangesRequest
 }
 var file_internal_servicepb_change_log_proto_depIdxs = []int32{
 	0, // 0: korvel.service.ChangeLogEntry.actor:type_name -> korvel.service.Actor
 	0, // 1: korvel.service.ChangeLogEntry.undone_actor:type_name -> korvel.service.Actor
 	0, // 2: korvel.service.ChangeLogEntry.undoing_actor:type_name -> korvel.service.Actor
-	8, // 3: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
+	7, // 3: korvel.service.ChangeQuery.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
 	6, // 4: korvel.service.ChangeQuery.foreign_users:type_name -> korvel.service.ChangeQuery.ForeignUsersEntry
-	7, // 5: korvel.service.ChangeQuery.home_users:type_name -> korvel.service.ChangeQuery.HomeUsersEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_servicepb_change_log_proto_init() }
@@ -631,7 +615,7 @@ func file_internal_servicepb_change_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_servicepb_change_log_proto_rawDesc), len(file_internal_servicepb_change_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,10 +56,9 @@ func (s *service) listChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	}
 }
 
-// lookUpOrganizations adds users to query.ForeignUsers and query.HomeUsers.
-// A user whose account a restore has lost is not foreign.
+// lookUpOrganizations adds users to query.ForeignUsers. A user whose account a restore has lost is not foreign.
 func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.ChangeQuery, users []string) error {
-	isForeign, isHome := make([]bool, len(users)), make([]bool, len(users))
+	isForeign := make([]bool, len(users))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentLookups)
 	for index, user := range users {
@@ -70,7 +69,6 @@ func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.Chan
 				return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "look up an organization in shard %s: %v", id, err)
 			}
 			isForeign[index] = len(response.Entries) > 0 && !slices.Contains(query.Organizations, response.Entries[0].Organization)
-			isHome[index] = len(response.Entries) > 0 && response.Entries[0].Organization == query.Organizations[0]
 			return nil
 		})
 	}
@@ -81,11 +79,8 @@ func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.Chan
 	if query.ForeignUsers == nil {
 		query.ForeignUsers = map[string]bool{}
 	}
-	if query.HomeUsers == nil {
-		query.HomeUsers = map[string]bool{}
-	}
 	for index, user := range users {
-		query.ForeignUsers[user], query.HomeUsers[user] = isForeign[index], isHome[index]
+		query.ForeignUsers[user] = isForeign[index]
 	}
 	return nil
 }

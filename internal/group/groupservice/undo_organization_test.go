@@ -14,19 +14,19 @@ import (
 )
 
 // Each user of a chain adds the next. A name starts with its organization, and the owner leaves on another device.
-func TestOnlyAnEndedPartnershipConfinesAnAdministratorAfterALeave(t *testing.T) {
+func TestOwnersLeaveConfinesNoAdministrator(t *testing.T) {
 	for chain, expectedCount := range map[string]uint32{
-		"foreign-1 foreign-2":        0,
-		"home-1 foreign-1":           1,
+		"foreign-1 foreign-2":        2,
+		"home-1 foreign-1":           2,
 		"partner-1 foreign-1":        2,
 		"home-1 partner-1 foreign-1": 3,
 	} {
 		t.Run(chain, func(t *testing.T) {
 			runWithGroup(t, 2, func(f *fixture) {
 				query, inviter := f.startTheft(), f.members[0]
-				query.ForeignUsers, query.HomeUsers = map[string]bool{}, map[string]bool{}
+				query.ForeignUsers = map[string]bool{}
 				for user := range strings.FieldsSeq(chain) {
-					query.ForeignUsers[user], query.HomeUsers[user] = strings.HasPrefix(user, "foreign"), strings.HasPrefix(user, "home")
+					query.ForeignUsers[user] = strings.HasPrefix(user, "foreign")
 					added := f.authority.NewMember(user)
 					f.addMembers(inviter, added)
 					inviter = added
