@@ -39,7 +39,7 @@ Handing over the leaderships instead would need a detector, a probe while the no
 | 1.4 s, the fix | 150 | 525 | 42 ms | 0.11 s |
 | 1.4 s, 0.5 s and 20 ms, the fix | 3,000 | 543, 526, 486 | 41, 36, 52 ms | 2.2, 2.1, 2.0 s |
 
-**Cost.** Each write waits for one more sync, of the fastest ledger volume if the leader's takes over 25 ms. If all are slow, so is the shard. The protocol between nodes has one more call.
+**Cost.** Each write waits for one more sync, of the fastest ledger volume if the leader's takes over 25 ms. If all are slow, it waits [up to 2 s](bug-slow-ledger-volumes-stopped-shards.md). The protocol between nodes has one more call.
 `benchmarks/throughput -groups 10000 -rates 500,40000,0 -duration 5s -warmup 1s` on a virtual machine of 32 cores, three alternating runs. Its host was busy after the first pair.
 
 | | Without the sync | With it |
@@ -48,7 +48,9 @@ Handing over the leaderships instead would need a detector, a probe while the no
 | The same at 40,000 | 10.3, 9.5, 10.1 | 9.4, 11.0, 11.5 |
 | Messages a second in a closed loop | 192,000, 212,000, 213,000 | 245,000, 192,000, 189,000 |
 
-**Limit.** A leader whose own ledger volume has failed applies without a durable mark if a majority's have failed, or if no other voter stores one within 3 s. Messages continue without ledgers.
+**Open.** A leader applies without a durable mark if no voter syncs one within 1 s, or if its own ledger volume and a majority's have failed. A rollback by hand of only those entries
+goes unnoticed (`TestFaultRollbackWithFailedLedgersReusesASequence`, an expected failure). With no working volume outside the data directories, nothing can record the acknowledgement, so the only fix is to stop
+the shard. That also stops its seals and refreshes, and the version that waited for slow volumes left thefts unreported. The rollback needs an operator's copy, after which `resume --all-shards` repairs it.
 
 **Tests.** `TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry`, `TestCommitMarkSurvivesAPowerLoss` and `TestShardServesWhileAllCommitMarksFail` in `internal/cluster`,
 `TestRecordedRollbackFencesTheShard` in `internal/ledger`, `TestFaultRollbackOfTheLastSecondReusesASequence`, `TestFaultSlowLedgerVolumeDelaysRevocation` and

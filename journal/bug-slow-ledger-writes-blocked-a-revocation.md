@@ -17,6 +17,6 @@ A second tester repeated the reproduction, once for each row.
 | Two nodes, 50 ms | Not run | 1.9 s |
 | All nodes, 20 ms | Not run | 11.7 s |
 
-**Cost.** Each write waits for the fastest of its shard's ledger volumes.
+**Cost.** Each write waits for the fastest of its shard's ledger volumes, [up to a timeout](bug-slow-ledger-volumes-stopped-shards.md).
 
 **Test.** `TestFaultSlowLedgerWritesDelayRequests`.
