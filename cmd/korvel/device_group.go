@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -188,6 +190,9 @@ func (s *deviceSession) printEvent(event device.Event) error {
 	switch event.Kind {
 	case device.EventMessage:
 		fields = append(fields, "text", string(event.Plaintext))
+		if s.useJSON && !utf8.Valid(event.Plaintext) { // A JSON string has U+FFFD for each invalid byte.
+			fields = append(fields, "plaintext_hex", hex.EncodeToString(event.Plaintext))
+		}
 	case device.EventGap, device.EventRestored:
 		fields = append(fields, "last_sequence", event.LastSequence)
 	case device.EventMembersChanged:

@@ -76,6 +76,15 @@ func TestDeviceCommands(t *testing.T) {
 		t.Fatalf("a second receive printed %q", output)
 	}
 
+	runCommand("ama", "send", group, "\xff\x9b\xfe")
+	requireSubstring(runCommand("phone", "receive", "--json"), `"plaintext_hex":"ff9bfe"`)
+	runCommand("ama", "send", group, "\xff\x9b\xfe")
+	requireSubstring(runCommand("phone", "receive"), `"\xff\x9b\xfe"`)
+	runCommand("ama", "send", group, "valid \ufffd")
+	if output := runCommand("phone", "receive", "--json"); strings.Contains(output, "plaintext_hex") {
+		t.Fatalf("valid UTF-8 was printed as %s", output)
+	}
+
 	runCommand("mallory", "enrol", "mallory", "desktop")
 	runCommand("esi", "enrol", "esi", "desktop")
 	runCommand("ama", "add", group, "esi")

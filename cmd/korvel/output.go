@@ -8,6 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -29,7 +30,8 @@ func (s *clientSession) printTable(rows [][]any) error {
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for index, value := range row {
-			if cells[index] = fmt.Sprint(value); strings.ContainsFunc(cells[index], func(r rune) bool { return !strconv.IsGraphic(r) }) {
+			cells[index] = fmt.Sprint(value)
+			if !utf8.ValidString(cells[index]) || strings.ContainsFunc(cells[index], func(r rune) bool { return !strconv.IsGraphic(r) }) {
 				cells[index] = strconv.QuoteToGraphic(cells[index])
 			}
 		}
