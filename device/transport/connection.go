@@ -173,12 +173,23 @@ func (c *connection) run(client *Client) {
 			return
 		}
 		c.deliverResponses(frame)
-		if !client.isCurrent(c) {
-			continue // The sessions subscribe again on the current connection.
+		if client.isCurrent(c) { // Otherwise the sessions subscribe again on the current connection.
+			client.dispatchPushes(frame)
+			c.offerHomes(frame.HomeAddresses)
 		}
-		client.dispatchPushes(frame)
-		c.offerHomes(frame.HomeAddresses)
+		if frame.ProbeOffset != 0 {
+			c.acknowledgeProbe(frame.ProbeOffset)
+		}
 	}
+}
+
+// acknowledgeProbe follows dispatchPushes, so the node first gets the close_session or end_pushes of a session
+// that has missed a push.
+func (c *connection) acknowledgeProbe(offset uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.acknowledgement = &offset
+	c.startWriter()
 }
 
 func (c *connection) deliverResponses(frame *korvelv1.ServerFrame) {
@@ -186,9 +197,6 @@ func (c *connection) deliverResponses(frame *korvelv1.ServerFrame) {
 	defer c.mutex.Unlock()
 	for _, response := range frame.Responses {
 		c.queue.deliverResponse(response)
-	}
-	if frame.ProbeOffset != 0 {
-		c.acknowledgement = new(frame.ProbeOffset)
 	}
 	if frame.PingDelayMs != 0 {
 		c.health.setIdlePingDelay(time.Duration(frame.PingDelayMs) * time.Millisecond)

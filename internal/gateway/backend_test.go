@@ -38,6 +38,8 @@ type backend struct {
 	omitsHistory bool
 	// interceptReply, if set, decides when a computed reply is sent.
 	interceptReply atomic.Pointer[func(request shard.Request, send func())]
+	// reportCount counts the calls of servicepb.MethodReportMessages.
+	reportCount atomic.Int32
 
 	mutex           sync.Mutex
 	groups          map[groupID]*modelGroup
@@ -206,6 +208,9 @@ func (s modelService) HandleRequest(request shard.Request) {
 		servicepb.ListGroups.ServeInGoroutine(request, wrapWithLock(b, b.listGroups))
 	case servicepb.MethodReadRecords:
 		servicepb.ReadRecords.ServeInGoroutine(request, wrapWithLock(b, b.readRecords))
+	case servicepb.MethodReportMessages:
+		b.reportCount.Add(1)
+		request.Reply(nil, nil)
 	case servicepb.MethodGetHeads:
 		servicepb.GetHeads.ServeInGoroutine(request, wrapWithLock(b, s.getHeads))
 	}

@@ -56,8 +56,11 @@ func (o *outbox) appendConfirmationProbe(frame []byte) []byte {
 	return wirefield.AppendVarint(frame, fieldProbeOffset, uint64(o.window.sentOffset))
 }
 
+// acknowledgeOffset confirms no session that its client has closed or moved, because the client discards those pushes.
 func (c *pushConfirmations) acknowledgeOffset(acknowledged uint64) {
-	maps.DeleteFunc(c.offsets, func(_ *clientSession, offset int64) bool { return offset != 0 && uint64(offset) <= acknowledged })
+	maps.DeleteFunc(c.offsets, func(s *clientSession, offset int64) bool {
+		return offset != 0 && uint64(offset) <= acknowledged && !s.IsEnded() && !s.subscriber.IsClosed()
+	})
 }
 
 // reportUnconfirmedPushes is called when s has ended.
