@@ -1,12 +1,15 @@
 package deviceengine_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"testing"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/deviceengine"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestRecoveredDeviceReadsFromItsFirstUsableJoin(t *testing.T) {
@@ -28,6 +31,45 @@ func TestRecoveredDeviceReadsFromItsFirstUsableJoin(t *testing.T) {
 			t.Fatalf("received %q, expected %q", text, expected)
 		}
 	}
+}
+
+func TestRecoverWaitsForTheSeal(t *testing.T) {
+	h := newHarness(t)
+	lost, colleague, p := h.enrolUser(), h.enrolUser(), h.startProxy()
+	group := h.createGroup(colleague, lost)
+	h.requireNoError(lost.Close())
+	ctx, cancel := context.WithCancel(h.ctx)
+	defer cancel()
+	unsealedReplyCount := 0
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		updates := slices.Clone(frame.AccountUpdates)
+		for _, response := range frame.Responses {
+			if updates = append(updates, response.GetAccount()); len(response.GetAccount().GetRevocations()) > 0 {
+				unsealedReplyCount++
+			}
+		}
+		for _, update := range updates {
+			for _, status := range update.GetRevocations() {
+				status.Sealed, status.Done = false, false
+			}
+		}
+		if unsealedReplyCount >= 10 {
+			cancel()
+		}
+	})
+	config := h.BuildConfig(lost.User(), "phone")
+	config.Store, config.Client = store.NewMemory(), p.client
+	_, err := h.StartDevice(ctx, deviceengine.Recover, config)
+	h.requireErrorIs(err, context.Canceled)
+
+	// Both Open and a repetition without a sign-in continue with the same device.
+	opened := h.startDevice(openDevice, lost.User(), withStore(h.copyStore(config.Store)))
+	h.requireNoError(opened.Close())
+	phone := h.startDevice(deviceengine.Recover, lost.User(), withStore(config.Store), func(config *deviceengine.Config) { config.SignIn = nil })
+	if phone.ID() != opened.ID() {
+		t.Fatalf("Recover returned device %v, expected %v", phone.ID(), opened.ID())
+	}
+	h.requireDelivery(group, colleague, phone)
 }
 
 func TestRecoverAfterUnapprovedLink(t *testing.T) {
