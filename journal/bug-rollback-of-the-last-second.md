@@ -49,7 +49,7 @@ Handing over the leaderships instead would need a detector, a probe while the no
 | Messages a second in a closed loop | 192,000, 212,000, 213,000 | 245,000, 192,000, 189,000 |
 
 **Open.** A leader applies without a durable mark if no voter syncs one within 1 s, or if its own ledger volume and a majority's have failed. A rollback by hand of only those entries
-goes unnoticed (`TestFaultRollbackWithFailedLedgersReusesASequence`, an expected failure). With no working volume outside the data directories, nothing can record the acknowledgement, so the only fix is to stop
+goes unnoticed (the expected failures `TestFaultRollbackWithSlowLedgersReusesASequence` and `TestFaultRollbackWithFailedLedgersReusesASequence`). With no working volume outside the data directories, nothing can record the acknowledgement, so the only fix is to stop
 the shard. That also stops its seals and refreshes, and the version that waited for slow volumes left thefts unreported. The rollback needs an operator's copy, after which `resume --all-shards` repairs it.
 
 **Tests.** `TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry`, `TestCommitMarkSurvivesAPowerLoss` and `TestShardServesWhileAllCommitMarksFail` in `internal/cluster`,

@@ -42,7 +42,12 @@ func TestFaultRollbackWithFailedLedgersReusesASequence(t *testing.T) {
 	rollBackLastSecond(t, rollbackFaults{losesPower: true, failsLedgerVolumes: true})
 }
 
-type rollbackFaults struct{ losesPower, failsLedgerVolumes bool }
+// The same holds while no ledger volume syncs within the timeout of a commit mark.
+func TestFaultRollbackWithSlowLedgersReusesASequence(t *testing.T) {
+	rollBackLastSecond(t, rollbackFaults{losesPower: true, delaysLedgerSyncs: true})
+}
+
+type rollbackFaults struct{ losesPower, failsLedgerVolumes, delaysLedgerSyncs bool }
 
 func rollBackLastSecond(t *testing.T, faults rollbackFaults) {
 	c := startCluster(t, clusterOptions{shardCount: 1})
@@ -69,6 +74,11 @@ func rollBackLastSecond(t *testing.T, faults rollbackFaults) {
 		}
 	}
 	signalAll(syscall.SIGCONT)
+	if faults.delaysLedgerSyncs {
+		for id, process := range c.processes {
+			harness.DelaySyncs(t, process.Process.Pid, c.getLedgerDirectory(id), 10*time.Second)
+		}
+	}
 	lost, err := ama.Send(ama.createContext(), group, []byte("lost"))
 	c.signalNodes(syscall.SIGKILL, c.listNodes()...)
 	harness.RequireSuccess(t, "send", err)

@@ -5,9 +5,7 @@ package storage
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,17 +16,7 @@ import (
 
 // injectSystemCallFault attaches strace to a node. action is the part of strace's inject option after the calls.
 func (c *cluster) injectSystemCallFault(id int, calls, action string, arguments ...string) (detach func()) {
-	tracer := exec.Command("strace", append([]string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(c.nodes[id].command.Process.Pid),
-		"-e", "trace=" + calls, "-e", "inject=" + calls + ":" + action}, arguments...)...)
-	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	harness.RequireSuccess(c.t, "start strace", tracer.Start())
-	detach = sync.OnceFunc(func() {
-		_ = tracer.Process.Kill()
-		_ = tracer.Wait()
-	})
-	c.t.Cleanup(detach)
-	time.Sleep(300 * time.Millisecond)
-	return detach
+	return harness.InjectSystemCallFault(c.t, c.nodes[id].command.Process.Pid, calls, action, arguments...)
 }
 
 func (a *application) createGroups(count int) (groups []device.GroupID) {

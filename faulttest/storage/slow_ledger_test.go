@@ -4,8 +4,6 @@ package storage
 
 import (
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -16,12 +14,7 @@ import (
 
 // delaySyncs delays each sync of the files that are now in directory.
 func (c *cluster) delaySyncs(id int, directory string, delay time.Duration) {
-	var arguments []string
-	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-		arguments = append(arguments, "-P", path)
-		return nil
-	})
-	c.injectSystemCallFault(id, "fsync,fdatasync", fmt.Sprintf("delay_enter=%dms", delay.Milliseconds()), arguments...)
+	harness.DelaySyncs(c.t, c.nodes[id].command.Process.Pid, directory, delay)
 }
 
 // TestFaultSlowLedgerVolumeDelaysRevocation checks B5, O1 and D12. The ledger volume of one node in three is slow.
