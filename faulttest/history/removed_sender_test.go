@@ -5,6 +5,8 @@ package history
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,4 +115,48 @@ func TestFaultRefusalOfARemovedSenderIsFinal(t *testing.T) {
 	if !errors.Is(err, device.ErrNotMember) || errors.Is(err, device.ErrOutcomeUnknown) {
 		t.Errorf("the repeated SendWithKey returned %v, expected only ErrNotMember", err)
 	}
+}
+
+// C9, D1. A restore has lost a delivered message, and its sender is removed while SendWithKey transmits a new copy.
+// Every repetition returns ErrOutcomeUnknown. In the control the removal precedes the first repetition.
+func TestFaultRepeatedSendWithKeyForgetsALostCopy(t *testing.T) {
+	runWithControl(t, defaultCluster, func(t *testing.T, c *cluster, hasTrigger bool) {
+		alice, bob := c.enrolUser("alice"), c.enrolUser("bob")
+		id := bob.createGroup(alice)
+		backup, err := c.createBackup()
+		harness.RequireSuccess(t, "backup create", err)
+		sendWithKey := func() error {
+			_, err := alice.instance.Load().SendWithKey(c.createContext(), id, []byte("order 17"), "key")
+			return err
+		}
+		harness.RequireSuccess(t, "SendWithKey", sendWithKey())
+		harness.RequireSuccess(t, "wait for the message", bob.waitForEvent(matchMessage("order 17")))
+		harness.RequireSuccess(t, "restore", c.restoreBackup(backup))
+		bob.sendMessage(id, "rebuilt")
+		harness.RequireSuccess(t, "wait for the message", alice.waitForEvent(matchMessage("rebuilt")))
+		alice.sendMessage(id, "current")
+		var removal sync.WaitGroup
+		if hasTrigger {
+			var hasStalled atomic.Bool
+			alice.handleAttempt.Store(new(func(observed transport.Attempt) {
+				if observed.Request.GetFetch().GetMaxBytes() == 1 && hasStalled.CompareAndSwap(false, true) {
+					alice.isUplinkStalled.Store(true)
+					removal.Go(func() {
+						time.Sleep(200 * time.Millisecond)
+						bob.removeMember(id, alice.user)
+						alice.isUplinkStalled.Store(false)
+					})
+				}
+			}))
+		} else {
+			bob.removeMember(id, alice.user)
+			harness.RequireSuccess(t, "wait for EventRemoved", alice.waitForEvent(matchKind(device.EventRemoved)))
+		}
+		for repetition := range 3 {
+			if err := sendWithKey(); !errors.Is(err, device.ErrOutcomeUnknown) {
+				t.Errorf("repetition %d returned %v, expected ErrOutcomeUnknown", repetition+1, err)
+			}
+			removal.Wait()
+		}
+	})
 }

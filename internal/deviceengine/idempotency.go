@@ -92,6 +92,8 @@ type idempotentSend struct {
 	device        *Device
 	key, storeKey string
 	stored        storepb.IdempotentSend
+	// tracker is that of resumeSend.
+	tracker *outcomeTracker
 }
 
 // useEntry loads the entry at s.storeKey, if there is one, and calls use with that key locked.
@@ -124,6 +126,9 @@ func (s *idempotentSend) saveEntry() {
 // saveRequest queues request for the store. It must be durable before it is submitted.
 func (s *idempotentSend) saveRequest(request *korvelv1.SendRequest, epoch uint64) {
 	s.stored.Request, s.stored.Epoch = encodeChange("", request).Value, epoch
+	if s.tracker.hasUnknownOutcome.Load() {
+		s.stored.EarlierSequence = s.tracker.sequence
+	}
 	s.saveEntry()
 }
 
@@ -141,7 +146,7 @@ func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err 
 		s.stored.PlaintextMac = mac.Sum(nil)
 		position, err = m.resumeSend(ctx)
 		if err == nil {
-			s.stored.Request, s.stored.Sequence = nil, position.Sequence
+			s.stored.Request, s.stored.Sequence, s.stored.EarlierSequence = nil, position.Sequence, 0
 			s.saveEntry()
 		}
 		return err
@@ -154,6 +159,7 @@ func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err 
 func (m *outgoingMessage) resumeSend(ctx context.Context) (_ Position, err error) {
 	stored := &m.idempotency.stored
 	ctx, tracker := m.group.trackOutcome(ctx, m.group.getView().Sequence)
+	m.idempotency.tracker = tracker
 	defer func() { err = tracker.qualifyError(ctx, err) }()
 	if stored.Sequence != 0 {
 		isLost, err := m.group.checkLostRecord(ctx, stored.Sequence)
@@ -170,7 +176,7 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (_ Position, err error
 		if err := request.UnmarshalVT(stored.Request); err != nil {
 			return Position{}, fmt.Errorf("%w: decoding the request in key %q: %w", ErrStorage, m.idempotency.storeKey, err)
 		}
-		tracker.addEarlierTransmission(request.AfterSequence)
+		tracker.addEarlierTransmission(cmp.Or(stored.EarlierSequence, request.AfterSequence))
 		position, err := m.group.submitMessage(ctx, request, stored.Epoch)
 		if err == nil {
 			return position, nil

@@ -1342,10 +1342,12 @@ type IdempotentSend struct {
 	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Epoch   uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Zero until the message is accepted.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ExpiryUnixMs  int64  `protobuf:"varint,5,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence     uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ExpiryUnixMs int64  `protobuf:"varint,5,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	// With request: the sequence at which an earlier request was accepted or got no reply, or zero. A restore may have lost that copy.
+	EarlierSequence uint64 `protobuf:"varint,6,opt,name=earlier_sequence,json=earlierSequence,proto3" json:"earlier_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IdempotentSend) Reset() {
@@ -1409,6 +1411,13 @@ func (x *IdempotentSend) GetSequence() uint64 {
 func (x *IdempotentSend) GetExpiryUnixMs() int64 {
 	if x != nil {
 		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
+func (x *IdempotentSend) GetEarlierSequence() uint64 {
+	if x != nil {
+		return x.EarlierSequence
 	}
 	return 0
 }
@@ -1631,13 +1640,14 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x11unconfirmed_epoch\x18\x1f \x01(\x04R\x10unconfirmedEpoch\x1a?\n" +
 	"\x11SeenRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x01\n" +
 	"\x0eIdempotentSend\x12#\n" +
 	"\rplaintext_mac\x18\x01 \x01(\fR\fplaintextMac\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"]\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\x12)\n" +
+	"\x10earlier_sequence\x18\x06 \x01(\x04R\x0fearlierSequence\"]\n" +
 	"\bLostTree\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\ttree_hash\x18\x02 \x01(\fR\btreeHash\x12\x1e\n" +

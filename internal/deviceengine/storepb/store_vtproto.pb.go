@@ -609,6 +609,7 @@ func (m *IdempotentSend) CloneVT() *IdempotentSend {
 	r.Epoch = m.Epoch
 	r.Sequence = m.Sequence
 	r.ExpiryUnixMs = m.ExpiryUnixMs
+	r.EarlierSequence = m.EarlierSequence
 	if rhs := m.PlaintextMac; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1926,6 +1927,11 @@ func (m *IdempotentSend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierSequence))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ExpiryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUnixMs))
 		i--
@@ -2573,6 +2579,9 @@ func (m *IdempotentSend) SizeVT() (n int) {
 	}
 	if m.ExpiryUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryUnixMs))
+	}
+	if m.EarlierSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6490,6 +6499,25 @@ func (m *IdempotentSend) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSequence", wireType)
+			}
+			m.EarlierSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
