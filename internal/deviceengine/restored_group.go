@@ -133,6 +133,11 @@ func (t *transaction) enterIncarnation(previous groupstate.Progress) {
 	}
 }
 
+// mayAwaitRebuild reports a join or resync after a restore. Neither shows whether the rebuild has finished.
+func (t *transaction) mayAwaitRebuild(previous groupstate.Progress) bool {
+	return t.IsActive() && isLaterIncarnation(t.Sequence, 0) && (!previous.IsActive() || isLaterIncarnation(t.Sequence, previous.Sequence))
+}
+
 // reportLostJoin covers the entry of buildLostMembership, whose sequence starts no incarnation.
 func (t *transaction) reportLostJoin(entry *korvelv1.Membership) {
 	if entry != nil && entry.JoinSequence == 0 && !isLaterIncarnation(entry.Sequence, t.Sequence) {
@@ -243,7 +248,7 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 
 // defersEvictions reports whether the commit of plan omits the service's proposals, which the service then repeats.
 // A restored leaf may precede its user's recovery, so that no device has its escrow key. The rebuild must therefore
-// try a Welcome before any eviction (P7). A resync sets no NeedsRebuildCheck, so removals and replacements do not rely on it.
+// try a Welcome before any eviction (P7). Removals and replacements do not rely on NeedsRebuildCheck.
 func (t *transaction) defersEvictions(plan commitPlan) bool {
 	if !isLaterIncarnation(t.Sequence, 0) || plan.finishesRebuild || plan.onlyEndsEpoch {
 		return false

@@ -36,7 +36,7 @@ type (
 	// CommitAccepted reports that the log has an own leaf with RevocationCount. ResyncSequence is zero unless this
 	// device has added it by external commit.
 	CommitAccepted struct{ RevocationCount, ResyncSequence uint64 }
-	// RestoreSurvived reports a RESTORE record after which the group is still active.
+	// RestoreSurvived reports that the group is active after a restore, and that its rebuild may be pending.
 	RestoreSurvived struct{}
 	// RebuildFinished reports that the group accepts messages after its latest restore.
 	RebuildFinished struct{}
