@@ -26,7 +26,7 @@ type applier struct {
 	observed []any // the non-nil results
 	isDone   bool
 	digest   digestCache
-	// awaitedMark is the latest commit mark that another voter has synced for this one, or whose markTimeout has passed.
+	// awaitedMark is the latest commit mark that another voter has synced for this one, or that no voter could sync.
 	awaitedMark EntryID
 
 	// mutex excludes View while the state or the service's caches change.

@@ -83,11 +83,11 @@ func (r *replica) hedgeMarkWrite(batch *applyBatch) {
 			}
 			pendingCount--
 		case <-ctx.Done():
-			if h.ctx.Err() == nil {
-				r.applier.awaitedMark = committed
-			}
-			return
+			pendingCount, hasLocalFailure = 0, true
 		}
+	}
+	if h.ctx.Err() == nil { // Otherwise each queued batch would wait for a round trip of its own.
+		r.applier.awaitedMark = committed
 	}
 }
 
