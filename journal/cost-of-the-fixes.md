@@ -24,5 +24,22 @@ Memory, disk and bytes vary little between runs. The table compares whole releas
 
 In the second run of 0.3.0, 6 of the 15,004 groups evicted the user instead of replacing the leaf.
 
+The same comparison ran again with b9eed17, which has the synced commit mark, and the seed 41907. Again no run had a violation or a failed call, and the load generator was saturated.
+In the quietest pair, the third, messages and small revocations took about two to three times as long as with 0.2.0. The later fixes, such as the wait for former groups, were not timed.
+
+| Runs 1; 2; 3 | 0.2.0 | b9eed17 |
+|---|---|---|
+| CPU seconds that the host withheld | 838; 104; 3 | 30; 9; 8 |
+| 3,000 groups, done: median of 5, s | 2.2; 1.7; 1.4 | 1.5; 2.4; 0.9 |
+| The same: maximum | 3.3; 3.1; 1.5 | 2.7; 3.3; 1.0 |
+| 150 groups, done: median of 40, s | 0.75; 0.56; 0.28 | 0.73; 0.71; 0.71 |
+| The same: maximum | 1.3; 1.2; 0.7 | 1.3; 1.3; 1.4 |
+| The probe's delivery p50, ms | 70; 46; 17 | 58; 57; 43 |
+| Delivery p99 of all devices, s | 15.5; 2.0; 0.8 | 10.7; 3.5; 1.7 |
+| Server cores | 4.9; 4.9; 4.9 | 5.5; 5.4; 5.3 |
+| Sent, MB/s | 94; 95; 95 | 105; 104; 104 |
+| Peak memory of the nodes, GB | 8.5; 8.4; 8.4 | 7.6; 7.4; 7.7 |
+| CPU seconds of the whole run | 6,564; 5,931; 5,815 | 6,748; 6,526; 6,455 |
+
 `zone-loss-small.toml` ran in the same way at 5203d39 and 47f2f36, before [the fixes for full gateways](bug-full-gateway-starved-light-connections.md).
 The probe's slowest delivery took 46 s, over 60 s and 26 s with 0.2.0, and 16, 54 and 28 s with 47f2f36. The slowest revocation of 300 groups took 0.9 to 1.2 s, against 1.8 to 2.6 s.
