@@ -10,7 +10,12 @@
 
 **Failed attempt.** The second rule alone failed the test: 0.1.0 keeps the lost secrets until the next commit.
 
-**Cost.** Such a group accepts an older GroupInfo once. If 0.1.0 has passed a later commit, the device reports a gap and no `EventRestored`. Not covered: a store that 0.2.0 has written since,
-and a cursor that has passed only proposals after the restore.
+**Cost.** Such a group accepts an older GroupInfo once. If 0.1.0 has passed a later commit, the device reports a gap and no `EventRestored`. A store that 0.2.0 has written since is untested.
+
+**After a proposal.** An independent model tester of the help desk found that a cursor which has passed only a proposal after the restore keeps the lost secrets. A commit of an earlier epoch
+now makes such a group forget them (`TestFaultDeviceOfTheFirstReleasePassesARestoreAndAProposal`).
+
+**Open.** Until another member commits, the device cannot refresh that group (`TestFaultLoneDeviceOfTheFirstReleasePassesARestoreAndAProposal`, an expected failure). Its row looks like that of a device that has
+followed the restore, and a resync of all those would cause gaps.
 
 **Test.** `TestFaultDeviceOfTheFirstReleasePassesARestore`.

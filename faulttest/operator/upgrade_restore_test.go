@@ -5,6 +5,7 @@ package operator
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 // All ledgers are intact (O14).
@@ -30,11 +31,23 @@ func TestFaultResumeRefusesIntactLedgersAfterARestoreByPreviousRelease(t *testin
 // B5, P7: a phone of release 0.1.0 passes a restore that has lost several epochs, and is then upgraded.
 func TestFaultDeviceOfTheFirstReleasePassesARestore(t *testing.T) {
 	t.Parallel()
-	t.Run("before the rebuild", func(t *testing.T) { passRestoreWithFirstRelease(t, false) })
-	t.Run("after the rebuild", func(t *testing.T) { passRestoreWithFirstRelease(t, true) })
+	t.Run("before the rebuild", func(t *testing.T) { passRestoreWithFirstRelease(t, passedRestore{}) })
+	t.Run("after the rebuild", func(t *testing.T) { passRestoreWithFirstRelease(t, passedRestore{isRebuilt: true}) })
 }
 
-func passRestoreWithFirstRelease(t *testing.T, isRebuilt bool) {
+// The phone also passes a proposal of the service. After its upgrade, a colleague commits first.
+func TestFaultDeviceOfTheFirstReleasePassesARestoreAndAProposal(t *testing.T) {
+	passRestoreWithFirstRelease(t, passedRestore{hasProposal: true, hasLaterCommit: true})
+}
+
+// The same, but no colleague commits.
+func TestFaultLoneDeviceOfTheFirstReleasePassesARestoreAndAProposal(t *testing.T) {
+	passRestoreWithFirstRelease(t, passedRestore{hasProposal: true})
+}
+
+type passedRestore struct{ isRebuilt, hasProposal, hasLaterCommit bool }
+
+func passRestoreWithFirstRelease(t *testing.T, scenario passedRestore) {
 	c, previous, group := startPreviousRelease(t, clusterOptions{})
 	c.upgradeNodes()
 	upgraded := commandLine{c, c.binary}
@@ -46,11 +59,22 @@ func passRestoreWithFirstRelease(t *testing.T, isRebuilt bool) {
 	}
 	previous.requireDevice("kofi-phone", "sync")
 	c.restoreCluster(backupDirectory)
-	if isRebuilt {
+	if scenario.hasProposal {
+		c.requireAdmin("deactivate", "bob", "--yes")
+		for deadline := time.Now().Add(time.Minute); !strings.Contains(c.requireAdmin("audit", "bob", "--json"), "EVICTION_PROPOSED"); {
+			if time.Now().After(deadline) {
+				t.Fatal("the audit log of bob has no EVICTION_PROPOSED")
+			}
+		}
+	}
+	if scenario.isRebuilt {
 		upgraded.requireDevice("ama-phone", "--timeout", "30s", "send", group, "after the restore")
 	}
 	output, err := previous.runDevice("kofi-phone", "receive")
 	t.Logf("receive of 0.1.0 returned %v and printed %q", err, output)
+	if scenario.hasLaterCommit {
+		upgraded.requireDevice("ama-phone", "--timeout", "30s", "send", group, "after the restore")
+	}
 
 	upgraded.requireDevice("kofi-phone", "--timeout", "60s", "revoke", "laptop")
 	upgraded.requireDevice("ama-phone", "--timeout", "30s", "send", group, "after the upgrade")
