@@ -3,9 +3,11 @@
 package storage
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -81,6 +83,43 @@ func TestFaultSlowLedgerVolumesStopShards(t *testing.T) {
 	sends.Wait()
 	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 	t.Logf("the revocation ended after %v, and %d sends failed", duration, len(errs))
+	if err != nil {
+		t.Errorf("the revocation is not done after 60 s: {%.200v}: %.200v\n%v", status, err, c.getStatus())
+	}
+}
+
+// TestFaultSlowLedgerVolumeBesideADownNodeStopsShards checks B5. The leader of the account's shard is killed, so its
+// successor needs the slow ledger directory for a majority. The other shards keep that directory busy.
+func TestFaultSlowLedgerVolumeBesideADownNodeStopsShards(t *testing.T) {
+	c := startCluster(t, clusterOptions{groupShards: 6})
+	phone, colleague := c.enrolUser("kofi"), c.enrolUser("ama")
+	phone.createGroups(10)
+	groups := colleague.createGroups(30)
+	laptop := phone.linkDevice("laptop")
+	laptopID := laptop.ID()
+	laptop.closeDevice()
+	downNode := c.waitForPreferredLeader("account-0")
+	slowNode := downNode%3 + 1
+	c.delaySyncs(slowNode, c.buildPath("ledger-%d", slowNode), 1500*time.Millisecond)
+	loadContext, stopLoad := context.WithCancel(t.Context())
+	var sends sync.WaitGroup
+	defer sends.Wait()
+	defer stopLoad()
+	for _, group := range groups {
+		sends.Go(func() {
+			for ; loadContext.Err() == nil; time.Sleep(500 * time.Millisecond) {
+				_, _ = colleague.Send(loadContext, group, []byte("load")) // Only its write to the ledger matters.
+			}
+		})
+	}
+	time.Sleep(2 * time.Second)
+	c.stopNode(downNode, syscall.SIGKILL)
+	start, ctx := time.Now(), harness.CreateContext(t, time.Minute)
+	status, err := phone.Revoke(ctx, laptopID)
+	if err == nil {
+		status, err = phone.WatchRevocation(ctx, laptopID, nil)
+	}
+	t.Logf("the revocation ended after %v", time.Since(start))
 	if err != nil {
 		t.Errorf("the revocation is not done after 60 s: {%.200v}: %.200v\n%v", status, err, c.getStatus())
 	}

@@ -315,21 +315,29 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 
 // detectRollback compares state with the voters' copies. It needs the answers of a majority, and of all
 // voters to conclude that none has a copy. An empty copy may have been the one that was ahead, so without a
-// majority of copies it waits for the other voters until comparisonTimeout.
+// majority of copies it waits for the other voters until comparisonTimeout. It waits longer for the answers that it
+// needs, because a read of a slow ledger directory follows the writes in progress.
 func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ shard.RollbackCause, isDecided bool) {
-	voters := g.replica.GetMembers().Voters
-	heads := make(chan *ledgerpb.Head, len(voters))
-	ctx, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Control), comparisonTimeout)
+	voters, answers := g.replica.GetMembers().Voters, make(chan headAnswer)
+	ctx, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Control), nodeCallTimeout)
 	defer cancel()
 	for _, voter := range voters {
-		go func() {
-			response, _ := NodeSource{g.router, voter.NodeID}.ReadLedger(ctx, newHeadRequest(g.replica.ShardID()))
-			heads <- response.GetHead() // It is nil after a failure.
-		}()
+		go g.pollHead(ctx, voter.NodeID, answers)
 	}
-	answerCount, copyCount := 0, 0
-	for range voters {
-		head := <-heads
+	answerCount, copyCount, pendingCount, timeout := 0, 0, len(voters), time.After(comparisonTimeout)
+	hasMajority := func() bool { return copyCount > 0 && 2*answerCount > len(voters) }
+	for answerCount < len(voters) && (pendingCount > 0 || !hasMajority()) {
+		var head *ledgerpb.Head
+		select {
+		case answer := <-answers:
+			if head = answer.head; !answer.isRetry {
+				pendingCount--
+			}
+		case <-timeout:
+			pendingCount = 0
+		case <-ctx.Done():
+			return "", false
+		}
 		if head == nil {
 			continue
 		}
@@ -352,7 +360,26 @@ func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ sh
 	if copyCount == 0 && answerCount == len(voters) {
 		return shard.CauseMissingLedger, true
 	}
-	return "", copyCount > 0 && 2*answerCount > len(voters)
+	return "", hasMajority()
+}
+
+type headAnswer struct {
+	head    *ledgerpb.Head // nil after a failure
+	isRetry bool
+}
+
+// pollHead sends the result of each attempt to answers, until one succeeds or ctx ends.
+func (g *guard) pollHead(ctx context.Context, node shard.NodeID, answers chan<- headAnswer) {
+	for isRetry := false; ; isRetry = true {
+		response, _ := NodeSource{g.router, node}.ReadLedger(ctx, newHeadRequest(g.replica.ShardID()))
+		select {
+		case answers <- headAnswer{response.GetHead(), isRetry}:
+		case <-ctx.Done():
+		}
+		if response.GetHead() != nil || !shard.SleepContext(ctx, retryDelay) {
+			return
+		}
+	}
 }
 
 func (g *guard) compareCopy(head *ledgerpb.Head) (relation copyRelation, err error) {
