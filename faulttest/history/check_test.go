@@ -240,15 +240,17 @@ func (k *checker) followsFinalRead(write *attempt) (follows bool) {
 }
 
 // isUndone reports whether an undo has ended the membership that user had at entry, which hides all of it.
-// An undo also hides the user's earlier memberships through the same device (docs/undo.md#limits).
+// An undo also hides the user's earlier memberships through the same device (docs/undo.md#limits). The workload's
+// undo has no time of theft, so it hides none that a membership of another origin has followed.
 func (k *checker) isUndone(user string, log *groupLog, entry *logEntry) bool {
 	return slices.ContainsFunc(k.undos, func(u *undo) bool {
 		return entry.start < u.end && slices.ContainsFunc(u.after, func(change *korvelv1.MembershipChange) bool {
 			return device.GroupID(change.GroupId) == log.id && change.User == user && change.Kind == korvelv1.MembershipChange_ADDED &&
 				change.State == korvelv1.MembershipChange_UNDONE
-		}) && (k.isMemberThrough(u.client, log, entry, user) || !slices.ContainsFunc(log.replayedEntries, func(later *logEntry) bool {
-			return later.Sequence > entry.Sequence && later.end < u.start && slices.Contains(later.changes, device.MemberChange{User: user, Kind: device.MemberAdded})
-		}))
+		}) && !slices.ContainsFunc(log.replayedEntries, func(later *logEntry) bool {
+			return later.Sequence > entry.Sequence && later.end < u.start && slices.Contains(later.changes, device.MemberChange{User: user, Kind: device.MemberAdded}) &&
+				(!k.isMemberThrough(u.client, log, entry, user) || !k.isMemberThrough(u.client, log, later, user))
+		})
 	})
 }
 
@@ -394,7 +396,8 @@ func (k *checker) checkEvents(c *client, log *groupLog) {
 		isInGap := slices.ContainsFunc(gaps, func(gap *delivery) bool { return gap.Sequence <= entry.Sequence && entry.Sequence <= gap.LastSequence })
 		switch {
 		case entry.Kind == korvelv1.Record_MESSAGE && entry.submitter == c && !c.deliversOwnMessages:
-			k.expect("C5 own messages need DeliverOwnMessages", byKey[eventKey{device.EventMessage, entry.Sequence}] == nil && !isInGap || c.restoreCount.Load() > 0, "%s %s sequence=%d is_in_gap=%t", c, log, entry.Sequence, isInGap)
+			// An undo makes every record that the device has not downloaded a gap, whoever sent it (docs/undo.md#limits).
+			k.expect("C5 own messages need DeliverOwnMessages", byKey[eventKey{device.EventMessage, entry.Sequence}] == nil && (!isInGap || k.isUndone(c.user, log, entry)) || c.restoreCount.Load() > 0, "%s %s sequence=%d is_in_gap=%t", c, log, entry.Sequence, isInGap)
 		case entry.Kind == korvelv1.Record_MESSAGE:
 			k.expect("P7 a message is delivered or in a gap", isInGap != (byKey[eventKey{device.EventMessage, entry.Sequence}] != nil), "%s %s sequence=%d is_evicted=%t", c, log, entry.Sequence, entry.evicted[c.user])
 			if entry.evicted[c.user] {

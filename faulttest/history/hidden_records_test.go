@@ -125,18 +125,24 @@ func TestCheckerFollowsTheMembersOfAHiddenEnd(t *testing.T) {
 	}
 }
 
-// An undo explains a gap in an earlier membership only if the undone device had granted that one too.
+// An undo explains a gap in an earlier membership only if the undone device had granted that one and all later ones.
 func TestCheckerTracesTheEarlierMembershipsOfAnUndoneUser(t *testing.T) {
 	c := startCluster(t, defaultCluster)
 	phone, bob := c.enrolUser("alice"), c.enrolUser("bob")
 	laptop := phone.linkDevice("laptop")
-	traced, untraced := laptop.createGroup(bob), phone.createGroup(bob)
-	w := &workload{cluster: c, users: []string{"alice", "bob"}, groups: []device.GroupID{traced, untraced}}
+	traced, untraced, superseded := laptop.createGroup(bob), phone.createGroup(bob), laptop.createGroup(bob)
+	w := &workload{cluster: c, users: []string{"alice", "bob"}, groups: []device.GroupID{traced, untraced, superseded}}
 	bob.stopInstance(false)
 	for _, id := range w.groups {
 		laptop.syncGroup(id)
 		laptop.sendMessage(id, "first membership")
 		laptop.removeMember(id, bob.user)
+		if id == superseded {
+			phone.syncGroup(id)
+			phone.addMember(id, bob.user)
+			laptop.syncGroup(id)
+			laptop.removeMember(id, bob.user)
+		}
 		laptop.addMember(id, bob.user)
 	}
 	laptop.revokeAsAdministrator()
@@ -148,9 +154,23 @@ func TestCheckerTracesTheEarlierMembershipsOfAnUndoneUser(t *testing.T) {
 	if k.counts[gapRule] != 1 || len(k.violations[gapRule]) > 0 {
 		t.Errorf("%d messages are in gaps, with the violations %v; expected 1 and none", k.counts[gapRule], k.violations[gapRule])
 	}
-	log := k.logs[untraced]
-	message := log.entries[slices.IndexFunc(log.entries, func(e *logEntry) bool { return e.Kind == korvelv1.Record_MESSAGE })]
-	if cause := k.explainGap(bob, log, message); cause != "" {
-		t.Errorf("a gap in the membership that the phone granted would have the cause %q", cause)
+	findMessage := func(id device.GroupID) *logEntry {
+		entries := k.logs[id].entries
+		return entries[slices.IndexFunc(entries, func(e *logEntry) bool { return e.Kind == korvelv1.Record_MESSAGE })]
+	}
+	for name, id := range map[string]device.GroupID{"granted": untraced, "superseded": superseded} {
+		if cause := k.explainGap(bob, k.logs[id], findMessage(id)); cause != "" {
+			t.Errorf("a gap in the membership that the phone %s would have the cause %q", name, cause)
+		}
+	}
+	// The undo, and nothing else, also explains a gap over bob's own message.
+	const ownMessageRule = "C5 own messages need DeliverOwnMessages"
+	findMessage(traced).submitter = bob
+	for expectedCount, undos := range [][]*undo{k.undos, nil} {
+		k.undos = undos
+		k.checkEvents(bob, k.logs[traced])
+		if violations := k.violations[ownMessageRule]; len(violations) != expectedCount {
+			t.Errorf("%d undos gave the violations %v, expected %d", len(undos), violations, expectedCount)
+		}
 	}
 }

@@ -363,9 +363,13 @@ func (k *checker) buildHiddenCommits(log *groupLog) {
 
 // hasHiddenLeave reports whether a leave of user may be pending during span, with its proposal in the hidden end of log.
 func (k *checker) hasHiddenLeave(log *groupLog, user string, span interval) bool {
-	return k.hasHiddenEnd(log) && slices.ContainsFunc(k.calls, func(leave *call) bool {
+	if !k.hasHiddenEnd(log) {
+		return false
+	}
+	lastStart := log.entries[len(log.entries)-1].start // The proposal of an earlier leave is in log.entries.
+	return slices.ContainsFunc(k.calls, func(leave *call) bool {
 		return leave.kind == "leave" && leave.group == log.id && leave.client.user == user && leave.start < span.end &&
-			(leave.err == nil || isPossiblyApplied(leave.err)) &&
+			(leave.err == nil && leave.end > lastStart || leave.err != nil && isPossiblyApplied(leave.err) && leave.end > lastStart-callTimeout) &&
 			!slices.ContainsFunc(slices.Concat(log.entries, log.hiddenCommits), func(e *logEntry) bool {
 				return e.end > leave.start && e.end < span.start && hasLeaf(e.before, user) && !hasLeaf(e.after, user)
 			})

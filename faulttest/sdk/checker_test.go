@@ -176,9 +176,6 @@ func (c *checker) listExpectedEvents(user string, group device.GroupID) (expecte
 	var missed []event
 	var mayBeEvicted bool
 	var joinSequence, removalSequence uint64
-	hasLeft := slices.ContainsFunc(c.history, func(entry call) bool {
-		return entry.Operation == "leave" && entry.Group == group && entry.caller.User == user
-	})
 	for _, e := range c.observer.listEvents(group) {
 		hasChange := func(kind string) bool { return slices.Contains(e.Changes, kind+":"+user) }
 		if e.Kind != "message" && (e.Kind != "members_changed" || e.Sender == "") {
@@ -190,7 +187,7 @@ func (c *checker) listExpectedEvents(user string, group device.GroupID) (expecte
 		}
 		if !isMember && mayBeEvicted && hasChange("removed") {
 			gap := event{Kind: "gap", Sequence: removalSequence + 1, LastSequence: e.Sequence}
-			if mayBeEvicted = false; len(missed) > 0 && !hasLeft {
+			if mayBeEvicted = false; len(missed) > 0 && !c.mayHaveLeft(user, group, joinSequence, e.Sequence) {
 				expected = append(expected, gap)
 			} else {
 				optionalGaps = append(optionalGaps, gap)
@@ -315,14 +312,7 @@ func (c *checker) checkMembershipCalls(group device.GroupID) {
 		if name != "ErrNotMember" && name != "ErrAlreadyMember" && !isEmptyRemoval {
 			continue
 		}
-		first, end := uint64(0), ^uint64(0)
-		for _, other := range calls {
-			if sequence := other.result.Position.Sequence; other.end.Before(entry.start) {
-				first = max(first, sequence)
-			} else if other.start.After(entry.end) && sequence != 0 && other.Key == "" && !strings.HasPrefix(other.Operation, "sync") {
-				end = min(end, sequence)
-			}
-		}
+		first, end := findSequenceBounds(calls, group, entry)
 		isPossible := name == "ErrNotMember" && listStates(entry.caller.User, first, end)[false]
 		if len(entry.Users) > 0 {
 			isPossible = isPossible || listStates(entry.Users[0], first, end)[name == "ErrAlreadyMember"]
@@ -359,7 +349,7 @@ func (c *checker) checkMembershipCalls(group device.GroupID) {
 			}
 			if !isRequested && kind == "replaced" { // The repair after a revocation replaces each leaf at most once.
 				repairCounts[user]++
-				isRequested = repairCounts[user] <= c.countEarlierRevocations(calls, e.Sequence)
+				isRequested = repairCounts[user] <= c.countEarlierRevocations(group, e.Sequence, listStates)
 			}
 			if !isRequested {
 				c.reportViolation("unrequested change "+kind, "group %.6s: %v", group, e)
@@ -368,12 +358,45 @@ func (c *checker) checkMembershipCalls(group device.GroupID) {
 	}
 }
 
-// countEarlierRevocations returns the number of devices that were reported before one of calls returned sequence or a later one.
-func (c *checker) countEarlierRevocations(calls []call, sequence uint64) int {
-	index := slices.IndexFunc(calls, func(entry call) bool { return entry.result.Position.Sequence >= sequence })
+// findSequenceBounds returns the last sequence of group that calls show to precede entry, and the first that follows it.
+func findSequenceBounds(calls []call, group device.GroupID, entry call) (first, end uint64) {
+	end = ^uint64(0)
+	for _, other := range calls {
+		if other.Group != group {
+			continue
+		}
+		if sequence := other.result.Position.Sequence; other.end.Before(entry.start) {
+			first = max(first, sequence)
+		} else if other.start.After(entry.end) && sequence != 0 && other.Key == "" && !strings.HasPrefix(other.Operation, "sync") {
+			end = min(end, sequence)
+		}
+	}
+	return first, end
+}
+
+// mayHaveLeft reports whether a leave of user may have been applied between joinSequence and removalSequence.
+func (c *checker) mayHaveLeft(user string, group device.GroupID, joinSequence, removalSequence uint64) bool {
+	return slices.ContainsFunc(c.history, func(entry call) bool {
+		if entry.Operation != "leave" || entry.Group != group || entry.caller.User != user || entry.result.Error != "" && !isOutcomeUnknown(entry.result) {
+			return false
+		}
+		first, end := findSequenceBounds(c.history, group, entry)
+		return first < removalSequence && end > joinSequence
+	})
+}
+
+// countEarlierRevocations returns the number of devices that may have made a commit in group and been revoked before sequence.
+func (c *checker) countEarlierRevocations(group device.GroupID, sequence uint64, listStates func(user string, first, end uint64) map[bool]bool) int {
 	devices := map[device.ID]bool{}
 	for _, entry := range c.history {
-		if entry.Operation == "revoke" && (index < 0 || entry.start.Before(calls[index].end)) {
+		if entry.Operation != "revoke" || entry.result.Error != "" && !isOutcomeUnknown(entry.result) {
+			continue
+		}
+		first, end := findSequenceBounds(c.history, group, entry)
+		if entry.result.Error != "" { // The device may still commit after the call.
+			end = sequence
+		}
+		if first < sequence && listStates(entry.caller.User, 0, min(end, sequence))[true] {
 			devices[entry.Device] = true
 		}
 	}
