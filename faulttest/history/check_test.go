@@ -471,10 +471,22 @@ func (k *checker) checkLog(log *groupLog) {
 				slices.ContainsFunc(k.calls, func(c *call) bool {
 					return c.client.user == user && c.start < entry.end && (c.kind == "leave" && c.group == log.id && (c.end > since || c.err != nil) ||
 						c.kind == "revoke" && k.revocations[c.client.id] != nil && k.revocations[c.client.id].count > entry.before[user] || c.kind == "recover" && c.end+callTimeout > since)
-				}) || slices.ContainsFunc(k.undos, func(u *undo) bool { return u.start < entry.end && u.end > since })
+				}) || slices.ContainsFunc(k.undos, func(u *undo) bool { return u.start < entry.end && u.end > since }) ||
+				k.isSkippedByRepair(log.id, user, interval{since, entry.end})
 			k.expect("D7 a proposed removal has a cause", hasCause, "%s sequence=%d user=%s", log, entry.Sequence, user)
 		}
 	}
+}
+
+// isSkippedByRepair reports whether a repair has asked during span to evict user, for whom its device got no KeyPackage (docs/repair.md).
+func (k *checker) isSkippedByRepair(id device.GroupID, user string, span interval) bool {
+	return slices.ContainsFunc(k.attempts, func(a *attempt) bool {
+		return slices.Contains(a.request.GetLeaseRepair().GetSkippedUsers(), user) && a.getGroup() == id && a.start < span.end && a.end > span.start &&
+			slices.ContainsFunc(k.attempts, func(claim *attempt) bool {
+				return claim.client == a.client && claim.request.GetClaimKeyPackage().GetUser() == user && claim.end > span.start && claim.end <= a.start &&
+					claim.response.GetError().GetCode() == korvelv1.Error_NO_KEY_PACKAGE
+			})
+	})
 }
 
 // checkEvictions requires a rejoin after each leaf that commit removes for the service, unless the membership has ended.
