@@ -27,10 +27,10 @@ func Enrol(ctx context.Context, config Config) (*Device, error) {
 }
 
 // Recover is Enrol for a user who has lost every device. It revokes them all, and resyncs each of
-// the user's groups in the background. Earlier messages are reported as gaps. For a week after a
+// the user's groups. Earlier messages are reported as gaps. For a week after a
 // report of theft or another recovery it needs approval: see Config.ShowRecoveryCode.
 //
-// It returns once every group is sealed, so the device can read each message that is sent later. If ctx ends
+// It returns once it has joined every group, so the device can read each message that is sent later. If ctx ends
 // during that wait, the recovery stands: with the same store, Recover waits again and Open returns the device at once.
 func Recover(ctx context.Context, config Config) (*Device, error) {
 	return wrapDevice(deviceengine.Recover(ctx, config.buildEngineConfig()))
