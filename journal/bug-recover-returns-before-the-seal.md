@@ -12,7 +12,10 @@ old leaf, which only the revoked devices can decrypt.
 account is recovered. The store holds an incomplete enrolment then: `Recover` waits again without a sign-in or an approval, and `Open` returns the device at once.
 Returning success after a timeout was rejected, because a shard that comes back can accept a waiting message before the seal.
 
-**Cost.** One more read of the account, and the seal's delay: an election, or about 5 s for a relay. While one of the user's group shards is
+That was not enough. An independent model tester of the fix showed that after a report the seal is already there, and does not prevent an eviction: with no fault, a device that was closed
+when `Recover` returned lost the next messages in 10 of 15 runs. `Recover` now also waits for each group's resync. It ignores a group that refuses it, so that no group can prevent a recovery.
+
+**Cost.** The time of the refresh, one more read of the account, and the seal's delay: an election, or about 5 s for a relay. While one of the user's group shards is
 unavailable, `Recover` waits until its context ends, and the application needs `Open` to use the other groups.
 
-**Test.** `TestFaultRecoveredDeviceLosesMessagesUntilTheSeal`, and `TestRecoverWaitsForTheSeal` in `internal/deviceengine`.
+**Test.** `TestFaultRecoveredDeviceLosesMessagesUntilTheSeal`, `TestFaultRecoveryAfterAReportLosesLaterMessages`, and `TestRecoverWaitsForTheSeal` in `internal/deviceengine`.

@@ -32,6 +32,12 @@ const (
 	maxDisplacedMarks       = 4096
 )
 
+// After a write that exceeds markTimeout, the writer pauses for markPauseFactor times its duration.
+const (
+	markPauseFactor = 8
+	maxMarkPause    = 15 * time.Second
+)
+
 var errNoCommitMarkFile = errors.New("the commit marks cannot be opened")
 
 // commitMarkFile is written by one goroutine, so a slow volume blocks only those who wait for a markWrite.
@@ -95,10 +101,15 @@ func (h *Host) runCommitMarkWriter() {
 		case <-h.ctx.Done():
 			return
 		case <-f.writes.ready:
+			start := time.Now()
 			f.writes.drain(func(write *markWrite) {
 				write.err = f.executeWrite(write)
 				close(write.done)
 			})
+			// No leader has waited for so slow a write, and continuous syncs would starve the ledgers on that volume (P3).
+			if duration := time.Since(start); duration > markTimeout {
+				shard.SleepContext(h.ctx, min(markPauseFactor*duration, maxMarkPause))
+			}
 		case <-ticker.C:
 			err := h.openCommitMarks()
 			if err != nil { // The next check retries it.
