@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
 )
 
 // repairCostCase sends the first message after a revocation, in a group whose other members are offline.
@@ -22,7 +23,7 @@ type repairCostCase struct {
 const senderRoundTrip = time.Second
 
 func TestFirstSendAfterARevocationTakesFewRoundTrips(t *testing.T) {
-	for _, c := range []repairCostCase{{8, false, false, 1}, {200, true, true, 1}, {8, true, false, 8}, {200, true, false, 11}} {
+	for _, c := range []repairCostCase{{8, false, false, 1}, {200, true, true, 1}, {8, true, false, 8}, {200, true, false, 9}} {
 		t.Run(fmt.Sprint(c.offlineCount, "-", c.hasCommitted, "-", c.isVerified), func(t *testing.T) {
 			t.Parallel()
 			result := runInBubble(t, c.measureSend)
@@ -35,6 +36,18 @@ func TestFirstSendAfterARevocationTakesFewRoundTrips(t *testing.T) {
 	}
 }
 
+// openUploadWindow ends the slow start of sender's link. During that, a large commit takes one to four round trips,
+// depending on the order in which goroutines handle simultaneous acknowledgements.
+func openUploadWindow(t *testing.T, sender *fixture.Device) {
+	const uploadCount, uploadBytes = 16, 60 << 10
+	id, err := sender.CreateGroup(t.Context())
+	requireSuccess(t, err)
+	requireSuccess(t, fixture.RunParallel(t.Context(), uploadCount, func(ctx context.Context, _ int) error {
+		_, err := sender.Send(ctx, id, make([]byte, uploadBytes))
+		return err
+	}))
+}
+
 func (c repairCostCase) measureSend(t *testing.T, directory string) callResult {
 	g, ctx := startBusyGroup(t, directory), t.Context()
 	sender, phone := g.enrolUsers("sender", 1, senderRoundTrip)[0], g.enrolUsers("owner", 1, 0)[0]
@@ -44,6 +57,7 @@ func (c repairCostCase) measureSend(t *testing.T, directory string) callResult {
 	requireSuccess(t, err)
 	g.id, err = g.observer.CreateGroupWith(ctx, append(g.enrolOfflineUsers("colleague", c.offlineCount), sender.User(), phone.User())...)
 	requireSuccess(t, err)
+	openUploadWindow(t, sender)
 	if !c.isVerified {
 		phone.Disconnect()
 	}
