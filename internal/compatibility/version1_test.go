@@ -56,6 +56,15 @@ func TestWaitingSenderDoesNotEvictAVersion1Device(t *testing.T) {
 	if _, err := yaw.Send(ctx, a.listGroups()[0], []byte("sealed")); err == nil || ctx.Err() == nil {
 		t.Fatalf("Send returned %v, expected it to wait until its deadline", err)
 	}
+	// The leader may still hold the abandoned request, for which it rightly evicts the upgraded phone after siblingTimeout.
+	// A restart ends that request, and keeps an eviction that was proposed.
+	for _, n := range a.cluster.Nodes() {
+		a.requireNoError(n.Stop())
+	}
+	for _, n := range a.cluster.Nodes() {
+		a.requireNoError(n.Restart())
+	}
+	a.requireNoError(a.cluster.WaitHealthy(a.ctx))
 	status, err := a.openDevice("ama-phone").WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
 	a.requireNoError(err)
 	a.requireDone(status, 3)
