@@ -9,7 +9,7 @@ upload window grows by different steps, depending on the order in which goroutin
 
 **Failed attempt.** Letting the sender finish its join first left 3 of 320 runs at 12.
 
-**Fix.** The sender opens its window in another group first, so the commit takes one round trip, and the limit is 9 instead of 11. 256 runs took 7 or 8. The product is unchanged.
+**Fix.** The sender opens its window in another group first, so the commit takes one round trip, and the limit is 8 instead of 11. 256 runs took 7 or 8. The product is unchanged.
 
 **Cost.** This test no longer covers the upload on a new connection.
 
