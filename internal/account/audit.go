@@ -91,7 +91,7 @@ func (e *editor) replayAuditEntry(entry *korvelv1.AuditEntry) {
 
 // recordAcknowledgement appends no second entry when a restore makes the gateways confirm a revocation again.
 func (e *editor) recordAcknowledgement(deviceKey []byte) {
-	if e.store.IsLegacyCommand() || e.getRollbackStart() == 0 || e.findAcknowledgement(deviceKey) == nil {
+	if e.store.GetCommandVersion() < shard.Version3 || e.getRollbackStart() == 0 || e.findAcknowledgement(deviceKey) == nil {
 		e.appendAuditEntry(korvelv1.AuditEntry_REVOCATION_ACKNOWLEDGED, deviceKey)
 	}
 }

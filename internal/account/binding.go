@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/username"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -113,7 +114,7 @@ func (t *transaction) checkSignIn(command *accountpb.Command) error {
 }
 
 func (e *editor) recordSignIn(signIn *servicepb.VerifiedSignIn) {
-	if e.IsNameReassigned && !e.store.IsLegacyCommand() { // The name may have returned to its owner.
+	if e.IsNameReassigned && e.store.GetCommandVersion() >= shard.Version3 { // The name may have returned to its owner.
 		e.IsNameReassigned, e.isModified = false, true
 	}
 	e.setBinding(signIn.Binding)

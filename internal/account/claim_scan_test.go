@@ -54,6 +54,6 @@ func TestLegacyClaimScansTheWholePool(t *testing.T) {
 	f.unixMs -= dayMs
 	f.uploadNumberedKeyPackages("last ", 1000)
 	f.unixMs += keyPackageLifetimeMs
-	f.store.AppliesLegacyCommands = true
+	f.store.CommandVersion = shard.Version2
 	f.requireClaim("1", "long-lived")
 }

@@ -15,7 +15,7 @@ func (c *Change) NeedsAnnouncement() bool {
 }
 
 func (e *editor) saveAnnouncement() {
-	if e.change.NeedsAnnouncement() && !e.store.IsLegacyCommand() {
+	if e.change.NeedsAnnouncement() && e.store.GetCommandVersion() >= shard.Version3 {
 		e.store.Set(tableAnnouncement.buildKey([]byte(e.user)), encodeUint64(e.HeadSequence))
 	}
 }

@@ -160,6 +160,7 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 	e.revokeAllDevices()
 	e.activateDevice(&korvelv1.Device{
 		Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs, HandlesDeposits: e.caller.HandlesDeposits,
+		ClientVersion: e.caller.ClientVersion,
 	})
 	e.appendAuditEntry(action, key)
 	e.applyTransition(korvelv1.AccountRecord_INNER_CREATION, command.Creation)
@@ -220,6 +221,7 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 	e.setRow(tableDevice, key, &accountpb.DeviceRow{Device: &korvelv1.Device{
 		Key: key, Name: command.DeviceName, State: korvelv1.Device_LINKING, CreatedUnixMs: e.unixMs, KeyPackage: command.KeyPackage,
 		HandlesDeposits: e.caller.HandlesDeposits,
+		ClientVersion:   e.caller.ClientVersion,
 	}, AcceptsEscrowKey: command.AcceptsEscrowKey, PendingSignIn: e.unboundSignIn})
 	e.LinkingKeys, e.isModified = append(e.LinkingKeys, key), true
 	e.scheduleExpiry(e.unixMs+linkRequestLifetime.Milliseconds(), &accountpb.Expiry{LinkingKey: key})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/account/accountpb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -169,7 +170,7 @@ func (e *editor) findPoolHead(minCredentialEpoch uint64) (ref []byte, row *accou
 // PoolEnd. It finds the first claimable one if later uploads expire no earlier, as those of the SDK do.
 func (e *editor) selectNextPoolIndex(index uint64) uint64 {
 	next := index + 1
-	if next-e.PoolStart < maxScannedPoolEntries || e.store.IsLegacyCommand() {
+	if next-e.PoolStart < maxScannedPoolEntries || e.store.GetCommandVersion() < shard.Version3 {
 		return next
 	}
 	return next + uint64(sort.Search(int(e.PoolEnd-next), func(offset int) bool {

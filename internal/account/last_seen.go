@@ -17,7 +17,7 @@ func AdvancesLastSeen(reader shard.Reader, authentication *accountpb.Authenticat
 	if device == nil {
 		return false
 	}
-	return authentication.HandlesDeposits && !device.HandlesDeposits ||
+	return authentication.HandlesDeposits && !device.HandlesDeposits || authentication.ClientVersion > device.ClientVersion ||
 		authentication.UnixMs-max(device.LastSeenUnixMs, device.CreatedUnixMs) >= lastSeenResolution.Milliseconds()
 }
 
@@ -26,6 +26,7 @@ func (t *transaction) recordAuthentications(authentications []*accountpb.Authent
 		if row := getDevice(t.store, authentication.User, authentication.DeviceKey); row != nil {
 			row.Device.LastSeenUnixMs = authentication.UnixMs
 			row.Device.HandlesDeposits = row.Device.HandlesDeposits || authentication.HandlesDeposits
+			row.Device.ClientVersion = max(row.Device.ClientVersion, authentication.ClientVersion)
 			t.store.Set(tableDevice.buildUserKey(authentication.User, authentication.DeviceKey), encodeRow(row))
 		}
 	}

@@ -10,7 +10,7 @@ const legacyFormatVersion = 2
 
 // getWrittenFormatVersion returns the FormatVersion of the release that has proposed the command.
 func (t *transaction) getWrittenFormatVersion() uint32 {
-	if t.store.IsLegacyCommand() {
+	if t.store.GetCommandVersion() < shard.Version3 {
 		return legacyFormatVersion
 	}
 	return FormatVersion
@@ -18,21 +18,17 @@ func (t *transaction) getWrittenFormatVersion() uint32 {
 
 // isListedAsPending reports whether account has a row in tablePending. Release 0.2.0 listed no deactivation.
 func (t *transaction) isListedAsPending(account *accountpb.Account) bool {
-	if t.store.IsLegacyCommand() {
+	if t.store.GetCommandVersion() < shard.Version3 {
 		return hasPendingRevocation(account)
 	}
 	return IsPending(account)
 }
 
-type legacyStore struct{ shard.Store }
-
-func (legacyStore) IsLegacyCommand() bool { return true }
-
 // selectReplayStore gives a command from the ledger the rules under which it was first applied. With other rules it
 // could be refused, and the replay would then revoke all devices of its user.
 func selectReplayStore(store shard.Store, command *accountpb.Command) shard.Store {
 	if command.FormatVersion <= legacyFormatVersion {
-		return legacyStore{store}
+		return shard.WithCommandVersion(store, shard.Version2)
 	}
 	return store
 }

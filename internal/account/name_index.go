@@ -45,7 +45,7 @@ func GetDirectoryEntry(reader shard.Reader, user string) *servicepb.DirectoryEnt
 
 func (t *transaction) listIndexKeys(entry *servicepb.DirectoryEntry) [][]byte {
 	listTerms := username.ListSearchTerms
-	if t.store.IsLegacyCommand() && !GetShardState(t.store).IsIndexed { // A replay of the ledger may follow the indexing.
+	if t.store.GetCommandVersion() < shard.Version3 && !GetShardState(t.store).IsIndexed { // A replay of the ledger may follow the indexing.
 		listTerms = username.ListLegacySearchTerms
 	}
 	keys := [][]byte{buildSearchPrefix(entry.Organization, termEnd)}
@@ -74,7 +74,7 @@ func (t *transaction) addToIndex(entry *servicepb.DirectoryEntry) {
 func (t *transaction) indexAccounts() {
 	state := t.editShardState()
 	isIndexed, cursor := &state.IsIndexed, &state.IndexCursor
-	if t.store.IsLegacyCommand() {
+	if t.store.GetCommandVersion() < shard.Version3 {
 		isIndexed, cursor = &state.IsLegacyIndexed, &state.LegacyIndexCursor
 	}
 	if *isIndexed {

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -114,7 +115,7 @@ func (e *editor) chargeLeaves(request *servicepb.ChargeRequest, defaults *servic
 			return err
 		}
 		memberships.takeTokens(request.MembershipCount)
-		if !e.store.IsLegacyCommand() {
+		if e.store.GetCommandVersion() >= shard.Version3 {
 			replacements.takeTokens(replacementCount)
 		}
 		row.RecentChargeIds = append(row.RecentChargeIds[max(0, len(row.RecentChargeIds)+1-maxRecentCharges):], chargeID)

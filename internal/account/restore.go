@@ -119,7 +119,7 @@ func (e *editor) revokeUnverifiedDevices() {
 		key := computeDigest(encodeUint64(start))[:ed25519.PublicKeySize]
 		e.activateDevice(&korvelv1.Device{Key: key, Name: "devices lost in a restore", CreatedUnixMs: e.unixMs})
 	}
-	if !e.store.IsLegacyCommand() {
+	if e.store.GetCommandVersion() >= shard.Version3 {
 		e.markUnreported(e.ActiveKeys)
 	}
 	e.revokeAllDevices()
@@ -140,7 +140,7 @@ func (t *transaction) restoreAccounts(step *servicepb.RestoreStep) {
 	start := korvelv1.ComputeIncarnationStart(step.Incarnation)
 	// The shard stays fenced until the seals are applied, and grants no lease before then. So a replayed revocation
 	// never reads as unsealed or unacknowledged.
-	isFenced := t.getRollbackStart() == start && !t.store.IsLegacyCommand()
+	isFenced := t.getRollbackStart() == start && t.store.GetCommandVersion() >= shard.Version3
 	if isFenced {
 		t.confirmLeases(&accountpb.ConfirmLeases{Cursor: t.editShardState().LeaseCursor})
 	}

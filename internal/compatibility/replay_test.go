@@ -77,7 +77,7 @@ func formatExtraRows(rows, others []applytrace.Row) string {
 
 func replayTrace(t *testing.T, trace *applytrace.Trace, cacheBytes int) {
 	store := shard.NewMemoryStore()
-	store.AppliesLegacyCommands = true
+	store.CommandVersion = shard.Version2
 	for _, row := range trace.Rows {
 		store.Set([]byte(row.Key), []byte(row.Value))
 	}
@@ -88,7 +88,7 @@ func replayTrace(t *testing.T, trace *applytrace.Trace, cacheBytes int) {
 		observed := applytrace.NewStore(store, step.AppliedIndex)
 		verdict, _ := guard.Apply(observed, bytes.Clone(step.Command)).(string)
 		if changes := observed.ListChanges(); verdict != step.Verdict || !slices.Equal(changes, step.Changes) {
-			t.Fatalf("Apply must keep its former behaviour while IsLegacyCommand is true.\nstep %d, command %.200x\n"+
+			t.Fatalf("Apply must keep its former behaviour for commands of an earlier version.\nstep %d, command %.200x\n"+
 				"actual verdict %q and rows:%s\nexpected verdict %q and rows:%s", index, step.Command,
 				verdict, formatExtraRows(changes, step.Changes), step.Verdict, formatExtraRows(step.Changes, changes))
 		}

@@ -263,6 +263,7 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 	g := c.gateway
 	s := &clientSession{connection: c, id: r.sessionID, acceptsHomes: input.AcceptsHomeAddresses}
 	s.Owner, s.User, s.DeviceKey, s.HandlesDeposits = s, input.User, input.DeviceKey, input.HandlesDeposits
+	s.ClientVersion = input.ClientVersion
 	var ticket flowcontrol.Ticket
 	admission := flowcontrol.Request{Kind: traffic.KindAuthentication, Session: &s.usage, ByteCount: authenticationBytes}
 	if refusal := g.admitRequest(&ticket, admission); refusal != nil {

@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 )
 
 // maxFencesPerBatch bounds the work of one command. Each refused request may leave a fence.
@@ -69,7 +70,7 @@ func (t *transaction) deleteExpiredFences(expiryKey, firstHash []byte, cutoff ui
 	id, _ := parseExpiryKey(expiryKey)
 	isExpired := func(clock []byte) bool { return len(clock) > 0 && binary.BigEndian.Uint32(clock) < cutoff }
 	next := t.deleteFenceBatch(id, firstHash, isExpired)
-	for next != nil && t.store.IsLegacyCommand() {
+	for next != nil && t.store.GetCommandVersion() < shard.Version3 {
 		next = t.deleteFenceBatch(id, next, isExpired)
 	}
 	if next != nil {

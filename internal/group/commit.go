@@ -3,6 +3,7 @@ package group
 import (
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -136,19 +137,19 @@ func (t *transaction) changeCommitter(
 		if member.State == korvelv1.Membership_REMOVED && t.rulesVersion > 0 {
 			member.ReadmissionSequence = group.head
 		}
-	case isMember && change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED && t.store.IsLegacyCommand():
+	case isMember && change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED && t.store.GetCommandVersion() < shard.Version3:
 		group.LastRejoinSequence = group.head
 	case wasMember && !isMember:
 		group.MemberCount--
 		span := member.Spans[len(member.Spans)-1]
 		span.LastSequence, span.LastEpoch = group.head, max(span.FirstEpoch+1, group.Epoch)-1
-		if !t.hasStartedEpoch && !t.store.IsLegacyCommand() {
+		if !t.hasStartedEpoch && t.store.GetCommandVersion() >= shard.Version3 {
 			span.LastEpoch = group.Epoch
 		}
 		group.LastRemovalSequence = group.head
 		group.removeSender(change.User)
 		t.result.RemovedUsers = append(t.result.RemovedUsers, change.User)
-	case isEvicted(member) && change.State == korvelv1.Membership_REMOVED && !t.store.IsLegacyCommand():
+	case isEvicted(member) && change.State == korvelv1.Membership_REMOVED && t.store.GetCommandVersion() >= shard.Version3:
 		member.Spans[len(member.Spans)-1].EvictionEndSequence = group.head
 	}
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -27,7 +28,7 @@ func (t *transaction) admitDuringRebuild(group *groupState, commit *grouppb.Comm
 			continue
 		case !t.GetMember(group.id, change.User).GetIsReinstated():
 			change.State = korvelv1.Membership_REMOVED
-			if !t.store.IsLegacyCommand() {
+			if t.store.GetCommandVersion() >= shard.Version3 {
 				t.repeatedRemovals = append(t.repeatedRemovals, change.User)
 			}
 		case !hasLeaf: // The user keeps the right to rejoin.

@@ -42,7 +42,7 @@ func applyNonce(store shard.Store, state *ledgerpb.State, tick *ledgerpb.Tick) {
 
 // interruptHistory marks the hashes after state.Position as unknown. A replay lacks the nonces of the lost leaders.
 func interruptHistory(store shard.Store, state *ledgerpb.State) {
-	if !store.IsLegacyCommand() {
+	if store.GetCommandVersion() >= shard.Version3 {
 		store.Set(buildHistoryKey(state.Position+1), nil)
 	}
 }

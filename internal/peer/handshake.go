@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	protocolVersion  = 4
+	protocolVersion  = 5
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
 	// maxWriteBytes bounds the plaintext that is encrypted for one system call.

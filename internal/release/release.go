@@ -2,4 +2,4 @@
 package release
 
 // Version is the newest heading of CHANGELOG.md.
-const Version = "0.3.0"
+const Version = "0.4.0"

@@ -92,7 +92,8 @@ type Caller struct {
 	// The request waited so long in the gateway that the device has probably advanced beyond its cursor.
 	IsDelayed bool `protobuf:"varint,15,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	// As in AuthenticateRequest.
-	HandlesDeposits bool `protobuf:"varint,14,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	HandlesDeposits bool   `protobuf:"varint,14,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	ClientVersion   uint32 `protobuf:"varint,12,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
 	// As in AuthenticateRequest. They are set only for GetDeviceState.
 	HistoryReceipts []*v1.HistoryReceipt `protobuf:"bytes,50,rep,name=history_receipts,json=historyReceipts,proto3" json:"history_receipts,omitempty"`
 	AccountSequence uint64               `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
@@ -180,6 +181,13 @@ func (x *Caller) GetHandlesDeposits() bool {
 		return x.HandlesDeposits
 	}
 	return false
+}
+
+func (x *Caller) GetClientVersion() uint32 {
+	if x != nil {
+		return x.ClientVersion
+	}
+	return 0
 }
 
 func (x *Caller) GetHistoryReceipts() []*v1.HistoryReceipt {
@@ -1905,7 +1913,7 @@ var File_internal_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xa3\x03\n" +
+	" internal/servicepb/service.proto\x12\x0ekorvel.service\x1a\x1einternal/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xca\x03\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1916,7 +1924,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	" \x01(\tR\forganization\x12\x1d\n" +
 	"\n" +
 	"is_delayed\x18\x0f \x01(\bR\tisDelayed\x12)\n" +
-	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\x12D\n" +
+	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\x12%\n" +
+	"\x0eclient_version\x18\f \x01(\rR\rclientVersion\x12D\n" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
 	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x126\n" +
 	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"m\n" +

@@ -32,6 +32,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.Organization = m.Organization
 	r.IsDelayed = m.IsDelayed
 	r.HandlesDeposits = m.HandlesDeposits
+	r.ClientVersion = m.ClientVersion
 	r.AccountSequence = m.AccountSequence
 	r.ActiveRevocationCount = m.ActiveRevocationCount
 	if rhs := m.DeviceKey; rhs != nil {
@@ -898,6 +899,11 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveRevocationCount))
 		i--
 		dAtA[i] = 0x68
+	}
+	if m.ClientVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientVersion))
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.Organization) > 0 {
 		i -= len(m.Organization)
@@ -2697,6 +2703,9 @@ func (m *Caller) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClientVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientVersion))
+	}
 	if m.ActiveRevocationCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveRevocationCount))
 	}
@@ -3594,6 +3603,25 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Organization = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientVersion", wireType)
+			}
+			m.ClientVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ActiveRevocationCount", wireType)

@@ -11,24 +11,25 @@ import (
 type MemoryStore struct {
 	tree       *btree.BTreeG[keyValue]
 	writeCount uint64
-	// AppliesLegacyCommands is the result of IsLegacyCommand.
-	AppliesLegacyCommands bool
+	// CommandVersion is the result of GetCommandVersion, initially LatestVersion.
+	CommandVersion Version
 }
 
 type keyValue struct{ key, value []byte }
 
 // NewMemoryStore returns an empty store.
 func NewMemoryStore() *MemoryStore {
-	return &MemoryStore{tree: btree.NewG(8, func(a, b keyValue) bool { return bytes.Compare(a.key, b.key) < 0 })}
+	tree := btree.NewG(8, func(a, b keyValue) bool { return bytes.Compare(a.key, b.key) < 0 })
+	return &MemoryStore{tree: tree, CommandVersion: LatestVersion}
 }
 
 // Clone returns an independent copy. It counts as a write for concurrency.
 func (s *MemoryStore) Clone() *MemoryStore {
-	return &MemoryStore{s.tree.Clone(), s.writeCount, s.AppliesLegacyCommands}
+	return &MemoryStore{s.tree.Clone(), s.writeCount, s.CommandVersion}
 }
 
-// IsLegacyCommand implements Store.
-func (s *MemoryStore) IsLegacyCommand() bool { return s.AppliesLegacyCommands }
+// GetCommandVersion implements Store.
+func (s *MemoryStore) GetCommandVersion() Version { return s.CommandVersion }
 
 // Get implements Reader.
 func (s *MemoryStore) Get(key []byte) ([]byte, bool) {

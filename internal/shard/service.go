@@ -40,9 +40,9 @@ type Store interface {
 	// DeleteRange deletes the keys in [start, end). A nil end means no upper
 	// bound. It slows later reads, so use Delete for a few keys.
 	DeleteRange(start, end []byte)
-	// IsLegacyCommand reports whether release 0.2.0 or earlier proposed the command that is being applied.
-	// Another replica may have applied it with that release, so Apply must write what that release wrote.
-	IsLegacyCommand() bool
+	// GetCommandVersion returns the stamp of the command that is being applied. Another replica
+	// may have applied it with that version's release, so Apply must write what that release wrote.
+	GetCommandVersion() Version
 }
 
 // StateMachine is the deterministic part of a shard.

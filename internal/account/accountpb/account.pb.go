@@ -2804,6 +2804,7 @@ type Authentication struct {
 	DeviceKey       []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	UnixMs          int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	HandlesDeposits bool                   `protobuf:"varint,4,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	ClientVersion   uint32                 `protobuf:"varint,5,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2864,6 +2865,13 @@ func (x *Authentication) GetHandlesDeposits() bool {
 		return x.HandlesDeposits
 	}
 	return false
+}
+
+func (x *Authentication) GetClientVersion() uint32 {
+	if x != nil {
+		return x.ClientVersion
+	}
+	return 0
 }
 
 type ExpireRows struct {
@@ -3435,13 +3443,14 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x10reinstated_users\x18\x06 \x03(\tR\x0freinstatedUsers\x12\x17\n" +
 	"\aundo_id\x18\a \x01(\fR\x06undoIdJ\x04\b\x04\x10\x05\"K\n" +
 	"\x0fAuthentications\x128\n" +
-	"\aentries\x18\x01 \x03(\v2\x1e.korvel.account.AuthenticationR\aentries\"\x87\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x1e.korvel.account.AuthenticationR\aentries\"\xae\x01\n" +
 	"\x0eAuthentication\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12)\n" +
-	"\x10handles_deposits\x18\x04 \x01(\bR\x0fhandlesDeposits\":\n" +
+	"\x10handles_deposits\x18\x04 \x01(\bR\x0fhandlesDeposits\x12%\n" +
+	"\x0eclient_version\x18\x05 \x01(\rR\rclientVersion\":\n" +
 	"\n" +
 	"ExpireRows\x12,\n" +
 	"\x12retention_clock_ms\x18\x01 \x01(\x03R\x10retentionClockMs\"\x0f\n" +

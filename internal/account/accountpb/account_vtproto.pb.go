@@ -1321,6 +1321,7 @@ func (m *Authentication) CloneVT() *Authentication {
 	r.User = m.User
 	r.UnixMs = m.UnixMs
 	r.HandlesDeposits = m.HandlesDeposits
+	r.ClientVersion = m.ClientVersion
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4516,6 +4517,11 @@ func (m *Authentication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClientVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HandlesDeposits {
 		i--
 		if m.HandlesDeposits {
@@ -6147,6 +6153,9 @@ func (m *Authentication) SizeVT() (n int) {
 	}
 	if m.HandlesDeposits {
 		n += 2
+	}
+	if m.ClientVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13482,6 +13491,25 @@ func (m *Authentication) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HandlesDeposits = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientVersion", wireType)
+			}
+			m.ClientVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

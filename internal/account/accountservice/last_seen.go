@@ -29,6 +29,7 @@ func (b *authenticationBuffer) addCaller(caller *servicepb.Caller) {
 	if len(b.entries) < maxBufferedAuthentications {
 		b.entries = append(b.entries, &accountpb.Authentication{
 			User: caller.User, DeviceKey: caller.DeviceKey, UnixMs: time.Now().UnixMilli(), HandlesDeposits: caller.HandlesDeposits,
+			ClientVersion: caller.ClientVersion,
 		})
 	}
 }

@@ -34,6 +34,8 @@ type Session struct {
 	DeviceKey []byte
 	// HandlesDeposits is the field of the AuthenticateRequest, or of an earlier one with the same device key.
 	HandlesDeposits bool
+	// ClientVersion is the field of the AuthenticateRequest.
+	ClientVersion uint32
 
 	lease        *lease
 	endCause     atomic.Pointer[korvelv1.Error]
@@ -126,7 +128,7 @@ func (s *Session) ReleaseWaiters() {
 func (s *Session) BuildCaller() *servicepb.Caller {
 	return &servicepb.Caller{
 		User: s.User, DeviceKey: s.DeviceKey, RevocationCount: s.revocationCount.Load(), HandlesDeposits: s.HandlesDeposits,
-		ActiveRevocationCount: s.activeRevocationCount.Load(),
+		ActiveRevocationCount: s.activeRevocationCount.Load(), ClientVersion: s.ClientVersion,
 	}
 }
 

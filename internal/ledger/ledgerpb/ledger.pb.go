@@ -35,7 +35,9 @@ type Entry struct {
 	// A command of the shard's service that repeats the change.
 	Command []byte `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	// Set instead of command: a restore continued without some of the earlier entries.
-	FollowsLoss   bool `protobuf:"varint,5,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	FollowsLoss bool `protobuf:"varint,5,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	// The shard.Version under which command was first applied, and is replayed. Zero before version 4.
+	Version       uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,13 @@ func (x *Entry) GetFollowsLoss() bool {
 		return x.FollowsLoss
 	}
 	return false
+}
+
+func (x *Entry) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // State is a shard's own account of its ledger.
@@ -1333,14 +1342,15 @@ var File_internal_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ledger/ledgerpb/ledger.proto\x12\rkorvel.ledger\x1a\x1dproto/korvel/v1/account.proto\"\xa0\x01\n" +
+	"%internal/ledger/ledgerpb/ledger.proto\x12\rkorvel.ledger\x1a\x1dproto/korvel/v1/account.proto\"\xba\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eprevious_index\x18\x02 \x01(\x04R\rpreviousIndex\x12\x1d\n" +
 	"\n" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
-	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\"\xa6\x04\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\rR\aversion\"\xa6\x04\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +

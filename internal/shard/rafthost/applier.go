@@ -140,8 +140,11 @@ func (r *replica) executeBatch(batch *applyBatch) error {
 
 func (r *replica) executeCommands(data []byte) error {
 	a := &r.applier
-	data, hasHeader := bytes.CutPrefix(data, []byte(entryHeader))
-	a.store.isLegacyEntry = !hasHeader
+	data, a.store.commandVersion = cutEntryVersion(data)
+	if a.store.commandVersion > shard.LatestVersion {
+		return fmt.Errorf("entry %d of shard %s has version %d, but this program applies only versions up to %d",
+			a.state.Applied.Index, r.id, a.store.commandVersion, shard.LatestVersion)
+	}
 	for len(data) > 0 && a.store.err == nil {
 		command, size := protowire.ConsumeBytes(data)
 		if size < 0 {

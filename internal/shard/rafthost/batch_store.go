@@ -38,10 +38,10 @@ type batchStore struct {
 	pendingDeletedBytes int64
 	// hasSegmentChange is set by a write to the list of segments, and cleared by the applier.
 	hasSegmentChange bool
-	isLegacyEntry    bool
+	commandVersion   shard.Version
 }
 
-func (s *batchStore) IsLegacyCommand() bool { return s.isLegacyEntry }
+func (s *batchStore) GetCommandVersion() shard.Version { return s.commandVersion }
 
 func newBatchStore(db *pebble.DB, id shard.ID) *batchStore {
 	indexed := db.NewIndexedBatch()

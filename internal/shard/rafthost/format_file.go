@@ -8,7 +8,7 @@ import (
 )
 
 // diskFormatVersion is the version that this program writes. It also reads the earlier ones.
-const diskFormatVersion = 3
+const diskFormatVersion = 4
 
 type diskFormat struct {
 	Version int          `json:"version"`

@@ -28,7 +28,7 @@ type recordingService struct {
 
 func (s *recordingService) Apply(store shard.Store, command []byte) any {
 	store.Set(nil, command)
-	if store.IsLegacyCommand() {
+	if store.GetCommandVersion() < shard.Version3 {
 		return "legacy " + string(command)
 	}
 	return len(command)

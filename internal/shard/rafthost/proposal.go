@@ -24,9 +24,9 @@ const (
 	proposalOverheadBytes = 256
 	maxQueuedReads        = 1 << 16
 	readIndexRetryTicks   = 2
-	// entryHeader starts the data of an entry: an overlong varint, which release 0.2.0 and earlier never wrote,
-	// and the format version.
-	entryHeader = "\x80\x00\x03"
+	// entryHeader and a shard.Version start the data of an entry. The header is an overlong varint, with which
+	// no entry of shard.Version2 starts.
+	entryHeader = "\x80\x00"
 )
 
 var (
@@ -40,7 +40,7 @@ type proposal struct {
 }
 
 // appendedProposals are the commands of one Raft entry. The entry's data is
-// entryHeader, and then each command after its length as a varint.
+// entryHeader, the version, and then each command after its length as a varint.
 type appendedProposals struct {
 	index     uint64
 	proposals []proposal
@@ -141,7 +141,7 @@ func (r *replica) appendQueuedProposals() {
 	r.intake.proposals = make([]proposal, 0, len(queued))
 	r.intake.mutex.Unlock()
 	for index := r.log.getLastIndex() + 1; len(queued) > 0; index++ {
-		data, count := encodeCommands(queued)
+		data, count := encodeCommands(shard.LatestVersion, queued)
 		if err := r.raft.Propose(data); err != nil {
 			refused := queued
 			r.host.goroutines.Go(func() { r.failProposals(refused, shard.ErrNotLeader) })
@@ -154,16 +154,24 @@ func (r *replica) appendQueuedProposals() {
 }
 
 // encodeCommands returns the entry data for the first count proposals.
-func encodeCommands(proposals []proposal) (data []byte, count int) {
+func encodeCommands(version shard.Version, proposals []proposal) (data []byte, count int) {
 	size := 0
 	for ; count < len(proposals) && size < maxEntryBytes; count++ {
 		size += binary.MaxVarintLen32 + len(proposals[count].command)
 	}
-	data = append(make([]byte, 0, len(entryHeader)+size), entryHeader...)
+	data = append(append(make([]byte, 0, len(entryHeader)+1+size), entryHeader...), byte(version))
 	for _, p := range proposals[:count] {
 		data = protowire.AppendBytes(data, p.command)
 	}
 	return data, count
+}
+
+// cutEntryVersion splits the data of an entry into its encoded commands and its stamp.
+func cutEntryVersion(data []byte) (commands []byte, version shard.Version) {
+	if stamped, hasHeader := bytes.CutPrefix(data, []byte(entryHeader)); hasHeader && len(stamped) > 0 {
+		return stamped[1:], shard.Version(stamped[0])
+	}
+	return data, shard.Version2
 }
 
 func (r *replica) ReadBarrier(ctx context.Context) error {

@@ -391,6 +391,8 @@ type Device struct {
 	Connected      bool  `protobuf:"varint,8,opt,name=connected,proto3" json:"connected,omitempty"`
 	// The device has authenticated with handles_deposits.
 	HandlesDeposits bool `protobuf:"varint,9,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
+	// The highest AuthenticateRequest.client_version that the account has recorded. It can lag by a few seconds.
+	ClientVersion uint32 `protobuf:"varint,15,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
 	// With REVOKED: the device itself or a restore revoked it, and nobody has reported it as stolen since.
 	IsUnreported bool `protobuf:"varint,80,opt,name=is_unreported,json=isUnreported,proto3" json:"is_unreported,omitempty"`
 	// From the request in which the device first named its present escrow key.
@@ -490,6 +492,13 @@ func (x *Device) GetHandlesDeposits() bool {
 		return x.HandlesDeposits
 	}
 	return false
+}
+
+func (x *Device) GetClientVersion() uint32 {
+	if x != nil {
+		return x.ClientVersion
+	}
+	return 0
 }
 
 func (x *Device) GetIsUnreported() bool {
@@ -2529,7 +2538,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
 	"\aRECOVER\x10\x04\x12\x14\n" +
 	"\x10APPROVE_RECOVERY\x10\x05\x12\b\n" +
-	"\x04UNDO\x10\x06\"\xe0\x03\n" +
+	"\x04UNDO\x10\x06\"\x87\x04\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -2540,7 +2549,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12)\n" +
 	"\x11last_seen_unix_ms\x18\a \x01(\x03R\x0elastSeenUnixMs\x12\x1c\n" +
 	"\tconnected\x18\b \x01(\bR\tconnected\x12)\n" +
-	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\x12#\n" +
+	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\x12%\n" +
+	"\x0eclient_version\x18\x0f \x01(\rR\rclientVersion\x12#\n" +
 	"\ris_unreported\x18P \x01(\bR\fisUnreported\x124\n" +
 	"\x16escrow_key_endorsement\x18Q \x01(\fR\x14escrowKeyEndorsement\">\n" +
 	"\x05State\x12\x0f\n" +

@@ -55,6 +55,7 @@ func (m *Device) CloneVT() *Device {
 	r.LastSeenUnixMs = m.LastSeenUnixMs
 	r.Connected = m.Connected
 	r.HandlesDeposits = m.HandlesDeposits
+	r.ClientVersion = m.ClientVersion
 	r.IsUnreported = m.IsUnreported
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -948,6 +949,11 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.ClientVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientVersion))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.HandlesDeposits {
 		i--
@@ -2868,6 +2874,9 @@ func (m *Device) SizeVT() (n int) {
 	if m.HandlesDeposits {
 		n += 2
 	}
+	if m.ClientVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientVersion))
+	}
 	if m.IsUnreported {
 		n += 3
 	}
@@ -3964,6 +3973,25 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HandlesDeposits = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientVersion", wireType)
+			}
+			m.ClientVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnreported", wireType)

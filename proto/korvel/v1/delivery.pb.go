@@ -531,8 +531,10 @@ type AuthenticateRequest struct {
 	// A sequence of the account's log that the device has applied, or zero before its enrolment or link. With it, a key
 	// that is not active is refused: with DEVICE_REVOKED if a later restore has lost it, and otherwise with UNAVAILABLE.
 	AccountSequence uint64 `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest version of this protocol that the client implements (ClientVersion).
+	ClientVersion uint32 `protobuf:"varint,5,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuthenticateRequest) Reset() {
@@ -624,6 +626,13 @@ func (x *AuthenticateRequest) GetHistoryReceipts() []*HistoryReceipt {
 func (x *AuthenticateRequest) GetAccountSequence() uint64 {
 	if x != nil {
 		return x.AccountSequence
+	}
+	return 0
+}
+
+func (x *AuthenticateRequest) GetClientVersion() uint32 {
+	if x != nil {
+		return x.ClientVersion
 	}
 	return 0
 }
@@ -2041,7 +2050,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\rR\tsessionId\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xa1\x03\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xc8\x03\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -2052,7 +2061,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x18accepts_abridged_commits\x18\x0f \x01(\bR\x16acceptsAbridgedCommits\x12)\n" +
 	"\x10handles_deposits\x18\r \x01(\bR\x0fhandlesDeposits\x12D\n" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
-	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\"\xa2\x02\n" +
+	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x12%\n" +
+	"\x0eclient_version\x18\x05 \x01(\rR\rclientVersion\"\xa2\x02\n" +
 	"\x14AuthenticateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x17\n" +

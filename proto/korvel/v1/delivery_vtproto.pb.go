@@ -233,6 +233,7 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 	r.AcceptsAbridgedCommits = m.AcceptsAbridgedCommits
 	r.HandlesDeposits = m.HandlesDeposits
 	r.AccountSequence = m.AccountSequence
+	r.ClientVersion = m.ClientVersion
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1499,6 +1500,11 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x60
+	}
+	if m.ClientVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.NotificationsOnly {
 		i--
@@ -3328,6 +3334,9 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 	}
 	if m.NotificationsOnly {
 		n += 2
+	}
+	if m.ClientVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientVersion))
 	}
 	if m.AcceptsHomeAddresses {
 		n += 2
@@ -5517,6 +5526,25 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NotificationsOnly = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientVersion", wireType)
+			}
+			m.ClientVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsHomeAddresses", wireType)
