@@ -64,10 +64,10 @@ func computeChangeDigest(entry *ledgerpb.Entry) changeDigest {
 	return sha256.Sum256(entry.Command)
 }
 
-// compareLedgers also passes visitCommand each command of other that own lacks. It reads all of own only if neither
+// compareLedgers also passes visitMissing each entry of other that own lacks. It reads all of own only if neither
 // ledger continues the other.
 func compareLedgers(
-	ctx context.Context, id shard.ID, own, other ledgerCopy, visitCommand func([]byte) error,
+	ctx context.Context, id shard.ID, own, other ledgerCopy, visitMissing func(*ledgerpb.Entry) error,
 ) (result comparison, err error) {
 	result.ledgerCopy = other
 	if result.hasLastCommand, err = other.hasLastEntry(ctx, id, own.head); err != nil {
@@ -100,7 +100,7 @@ func compareLedgers(
 		case entry.FollowsLoss:
 			result.followsLoss = true
 		default:
-			return visitCommand(entry.Command)
+			return visitMissing(entry)
 		}
 		return nil
 	})

@@ -70,7 +70,19 @@ func readBatch(reader shard.Reader, afterIndex uint64) (entries []*ledgerpb.Entr
 
 // Append adds an entry to the ledger of the shard in store. After a rollback that loses the entry, the
 // service's Apply receives command, which must not call Append.
-func Append(store shard.Store, command []byte) { appendEntry(store, &ledgerpb.Entry{Command: command}) }
+func Append(store shard.Store, command []byte) {
+	entry := &ledgerpb.Entry{Command: command}
+	if version := store.GetCommandVersion(); version >= shard.Version4 {
+		entry.Version = uint32(version)
+	}
+	appendEntry(store, entry)
+}
+
+// replayEntry applies the command of entry under its original rules. Later rules could refuse it.
+func replayEntry(store shard.Store, machine shard.StateMachine, entry *ledgerpb.Entry) {
+	version := max(shard.Version(entry.Version), min(store.GetCommandVersion(), shard.Version3))
+	machine.Apply(shard.WithCommandVersion(store, version), entry.Command)
+}
 
 func appendEntry(store shard.Store, entry *ledgerpb.Entry) {
 	state := readState(store)
@@ -168,7 +180,7 @@ func applyReplay(store shard.Store, machine shard.StateMachine, entries []*ledge
 			return
 		}
 		interruptHistory(store, state)
-		machine.Apply(store, entry.Command)
+		replayEntry(store, machine, entry)
 		saveEntry(store, state, entry)
 	}
 }
@@ -180,9 +192,13 @@ func applyMerge(store shard.Store, machine shard.StateMachine, merge *ledgerpb.M
 	}
 	state.HasLostEntries = state.HasLostEntries || merge.FollowsLoss
 	saveRow(store, buildStateKey(), state)
-	for _, command := range merge.Commands {
-		machine.Apply(store, command)
-		appendEntry(store, &ledgerpb.Entry{Command: command})
+	for index, command := range merge.Commands {
+		entry := &ledgerpb.Entry{Command: command}
+		if index < len(merge.Versions) {
+			entry.Version = merge.Versions[index]
+		}
+		replayEntry(store, machine, entry)
+		appendEntry(store, entry)
 	}
 }
 

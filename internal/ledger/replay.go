@@ -33,12 +33,13 @@ func (r *replay) replayCopy(ctx context.Context, source ledgerCopy) error {
 		return err
 	}
 	merge, byteCount := &ledgerpb.Merge{}, 0
-	_, err := compareLedgers(ctx, r.id, ledgerCopy{r.control, r.head}, source, func(command []byte) (err error) {
+	_, err := compareLedgers(ctx, r.id, ledgerCopy{r.control, r.head}, source, func(entry *ledgerpb.Entry) (err error) {
 		if byteCount >= maxBatchBytes {
 			err = r.executeMerge(ctx, merge)
 			merge, byteCount = &ledgerpb.Merge{}, 0
 		}
-		merge.Commands, byteCount = append(merge.Commands, command), byteCount+len(command)
+		merge.Commands, merge.Versions = append(merge.Commands, entry.Command), append(merge.Versions, entry.Version)
+		byteCount += len(entry.Command)
 		return err
 	})
 	if err != nil || len(merge.Commands) == 0 {

@@ -61,7 +61,7 @@ func (c Copies) PlanReplay(ctx context.Context, control ControlFunc) (*ReplayPla
 // addCopy takes the copies in descending order of position.
 func (p *ReplayPlan) addCopy(ctx context.Context, found ledgerCopy) error {
 	own := p.Ledger.Head
-	result, err := compareLedgers(ctx, p.related.id, ledgerCopy{p.control, own}, found, func([]byte) error { return nil })
+	result, err := compareLedgers(ctx, p.related.id, ledgerCopy{p.control, own}, found, func(*ledgerpb.Entry) error { return nil })
 	if err != nil {
 		return err
 	}

@@ -1085,7 +1085,9 @@ type Merge struct {
 	// Sets State.has_lost_entries.
 	FollowsLoss bool `protobuf:"varint,2,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
 	// The command has no effect unless this is the shard's last_index, so it can be repeated.
-	AfterIndex    uint64 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	AfterIndex uint64 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// The Entry.version of each command. Empty before version 4.
+	Versions      []uint32 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1141,13 @@ func (x *Merge) GetAfterIndex() uint64 {
 		return x.AfterIndex
 	}
 	return 0
+}
+
+func (x *Merge) GetVersions() []uint32 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 // Advance ends the replay, and moves the position past that of every copy.
@@ -1437,12 +1446,13 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12/\n" +
 	"\x13replicated_position\x18\x14 \x01(\x04R\x12replicatedPosition\"8\n" +
 	"\x06Replay\x12.\n" +
-	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"g\n" +
+	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\x83\x01\n" +
 	"\x05Merge\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\x12!\n" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
-	"afterIndex\"\xfb\x01\n" +
+	"afterIndex\x12\x1a\n" +
+	"\bversions\x18\x04 \x03(\rR\bversions\"\xfb\x01\n" +
 	"\aAdvance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12+\n" +
