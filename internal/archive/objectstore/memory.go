@@ -1,0 +1,67 @@
+package objectstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Memory is a Backend for tests, also in virtual time. The zero value is empty. To inject faults, embed it in a
+// type that overrides its methods.
+type Memory struct {
+	mutex   sync.Mutex
+	objects map[string][]byte
+}
+
+// PutIfAbsent implements Backend.
+func (m *Memory) PutIfAbsent(ctx context.Context, key string, data []byte) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return err
+	} else if _, exists := m.objects[key]; exists {
+		return ErrExists
+	} else if m.objects == nil {
+		m.objects = map[string][]byte{}
+	}
+	m.objects[key] = slices.Clone(data)
+	return nil
+}
+
+// Get implements Backend.
+func (m *Memory) Get(ctx context.Context, key string) ([]byte, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	data, exists := m.objects[key]
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	} else if !exists {
+		return nil, ErrNotFound
+	}
+	return slices.Clone(data), nil
+}
+
+// List implements Backend.
+func (m *Memory) List(ctx context.Context, prefix, after string, limit int) ([]string, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return selectKeys(slices.Collect(maps.Keys(m.objects)), prefix, after, limit), nil
+}
+
+// Delete removes key, as a bucket's expiry or rollback does.
+func (m *Memory) Delete(key string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.objects, key)
+}
+
+// Clone returns an independent copy.
+func (m *Memory) Clone() *Memory {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &Memory{objects: maps.Clone(m.objects)}
+}

@@ -1,0 +1,28 @@
+# The archive's object store
+
+The archive needs one atomic operation, create-if-absent, to choose between two leaders or two recoveries. Everything else is GET and LIST.
+
+## Server for tests
+
+| Single node | 32 writers with `If-None-Match: *` | PUT of 4 KiB, median |
+|---|---|---|
+| MinIO | One winner in 668 of 668 races; 3% of the losers get a connection error instead of 412 | 3.3 ms |
+| SeaweedFS 4.18 | One winner in 30 of 30, but a race takes 12 to over 60 s | 3.9 ms |
+| Garage 2.2.0 | All 32 succeed | 2.8 ms |
+
+So the tests use MinIO, `Probe` refuses a store that overwrites, and `Create` reads the object after every error.
+
+## Decisions
+
+- **Backends make one attempt; one `Store` has the timeouts, retries and encryption.** The AWS client's own retries are off: they would turn
+  a lost reply into a 412, which looks like another writer's success.
+- **`Create` compares plaintexts.** Comparing ciphertexts would identify the call that won, but a caller that repeats a call after a timeout
+  would then be told that another writer had won. A writer that must be the first includes a nonce.
+- **No `config.LoadDefaultConfig`.** It reads the environment, home directories and the metadata service. The client also ignores proxy
+  variables and redirects. The cost: no instance roles.
+- **HTTP/1.1.** The timeout of a request closes its connection, whereas HTTP/2 would reuse a silent one. A timeout also closes the idle
+  connections, since four attempts would otherwise try only four of up to 256 silent ones.
+- **A missing bucket or directory is an error, not an empty archive.** An empty archive permits a first start.
+- **XChaCha20-Poly1305 with a random nonce, bound to the key.** A chunk a second from 320 shards is 10^10 objects a year, beyond the
+  2^32 that AES-GCM allows for random nonces. The bucket's name and prefix are not bound, so an archive can be copied.
+- **A directory links a synced temporary file to its name.** A rename would overwrite, and `O_EXCL` would expose half an object after a crash.
