@@ -52,6 +52,8 @@ type archive struct {
 	Messages map[string][]string
 	// EscrowedMessages is the same for the group from which Abena is evicted.
 	EscrowedMessages map[string][]string
+	// LoadMessages is the same for the groups of Efua.
+	LoadMessages map[string][]string
 	// LogMarks maps a node ID to the start of its high-water mark, which the boot ID follows.
 	LogMarks map[int][]byte
 

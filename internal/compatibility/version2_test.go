@@ -16,10 +16,11 @@ func TestVersion2DataOpens(t *testing.T) {
 	verifyStoredData(t, startArchive(t, version2Path, 0))
 }
 
-func TestVersion2DepositsOpen(t *testing.T) {
-	a := startArchive(t, version2Path, 0)
+func TestVersion2DepositsOpen(t *testing.T) { verifyDeposits(startArchive(t, version2Path, 0)) }
+
+func verifyDeposits(a *archive) {
 	if status := a.fetchRevocation("abena-laptop"); !status.Done || status.EvictedCount != 1 {
-		t.Fatalf("status is %v, expected done with 1 evicted group", status)
+		a.t.Fatalf("status is %v, expected done with 1 evicted group", status)
 	}
 	a.requireMessages(a.openDevice("abena-phone"), a.EscrowedMessages)
 }
@@ -37,14 +38,17 @@ func TestUserEvictedByVersion2ReadsMessagesSentAfterTheUpgrade(t *testing.T) {
 	a.requireMessages(a.openDevice("abena-phone"), a.EscrowedMessages)
 }
 
-// Ama's laptop was revoked after the backup, so only the stored ledger has that.
 func TestVersion2BackupIsRestoredWithItsLedger(t *testing.T) {
-	a := startArchive(t, version2Path, 0)
+	verifyBackupAndLedger(startArchive(t, version2Path, 0))
+}
+
+// verifyBackupAndLedger restores the backup. Ama's laptop was revoked after it, so only the stored ledger has that.
+func verifyBackupAndLedger(a *archive) {
 	a.requireNoError(a.cluster.RestoreBackup(a.ctx, filepath.Join(a.directory, "backup")))
 	_, err := a.cluster.ResumeShards(a.ctx, restore.Options{})
 	a.requireNoError(err)
 	if err := a.openDevice("ama-laptop").Sync(a.ctx); !errors.Is(err, device.ErrRevoked) {
-		t.Fatalf("Sync returned %v, expected ErrRevoked", err)
+		a.t.Fatalf("Sync returned %v, expected ErrRevoked", err)
 	}
 	status, err := a.openDevice("ama-phone").WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
 	a.requireNoError(err)

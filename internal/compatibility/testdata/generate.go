@@ -1,18 +1,20 @@
-// Command generate wrote version2.zip. It builds in the source of release 0.2.0:
+// Command generate wrote version3.zip. It builds in the source of release 0.3.0:
 //
 //	go run ./internal/compatibility/testdata/generate.go OUTPUT_FILE
 //
-// That release's own copy of this file wrote version1.zip with release 0.1.0.
+// That release's own copy of this file wrote version2.zip with release 0.2.0, whose copy wrote version1.zip.
 package main
 
 import (
 	"archive/zip"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -69,6 +71,9 @@ func main() {
 	yaw := startDevice(deviceengine.Enrol, "yaw-desktop")
 	kofiLaptop, amaLaptop := startDevice(deviceengine.Enrol, "kofi-laptop"), startDevice(deviceengine.Enrol, "ama-laptop")
 	kofiPhone := startDevice(kofiLaptop.LinkSibling, "kofi-phone")
+	efua := startDevice(deviceengine.Enrol, "efua-phone")
+	checkError(efua.Close())
+	stopLoad := startLoad(ctx, f, "efua")
 	var groups []deviceengine.GroupID
 	createGroup := func() { groups = append(groups, requireValue(yaw.CreateGroupWith(ctx, "kofi", "ama"))) }
 	sendToGroups := func(text string, receivers ...*fixture.Device) {
@@ -127,18 +132,19 @@ func main() {
 	sendToEvictedUser("escrowed, in the Raft log")
 	checkError(f.Cluster.CreateBackup(ctx, filepath.Join(directory, "backup")))
 	revokeAndSeal(ctx, f.Cluster, amaLaptop)
+	checkError(dataNode.Kill())
+	loadMessages := stopLoad()
 	f.CloseClients()
-	for _, closed := range []*fixture.Device{yaw, kofiLaptop, kofiPhone, amaLaptop, amaPhone, abenaLaptop, abenaPhone} {
+	for _, closed := range []*fixture.Device{yaw, kofiLaptop, kofiPhone, amaLaptop, amaPhone, abenaLaptop, abenaPhone, efua} {
 		checkError(closed.Config.Store.(*store.SQLite).Close())
 	}
-	checkError(dataNode.Kill())
 
 	checkError(os.CopyFS(filepath.Join(directory, "node-1", "data"), os.DirFS(dataNode.DataDirectory)))
 	checkError(os.CopyFS(filepath.Join(directory, "node-1", "data-ledger"), os.DirFS(dataNode.DataDirectory+"-ledger")))
 	keys := requireValue(os.ReadFile(filepath.Join(dataNode.Directory, "service-keys.pem")))
 	checkError(os.WriteFile(filepath.Join(directory, "service-keys.pem"), keys, 0o600))
 	manifest := requireValue(json.Marshal(map[string]any{
-		"DeviceIDs": deviceIDs, "Messages": messages, "EscrowedMessages": escrowedMessages,
+		"DeviceIDs": deviceIDs, "Messages": messages, "EscrowedMessages": escrowedMessages, "LoadMessages": loadMessages,
 	}))
 	checkError(os.WriteFile(filepath.Join(directory, "manifest.json"), manifest, 0o600))
 	outputFile := requireValue(os.Create(os.Args[1]))
@@ -146,6 +152,38 @@ func main() {
 	checkError(archive.AddFS(os.DirFS(directory)))
 	checkError(archive.Close())
 	checkError(outputFile.Close())
+}
+
+// startLoad has four users send and commit, each in a group with reader. stop returns the acknowledged messages.
+func startLoad(ctx context.Context, f *fixture.Fixture, reader string) (stop func() map[string][]string) {
+	ctx, cancel := context.WithCancel(ctx)
+	var senders sync.WaitGroup
+	groups, texts := make([]deviceengine.GroupID, 4), make([][]string, 4)
+	for index := range groups {
+		sender := requireValue(f.StartDevice(ctx, deviceengine.Enrol, f.BuildConfig(fmt.Sprint("sender", index), "phone")))
+		groups[index] = requireValue(sender.CreateGroupWith(ctx, reader))
+		senders.Go(func() {
+			for number := 0; ; number++ {
+				if _, err := sender.Send(ctx, groups[index], fmt.Append(nil, number)); err != nil {
+					return
+				}
+				texts[index] = append(texts[index], fmt.Sprint(number))
+				if number%10 == 9 {
+					_, _ = sender.UpdateLeaf(ctx, groups[index]) // The next Send fails too.
+				}
+				time.Sleep(150 * time.Millisecond)
+			}
+		})
+	}
+	return func() map[string][]string {
+		cancel()
+		senders.Wait()
+		messages := map[string][]string{}
+		for index, group := range groups {
+			messages[group.String()] = texts[index]
+		}
+		return messages
+	}
 }
 
 func revokeAndSeal(ctx context.Context, cluster *localcluster.Cluster, target *fixture.Device) {
