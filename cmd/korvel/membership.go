@@ -42,6 +42,7 @@ func newMembershipCommand() *cobra.Command {
 		options.newEditCommand("remove", "Rebuild a stopped node's replicas elsewhere and delete it from the cluster",
 			(*cluster.Node).RemoveNode),
 		options.newRecoverCommand(),
+		options.newFinalizeCommand(),
 	)
 	return command
 }
@@ -83,8 +84,9 @@ func printMembershipStatus(output io.Writer, status cluster.Status) error {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n",
 			member.ID, member.Address, member.Zone, state, member.ReplicaCount, member.LeaderCount, member.Version)
 	}
+	fmt.Fprintf(table, "\nThe cluster version is %d\n", status.ClusterVersion)
 	waiting := slices.DeleteFunc(slices.Clone(status.Shards), func(s cluster.ShardStatus) bool { return s.WaitReason == "" })
-	fmt.Fprintf(table, "\n%d of %d shards are healthy\n", len(status.Shards)-len(waiting), len(status.Shards))
+	fmt.Fprintf(table, "%d of %d shards are healthy\n", len(status.Shards)-len(waiting), len(status.Shards))
 	for _, s := range waiting {
 		state := "serving"
 		if s.Leader == 0 {
@@ -109,6 +111,21 @@ func (o *membershipOptions) newEditCommand(
 			}
 			return o.runWithClient(command.Context(), func(client *cluster.Node) error {
 				return edit(client, command.Context(), shard.NodeID(id))
+			})
+		},
+	}
+}
+
+func (o *membershipOptions) newFinalizeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "finalize", Short: "Raise the cluster version once every node runs the new release", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return o.runWithClient(command.Context(), func(client *cluster.Node) error {
+				version, err := client.FinalizeUpgrade(command.Context())
+				if err == nil {
+					fmt.Fprintf(command.OutOrStdout(), "The cluster version is %d\n", version)
+				}
+				return err
 			})
 		},
 	}

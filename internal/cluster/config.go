@@ -70,6 +70,9 @@ type Config struct {
 	DeadNodeTimeout time.Duration
 	Tuning          rafthost.Tuning
 
+	// Versions defaults to the range of this program.
+	Versions VersionRange
+
 	Services map[shard.Kind]shard.ServiceFactory
 	Logger   *slog.Logger
 }
@@ -84,6 +87,7 @@ func (c *Config) applyDefaults() {
 	c.Environment = cmp.Or(c.Environment, env.System)
 	c.DataFS = cmp.Or(c.DataFS, c.Environment.FS)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Versions = cmp.Or(c.Versions, supportedVersions)
 	c.Tuning.ApplyDefaults()
 	c.InitialMembers = slices.SortedFunc(slices.Values(c.InitialMembers), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	for _, member := range c.InitialMembers {

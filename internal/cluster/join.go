@@ -210,6 +210,9 @@ func (n *Node) adoptTopology(topology *Topology) error {
 	if topology.Layout != n.config.Layout {
 		return fmt.Errorf("the cluster has layout %+v, but this node is configured with %+v", topology.Layout, n.config.Layout)
 	}
+	if err := n.config.Versions.checkSupport(topology); err != nil {
+		return err
+	}
 	if n.host != nil {
 		// Only the first copy is essential: it marks the disk as part of a cluster.
 		if err := n.storeTopology(topology); err != nil && current == nil {
@@ -222,6 +225,7 @@ func (n *Node) adoptTopology(topology *Topology) error {
 				return err
 			}
 		}
+		n.host.SetClusterVersion(topology.GetClusterVersion())
 		n.host.SetTargets(topology.Targets)
 	}
 	n.publishTopology(topology)
@@ -313,6 +317,7 @@ func (n *Node) refreshTopology() error {
 	report := nodeReport{
 		Member: Member{n.config.NodeID, n.config.AdvertiseAddress, n.config.Zone}, GatewayOnly: n.config.GatewayOnly,
 		TopologyVersion: current.Version, TopologyRevision: current.Revision, Version: release.Version,
+		Versions: n.config.Versions, ClusterVersion: current.ClusterVersion,
 	}
 	if n.host != nil {
 		var err error

@@ -55,8 +55,13 @@ func decodeSequence(encoded []byte) uint64 {
 	return sequence
 }
 
+// ledgerVersionCommand has its stamp as its result.
+const ledgerVersionCommand = "version"
+
 func (s *ledgerService) Apply(store shard.Store, command []byte) any {
 	switch {
+	case string(command) == ledgerVersionCommand:
+		return store.GetCommandVersion()
 	case command[0] == '{':
 		applySegmentCommand(store, command)
 		return nil

@@ -115,7 +115,7 @@ func (n *Node) openStorage() (err error) {
 		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
 		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile, ListDataNodes: n.ListDataNodes,
-		LedgerFS: n.config.Environment.FS, LedgerDirectory: n.config.LedgerDirectory,
+		LedgerFS: n.config.Environment.FS, LedgerDirectory: n.config.LedgerDirectory, MaxVersion: n.config.Versions.Max,
 	}
 	if err := n.prepareExchangedVolume(hostConfig); err != nil {
 		return err

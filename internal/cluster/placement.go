@@ -21,6 +21,7 @@ const (
 	placementReport    shard.Method = iota + 1 // nodeReport to topologyUpdate
 	placementEditNode                          // nodeEdit to null
 	placementGetStatus                         // null to placementStatus
+	placementFinalize                          // null to shard.Version
 )
 
 // suspectReportCount is the number of missed reports that makes a node suspect.
@@ -32,6 +33,8 @@ var topologyKey = []byte("topology/v1")
 type nodeReport struct {
 	Member
 	Version          string                           `json:"version"`
+	Versions         VersionRange                     `json:"versions"`
+	ClusterVersion   shard.Version                    `json:"cluster_version"`
 	GatewayOnly      bool                             `json:"gateway_only,omitempty"`
 	IsDiskFull       bool                             `json:"is_disk_full,omitempty"`
 	TopologyVersion  uint64                           `json:"topology_version"`
@@ -122,6 +125,8 @@ func (s *placementService) HandleRequest(request shard.Request) {
 		serveJSON(request, leader.editNode)
 	case request.Method == placementGetStatus:
 		serveJSON(request, func(any) (any, error) { return leader.buildStatus(), nil })
+	case request.Method == placementFinalize:
+		serveJSON(request, leader.finalizeUpgrade)
 	default:
 		request.Reply(nil, fmt.Errorf("unknown placement method %d", request.Method))
 	}
@@ -196,6 +201,7 @@ func (l *placementLeader) updateTopology(edit func(next *Topology, observed obse
 		next.Nodes[id] = NodeRecord{report.Member, report.GatewayOnly, next.Nodes[id].Draining}
 		// A node is ahead only after an unsafe recovery of the placement shard.
 		next.Version = max(next.Version, report.TopologyVersion+1)
+		next.ClusterVersion = max(next.ClusterVersion, report.ClusterVersion)
 	}
 	if err := edit(next, l.summarizeReports(next, reports)); err != nil {
 		return err

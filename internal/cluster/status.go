@@ -26,6 +26,8 @@ type Status struct {
 	Healthy bool          `json:"healthy"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"`
+	// ClusterVersion selects the formats and rules that all nodes use.
+	ClusterVersion shard.Version `json:"cluster_version"`
 }
 
 // NodeStatus describes one node.
@@ -34,6 +36,8 @@ type NodeStatus struct {
 	Liveness Liveness `json:"liveness"`
 	// Version is the release that the node runs, or empty if that is unknown.
 	Version string `json:"version"`
+	// Versions are the cluster versions that its program supports, or zero if that is unknown.
+	Versions VersionRange `json:"cluster_versions"`
 	// ReplicaCount includes replicas that are being moved to or from the node.
 	ReplicaCount int `json:"replica_count"`
 	LeaderCount  int `json:"leader_count"`
@@ -69,7 +73,7 @@ func (n *Node) GetStatus(ctx context.Context) Status {
 		return Status{}
 	}
 	ids := listAllShards(topology.Layout)
-	status := Status{Shards: make([]ShardStatus, len(ids))}
+	status := Status{Shards: make([]ShardStatus, len(ids)), ClusterVersion: topology.GetClusterVersion()}
 	var inspections errgroup.Group
 	inspections.SetLimit(maxConcurrentShards)
 	for index, id := range ids {
@@ -91,18 +95,20 @@ func (n *Node) inspectShard(ctx context.Context, topology *Topology, id shard.ID
 
 // placementStatus is the reply to placementGetStatus.
 type placementStatus struct {
-	Topology *Topology                 `json:"topology"`
-	Liveness map[shard.NodeID]Liveness `json:"liveness"`
-	Versions map[shard.NodeID]string   `json:"versions"`
+	Topology *Topology                     `json:"topology"`
+	Liveness map[shard.NodeID]Liveness     `json:"liveness"`
+	Versions map[shard.NodeID]string       `json:"versions"`
+	Ranges   map[shard.NodeID]VersionRange `json:"ranges"`
 }
 
 func (l *placementLeader) buildStatus() placementStatus {
 	topology, reports, versions := l.getTopology(), l.copyReports(), map[shard.NodeID]string{}
+	ranges := map[shard.NodeID]VersionRange{}
 	for id, report := range reports {
-		versions[id] = report.Version
+		versions[id], ranges[id] = report.Version, report.Versions
 	}
 	observed := l.summarizeReports(topology, reports)
-	return placementStatus{topology, observed.liveness, versions}
+	return placementStatus{topology, observed.liveness, versions, ranges}
 }
 
 func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus {
@@ -117,7 +123,7 @@ func describeNodes(placement placementStatus, shards []ShardStatus) []NodeStatus
 	for _, id := range placement.Topology.listNodeIDs() {
 		nodes = append(nodes, NodeStatus{
 			placement.Topology.Nodes[id], cmp.Or(placement.Liveness[id], LivenessUnknown), placement.Versions[id],
-			replicaCounts[id], leaderCounts[id],
+			placement.Ranges[id], replicaCounts[id], leaderCounts[id],
 		})
 	}
 	return nodes

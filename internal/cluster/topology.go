@@ -34,6 +34,8 @@ type Topology struct {
 	Founders []founder `json:"founders"`
 	// PrefersFixedSets is false in a cluster of format version 1, whose founders must derive the same first Targets as then.
 	PrefersFixedSets bool `json:"prefers_fixed_sets,omitempty"`
+	// ClusterVersion only rises. Use GetClusterVersion.
+	ClusterVersion shard.Version `json:"cluster_version,omitempty"`
 	// Origin identifies the backup from which the founders were restored, if any.
 	Origin string `json:"origin,omitempty"`
 	// RestoreUnixMs is the time at which a cluster with an Origin was created.
@@ -48,7 +50,7 @@ type founder struct {
 func createTopology(config *Config, replicaIDs map[shard.NodeID]rafthost.ReplicaID) *Topology {
 	t := &Topology{
 		ClusterID: rand.Uint64() | 1, Layout: config.Layout, ReplicationFactor: config.ReplicationFactor,
-		PrefersFixedSets: true,
+		PrefersFixedSets: true, ClusterVersion: config.Versions.Max,
 	}
 	for _, member := range config.InitialMembers {
 		t.Founders = append(t.Founders, founder{member, replicaIDs[member.ID]})

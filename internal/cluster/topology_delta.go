@@ -18,7 +18,9 @@ type topologyDelta struct {
 	Nodes        map[shard.NodeID]NodeRecord `json:"nodes,omitempty"`
 	RemovedNodes []shard.NodeID              `json:"removed_nodes,omitempty"`
 	Targets      map[shard.ID][]shard.NodeID `json:"targets,omitempty"`
-	baseRevision uint64
+	// ClusterVersion is set if it has risen.
+	ClusterVersion shard.Version `json:"cluster_version,omitempty"`
+	baseRevision   uint64
 }
 
 // topologyUpdate is the reply to a nodeReport. At most one field is set.
@@ -31,6 +33,9 @@ func computeDelta(base, next *Topology) topologyDelta {
 	delta := topologyDelta{
 		BaseVersion: base.Version, baseRevision: base.Revision, Version: next.Version, Revision: next.Revision,
 		Nodes: map[shard.NodeID]NodeRecord{}, Targets: map[shard.ID][]shard.NodeID{},
+	}
+	if next.GetClusterVersion() > base.GetClusterVersion() {
+		delta.ClusterVersion = next.ClusterVersion
 	}
 	for id, record := range next.Nodes {
 		if record != base.Nodes[id] {
@@ -51,7 +56,7 @@ func computeDelta(base, next *Topology) topologyDelta {
 }
 
 func (d topologyDelta) isEmpty() bool {
-	return d.Version == d.BaseVersion+1 && len(d.Nodes)+len(d.RemovedNodes)+len(d.Targets) == 0
+	return d.Version == d.BaseVersion+1 && len(d.Nodes)+len(d.RemovedNodes)+len(d.Targets) == 0 && d.ClusterVersion == 0
 }
 
 // buildUpdate returns what the reporting node lacks of current. deltas end at current.
@@ -75,6 +80,7 @@ func (u topologyUpdate) applyTo(reported *Topology) *Topology {
 	next := reported.buildNextVersion()
 	for _, delta := range u.Deltas {
 		next.Version, next.Revision = delta.Version, delta.Revision
+		next.ClusterVersion = max(next.ClusterVersion, delta.ClusterVersion)
 		maps.Copy(next.Nodes, delta.Nodes)
 		maps.Copy(next.Targets, delta.Targets)
 		for _, id := range delta.RemovedNodes {

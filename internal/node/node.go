@@ -100,6 +100,9 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	}
 	defer listener.Close()
 	n.guards = ledger.NewGuards(n.secrets.Load().keys.Sender.Seed())
+	if err := n.checkBeforeConversion(); err != nil {
+		return err
+	}
 	if !config.GatewayOnly {
 		if n.ledgers, err = n.openLedgers(); err != nil {
 			return fmt.Errorf("ledger_directory: %w", err)
@@ -123,6 +126,12 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	go n.heapTuner.run(ctx)
 	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
 	return n.waitForExit(ctx, reloads)
+}
+
+func (n *node) checkBeforeConversion() error {
+	config := n.config.BuildClusterConfig()
+	config.TLS, config.Logger, config.Environment = n.secrets.newPeerTLSConfig(), n.logger, n.environment
+	return cluster.CheckBeforeConversion(config)
 }
 
 func (n *node) openLedgers() (*ledger.Store, error) {

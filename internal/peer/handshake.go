@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/rawsocket"
-	"korvel.example/korvel/internal/release"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -207,8 +206,7 @@ func (s *secureSocket) exchangeVersionedHello(local hello) (remote hello, err er
 		return remote, err
 	}
 	if version != protocolVersion {
-		return remote, fmt.Errorf("%w: it runs a release with protocol version %d, and this node release %s with version %d",
-			errIncompatiblePeer, version, release.Version, protocolVersion)
+		return remote, protocolMismatchError(version)
 	}
 	err = binary.Read(s, binary.LittleEndian, &remote)
 	s.clockOffset = remote.Time - traffic.ReadClock()

@@ -140,10 +140,9 @@ func (r *replica) executeBatch(batch *applyBatch) error {
 
 func (r *replica) executeCommands(data []byte) error {
 	a := &r.applier
-	data, a.store.commandVersion = cutEntryVersion(data)
-	if a.store.commandVersion > shard.LatestVersion {
-		return fmt.Errorf("entry %d of shard %s has version %d, but this program applies only versions up to %d",
-			a.state.Applied.Index, r.id, a.store.commandVersion, shard.LatestVersion)
+	data, stamp := cutEntryVersion(data)
+	if err := r.applyStamp(stamp); err != nil {
+		return err
 	}
 	for len(data) > 0 && a.store.err == nil {
 		command, size := protowire.ConsumeBytes(data)

@@ -66,6 +66,8 @@ type HostConfig struct {
 	// LedgerDirectory, if set, exists on LedgerFS and holds the commit marks. It must not be restored with the data.
 	LedgerFS        vfs.FS
 	LedgerDirectory string
+	// MaxVersion is the highest stamp that the host applies. It defaults to shard.LatestVersion.
+	MaxVersion shard.Version
 	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
 	RepairMetadata func(*Host) error
 	// ListDataNodes, if set, returns the nodes that may store segments. It must not block.
@@ -107,13 +109,14 @@ type Host struct {
 	failMutex  sync.Mutex // serializes the writes of the corruption markers
 	events     *queue[func()]
 	// replicas is copied on write, by the event loop only.
-	replicas      atomic.Pointer[map[shard.ID]*replica]
-	proposedBytes atomic.Int64 // admitted and not yet answered
-	disk          diskSpace
-	scrub         scrubState
-	isSlow        atomic.Bool
-	counters      counters
-	commitMarks   commitMarkFile
+	replicas       atomic.Pointer[map[shard.ID]*replica]
+	proposedBytes  atomic.Int64 // admitted and not yet answered
+	disk           diskSpace
+	scrub          scrubState
+	isSlow         atomic.Bool
+	counters       counters
+	commitMarks    commitMarkFile
+	clusterVersion atomic.Uint32
 	// segmentShards lists the shards that had a segment directory at the last check.
 	segmentShards atomic.Pointer[[]shard.ID]
 
@@ -131,6 +134,7 @@ type Host struct {
 // their shards until Start.
 func OpenHost(config HostConfig) (*Host, error) {
 	config.ApplyDefaults()
+	config.MaxVersion = cmp.Or(config.MaxVersion, shard.LatestVersion)
 	h, err := openHostOnce(config)
 	if pebble.IsCorruptionError(err) { // now recorded, so the next attempt quarantines the state
 		return openHostOnce(config)

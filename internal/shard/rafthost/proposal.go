@@ -24,9 +24,6 @@ const (
 	proposalOverheadBytes = 256
 	maxQueuedReads        = 1 << 16
 	readIndexRetryTicks   = 2
-	// entryHeader and a shard.Version start the data of an entry. The header is an overlong varint, with which
-	// no entry of shard.Version2 starts.
-	entryHeader = "\x80\x00"
 )
 
 var (
@@ -141,7 +138,7 @@ func (r *replica) appendQueuedProposals() {
 	r.intake.proposals = make([]proposal, 0, len(queued))
 	r.intake.mutex.Unlock()
 	for index := r.log.getLastIndex() + 1; len(queued) > 0; index++ {
-		data, count := encodeCommands(shard.LatestVersion, queued)
+		data, count := encodeCommands(r.selectStamp(), queued)
 		if err := r.raft.Propose(data); err != nil {
 			refused := queued
 			r.host.goroutines.Go(func() { r.failProposals(refused, shard.ErrNotLeader) })
@@ -164,14 +161,6 @@ func encodeCommands(version shard.Version, proposals []proposal) (data []byte, c
 		data = protowire.AppendBytes(data, p.command)
 	}
 	return data, count
-}
-
-// cutEntryVersion splits the data of an entry into its encoded commands and its stamp.
-func cutEntryVersion(data []byte) (commands []byte, version shard.Version) {
-	if stamped, hasHeader := bytes.CutPrefix(data, []byte(entryHeader)); hasHeader && len(stamped) > 0 {
-		return stamped[1:], shard.Version(stamped[0])
-	}
-	return data, shard.Version2
 }
 
 func (r *replica) ReadBarrier(ctx context.Context) error {
