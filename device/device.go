@@ -82,6 +82,7 @@ func (d *Device) Erase() error {
 // Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
 // connected device stays current without this; Sync is for a caller that must know that it is.
 // The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.
+// It skips a group that is too large for the user's rejoin: GroupState.NeedsResync is then set, and SyncGroup returns the refusal.
 func (d *Device) Sync(ctx context.Context) error {
 	return d.engine.Sync(ctx)
 }

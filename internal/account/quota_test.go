@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -142,4 +143,21 @@ func TestLeavingFreesSlotButLeafStaysPending(t *testing.T) {
 	}
 	f.revokeDevice("laptop")
 	requireEqual(t, "pending group count", len(f.getStatus("laptop").Pending), 2)
+}
+
+func TestEvictionKeepsItsSlot(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.uploadKeyPackages(0, lastResortRef))
+	f.joinGroup(0, "")
+	full := f.getAccount()
+	full.Leaves[0].Size = MaxGroups
+	f.store.Set(tableAccount.buildKey([]byte(testUser)), encodeRow(full))
+	f.applyReports(buildReport(0, korvelv1.Membership_EVICTED, 0, 2))
+	f.requireCode(f.inviteUser("colleague", 1), korvelv1.Error_TOO_LARGE)
+
+	// An entry of version 3 gives the slot away, and the user can rejoin even so.
+	f.store.CommandVersion = shard.Version4 - 1
+	f.requireSuccess(f.inviteUser("colleague", 1))
+	f.store.CommandVersion = shard.Version4
+	f.requireSuccess(f.inviteUser("colleague", 0))
 }

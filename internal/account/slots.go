@@ -5,12 +5,13 @@ import (
 
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
 	// MaxGroups bounds the slots of an account, and so the work of a revocation. Each open intent takes a
-	// slot, and so does each leaf unless the user has asked to leave.
+	// slot, and so does each leaf unless the user has asked to leave. An eviction keeps its slot for the rejoin (P7).
 	MaxGroups = 32768
 	// unattributedSlotCount is the number of slots beyond which an account records who filled each one.
 	// Ordinary accounts stay below it and store nothing.
@@ -30,7 +31,14 @@ func (e *editor) selectSlotHolder(join *servicepb.PrepareJoin, inviter *servicep
 }
 
 func (e *editor) checkFreeSlot(join *servicepb.PrepareJoin, inviter *servicepb.Inviter) *korvelv1.Error {
-	if e.countSlots() >= MaxGroups && !isMember(e.getMembership(join.Attempt.GroupId).GetMembership()) {
+	slotCount, keepsEvictedSlots := e.countSlots(), e.store.GetCommandVersion() >= shard.Version4
+	if keepsEvictedSlots {
+		slotCount += e.EvictedGroupCount
+	}
+	hasSlot := func(membership *korvelv1.Membership) bool {
+		return isMember(membership) || keepsEvictedSlots && membership.GetState() == korvelv1.Membership_EVICTED
+	}
+	if slotCount >= MaxGroups && !hasSlot(e.getMembership(join.Attempt.GroupId).GetMembership()) {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "user %q has reached the limit of %d groups", e.user, MaxGroups)
 	}
 	if holder := e.selectSlotHolder(join, inviter); holder != "" && e.countHeldSlots(holder) >= inviter.SlotLimit {

@@ -42,11 +42,14 @@ func (a *account) withCancelOnRevocation(parent context.Context, initialCount ui
 func (g *group) isEvictable() bool {
 	view := g.getView()
 	return view.IsStale(g.device.account.revocationCount.Load()) || view.MayBeSkippedByRebuild() ||
-		view.Membership.GetState() == korvelv1.Membership_EVICTED && !view.HasLeaf()
+		view.Membership.GetState() == korvelv1.Membership_EVICTED && !view.HasLeaf() && !g.isRejoinRefused.Load()
 }
 
 // endEvictions gives the user a current leaf in each evictable group, and reads every group up to its latest join.
 func (d *Device) endEvictions(ctx context.Context) error {
+	for _, g := range d.getGroups() {
+		g.isRejoinRefused.Store(false)
+	}
 	if err := d.endUnreportedEvictions(ctx); err != nil {
 		return err
 	}
@@ -56,11 +59,7 @@ func (d *Device) endEvictions(ctx context.Context) error {
 		return !g.isEvictable() && !precedesRejoin && !view.NeedsJoin()
 	})
 	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
-		err := groups[index].preventEviction(ctx)
-		if errors.Is(err, ErrNotMember) {
-			return nil
-		}
-		return err
+		return groups[index].skipRefusal(groups[index].preventEviction(ctx))
 	})
 }
 
@@ -96,10 +95,7 @@ func (d *Device) endUnreportedEvictions(ctx context.Context) error {
 		if err == nil { // The new device cannot tell a removal that a restore has lost from an invented one.
 			err = groups[index].repeatLostRemovals(ctx, groups[index].getView().Sequence)
 		}
-		if errors.Is(err, ErrNotMember) { // The removal is no eviction.
-			return nil
-		}
-		return err
+		return groups[index].skipRefusal(err) // With ErrNotMember, the removal is no eviction.
 	})
 }
 

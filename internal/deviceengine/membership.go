@@ -227,6 +227,18 @@ func (d *Device) SyncAccount(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// skipRefusal returns nil if err is a refusal that concerns only g, which must not fail a call for the whole account.
+func (g *group) skipRefusal(err error) error {
+	if hasCode(err, korvelv1.Error_TOO_LARGE) {
+		g.device.config.Logger.Warn("the group refuses the user's leaf", "group", g.id, "error", err)
+		g.isRejoinRefused.Store(true)
+		return nil
+	} else if errors.Is(err, ErrNotMember) {
+		return nil
+	}
+	return err
+}
+
 // Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
 // connected device stays current without this; Sync is for a caller that must know that it is.
 // The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.
@@ -254,10 +266,7 @@ func (d *Device) Sync(ctx context.Context) error {
 			syncGroup = g.ensureCurrent
 		}
 		defer g.schedule()
-		if err := cmp.Or(syncGroup(ctx), d.writer.WaitForCapacity(ctx)); !errors.Is(err, ErrNotMember) {
-			return err
-		}
-		return nil
+		return cmp.Or(g.skipRefusal(syncGroup(ctx)), d.writer.WaitForCapacity(ctx))
 	})
 	if err == nil {
 		err = d.finishAccountWork(ctx)

@@ -13,7 +13,7 @@ import (
 func (v *View) ListRejoiningUsers(id ID) (users []string) {
 	prefix := memberTable.buildPrefix(id)
 	v.scanPrefix(prefix, func(key, value []byte) {
-		if decodeRow[grouppb.Member](v, value).State == korvelv1.Membership_EVICTED {
+		if v.decodeMemberState(value) == korvelv1.Membership_EVICTED {
 			users = append(users, string(key[len(prefix):]))
 		}
 	})
