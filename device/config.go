@@ -1,7 +1,9 @@
 package device
 
 import (
+	"context"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -20,9 +22,11 @@ type Config struct {
 	User, Name string
 	// Client is the connection to the service. It is required, and the Device does not close it.
 	Client *transport.Client
-	// Store holds the device's state, and the Device does not close it. With nil, nothing is
-	// serialised and the state ends with the process.
+	// Store holds the device's state, and the Device does not close it. It is required unless DisableStore is set.
 	Store store.Store
+	// DisableStore replaces Store for a device whose keys and state may end with the process, which then cannot be
+	// opened again. It saves the serialisation that store.NewMemory needs, and lets devices use the cache of Shared.
+	DisableStore bool
 	// SignIn is needed to enrol, link, recover, revoke and undo.
 	SignIn SignInFunc
 	// ShowRecoveryCode is called if Recover needs approval, with the code to give to the help desk or to
@@ -65,6 +69,24 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// startEngine calls start with the engine's form of config, if that is valid.
+func startEngine[T any](ctx context.Context, config Config, start func(context.Context, deviceengine.Config) (*T, error)) (*T, error) {
+	if err := config.checkStore(); err != nil {
+		return nil, err
+	}
+	return start(ctx, config.buildEngineConfig())
+}
+
+func (c Config) checkStore() error {
+	if c.Store == nil && !c.DisableStore {
+		return fmt.Errorf("%w: Config.Store is nil; use store.OpenSQLite, or store.NewMemory for a device that ends with the process",
+			ErrInvalidArgument)
+	} else if c.Store != nil && c.DisableStore {
+		return fmt.Errorf("%w: Config.Store and Config.DisableStore are both set", ErrInvalidArgument)
+	}
+	return nil
+}
+
 func (c Config) buildEngineConfig() deviceengine.Config {
 	config := deviceengine.Config{
 		User:                 c.User,
@@ -96,7 +118,7 @@ func (c Config) buildEngineConfig() deviceengine.Config {
 // keys and cached results only if their Config.IssuerKeys are equal.
 type Shared struct{ engine *deviceengine.Shared }
 
-// NewShared returns a Shared whose cache holds cacheEntries results. Only devices without a store
+// NewShared returns a Shared whose cache holds cacheEntries results. Only devices with Config.DisableStore
 // use the cache.
 func NewShared(cacheEntries int) *Shared { return &Shared{deviceengine.NewShared(cacheEntries)} }
 

@@ -23,7 +23,7 @@ func wrapDevice(engine *deviceengine.Device, err error) (*Device, error) {
 // Enrol creates the account of config.User with this as its first device. When it returns, other
 // users can add the user to groups. After a failure or crash, call it again with the same store.
 func Enrol(ctx context.Context, config Config) (*Device, error) {
-	return wrapDevice(deviceengine.Enrol(ctx, config.buildEngineConfig()))
+	return wrapDevice(startEngine(ctx, config, deviceengine.Enrol))
 }
 
 // Recover is Enrol for a user who has lost every device. It revokes them all, and resyncs each of
@@ -33,13 +33,16 @@ func Enrol(ctx context.Context, config Config) (*Device, error) {
 // It returns once it has joined every group, so the device can read each message that is sent later. If ctx ends
 // during that wait, the recovery stands: with the same store, Recover waits again and Open returns the device at once.
 func Recover(ctx context.Context, config Config) (*Device, error) {
-	return wrapDevice(deviceengine.Recover(ctx, config.buildEngineConfig()))
+	return wrapDevice(startEngine(ctx, config, deviceengine.Recover))
 }
 
 // Open resumes the device in config.Store and connects it. It does not wait for the network, and
 // loads a group's secrets and tree on first use. It returns ErrRevoked or ErrDeactivated if the device has
 // ever stopped with that error; call store.Erase then.
 func Open(config Config) (*Device, error) {
+	if err := config.checkStore(); err != nil {
+		return nil, err
+	}
 	return wrapDevice(deviceengine.Open(config.buildEngineConfig()))
 }
 

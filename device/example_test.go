@@ -57,7 +57,7 @@ func ExampleNewShared() {
 	defer client.Close()
 	var bots []*device.Device
 	for _, user := range []string{"bot1", "bot2"} {
-		config := device.Config{User: user, Name: "server", Client: client, Shared: shared, SignIn: cluster.SignIn(user)}
+		config := device.Config{User: user, Name: "server", Client: client, Shared: shared, DisableStore: true, SignIn: cluster.SignIn(user)}
 		bot := requireValue(device.Enrol(ctx, config))
 		defer bot.Close()
 		bots = append(bots, bot)

@@ -12,7 +12,7 @@ type Link struct{ engine *deviceengine.Link }
 
 // BeginLink registers this device with the account of config.User, to be approved by a sibling.
 func BeginLink(ctx context.Context, config Config) (*Link, error) {
-	engine, err := deviceengine.BeginLink(ctx, config.buildEngineConfig())
+	engine, err := startEngine(ctx, config, deviceengine.BeginLink)
 	if err != nil {
 		return nil, err
 	}

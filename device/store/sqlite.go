@@ -129,10 +129,8 @@ func buildWriteParameters(lockingMode string, newPageBytes int) url.Values {
 	return url.Values{"_pragma": {"busy_timeout(10000)", pragmas}}
 }
 
-func (s *SQLite) openDatabase(query url.Values, connectionCount int) (err error) {
-	if s.database, err = sql.Open("sqlite", "file:"+url.PathEscape(s.path)+"?"+query.Encode()); err != nil {
-		return err
-	}
+func (s *SQLite) openDatabase(query url.Values, connectionCount int) error {
+	s.database = sql.OpenDB(pathConnector{s, "file:" + url.PathEscape(s.path) + "?" + query.Encode()})
 	s.database.SetMaxOpenConns(connectionCount)
 	s.database.SetMaxIdleConns(connectionCount)
 	if err := s.initialize(); err != nil {
@@ -269,7 +267,7 @@ func (s *SQLite) readEntries(prefix string, needsValues bool) ([]Change, error) 
 }
 
 // Erase implements Eraser. When it returns, the files hold no key or value.
-// It needs no free space, but the store may then have to be opened again.
+// It needs no free space, but the store may then have to be opened again. It fails if the file has moved since OpenSQLite.
 func (s *SQLite) Erase() error {
 	result := make(chan error, 1)
 	select {
@@ -301,6 +299,9 @@ func (s *SQLite) truncateFiles(isDiskFull bool) error {
 }
 
 func (s *SQLite) eraseEntries() error {
+	if err := s.checkPath(); err != nil {
+		return fmt.Errorf("store: erase: %w", err)
+	}
 	// If there is space for it, secure_delete overwrites the values before their blocks are freed.
 	err := s.runTransaction(func(transaction *sql.Tx) error {
 		_, err := transaction.Exec("DELETE FROM entries")

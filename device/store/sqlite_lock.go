@@ -5,7 +5,6 @@ package store
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -16,7 +15,7 @@ import (
 // hard link, bind mount or later name of the file.
 const inodeLockOffset = 1 << 40
 
-// resolveFile returns path without symbolic links. It creates a missing file, which SQLite would make
+// resolveFile returns the result of resolvePath. It creates a missing file, which SQLite would make
 // world-readable.
 func resolveFile(path string) (string, error) {
 	// Closing a descriptor of an existing file would release this process's SQLite locks on it.
@@ -29,7 +28,7 @@ func resolveFile(path string) (string, error) {
 			return "", err
 		}
 	}
-	return filepath.EvalSymlinks(path)
+	return resolvePath(path)
 }
 
 // acquireLock excludes every other opener of the store at resolvedPath. The lock belongs to its descriptor.

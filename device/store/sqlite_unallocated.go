@@ -31,6 +31,9 @@ func findUnallocatedData(page []byte) []byte {
 // zeroUnallocatedRegions rewrites those pages of the write-ahead log that have data there.
 func (s *SQLite) zeroUnallocatedRegions() error {
 	pageNumbers := map[uint32]bool{}
+	if err := s.checkPath(); err != nil {
+		return err
+	}
 	err := visitLogPages(s.path, func(pageNumber uint32, page []byte) bool {
 		if findUnallocatedData(page) != nil {
 			pageNumbers[pageNumber] = true

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,7 @@ type Client struct {
 
 // Dial returns a Client that connects in the background.
 func Dial(config Config) *Client {
+	config.Addresses = slices.Clone(config.Addresses)
 	config.TLS = cmp.Or(config.TLS.Clone(), &tls.Config{})
 	config.TLS.NextProtos = nil // h2 would select gRPC, which adds it by itself
 	if config.TLS.ClientSessionCache == nil {

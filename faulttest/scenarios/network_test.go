@@ -241,7 +241,7 @@ func TestReportUntrustedCertificate(t *testing.T) {
 		"UpdateLeaf":  func(ctx context.Context) error { _, err := phone.UpdateLeaf(ctx, group); return err },
 		"Sync":        phone.Sync,
 		"Enrol": func(ctx context.Context) error {
-			_, err := device.Enrol(ctx, device.Config{User: "orla", Client: phone.config.Client})
+			_, err := device.Enrol(ctx, device.Config{User: "orla", Client: phone.config.Client, DisableStore: true})
 			return err
 		},
 	} {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,10 @@ type Config struct {
 func (c *Config) applyDefaults() error {
 	if c.Client == nil {
 		return fmt.Errorf("%w: Config.Client is nil", ErrInvalidArgument)
+	}
+	c.IssuerKeys = slices.Clone(c.IssuerKeys) // Each authentication reads them again.
+	for index, key := range c.IssuerKeys {
+		c.IssuerKeys[index] = slices.Clone(key)
 	}
 	c.KeyPackageCount = cmp.Or(c.KeyPackageCount, defaultKeyPackageCount)
 	c.SelfUpdateInterval = cmp.Or(c.SelfUpdateInterval, defaultSelfUpdateInterval)
