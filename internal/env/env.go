@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/resourceusage"
+	"korvel.example/korvel/internal/tcpdial"
 )
 
 // Network opens TCP connections.
@@ -60,7 +61,7 @@ type systemNetwork struct{}
 func (systemNetwork) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 func (systemNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, network, address)
+	return tcpdial.DialContext(ctx, network, address)
 }
 
 type systemProcessor struct{}

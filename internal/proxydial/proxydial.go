@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
+
+	"korvel.example/korvel/internal/tcpdial"
 )
 
 // DialByEnvironment connects to address directly, or through the proxy that HTTPS_PROXY and NO_PROXY select.
@@ -24,24 +26,30 @@ func DialByEnvironment(ctx context.Context, network, address string) (net.Conn, 
 		return nil, err
 	}
 	if proxyURL == nil {
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return tcpdial.DialContext(ctx, network, address)
 	}
 	socket, err := dialThroughProxy(ctx, proxyURL, address)
 	if err != nil {
-		return nil, fmt.Errorf("HTTPS_PROXY %s: %w", proxyURL.Redacted(), err)
+		// The user name may be a token, and the password of a malformed URL is parsed as a path.
+		return nil, fmt.Errorf("HTTPS_PROXY %s://%s: %w", proxyURL.Scheme, proxyURL.Host, err)
 	}
 	return socket, nil
 }
 
+// directDialer is the proxy.Dialer and proxy.ContextDialer that reaches a SOCKS proxy.
+type directDialer struct{}
+
+func (directDialer) Dial(network, address string) (net.Conn, error) {
+	return tcpdial.DialContext(context.Background(), network, address)
+}
+
+func (directDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return tcpdial.DialContext(ctx, network, address)
+}
+
 func dialThroughProxy(ctx context.Context, proxyURL *url.URL, address string) (net.Conn, error) {
-	var dialer proxy.ContextDialer
-	switch proxyURL.Scheme {
-	case "http":
-		dialer = new(net.Dialer)
-	case "https":
-		dialer = new(tls.Dialer)
-	default:
-		socks, err := proxy.FromURL(proxyURL, proxy.Direct)
+	if proxyURL.Scheme != "http" && proxyURL.Scheme != "https" {
+		socks, err := proxy.FromURL(proxyURL, directDialer{})
 		if err != nil {
 			return nil, err
 		}
@@ -50,9 +58,12 @@ func dialThroughProxy(ctx context.Context, proxyURL *url.URL, address string) (n
 		}
 		return socks.Dial("tcp", address)
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(proxyURL.Hostname(), cmp.Or(proxyURL.Port(), proxyURL.Scheme)))
+	socket, err := tcpdial.DialContext(ctx, "tcp", net.JoinHostPort(proxyURL.Hostname(), cmp.Or(proxyURL.Port(), proxyURL.Scheme)))
 	if err != nil {
 		return nil, err
+	}
+	if proxyURL.Scheme == "https" {
+		socket = tls.Client(socket, &tls.Config{ServerName: proxyURL.Hostname()})
 	}
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	if err := requestTunnel(socket, proxyURL.User, address); err != nil {

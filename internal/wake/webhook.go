@@ -14,6 +14,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+
+	"korvel.example/korvel/internal/tcpdial"
 )
 
 const (
@@ -37,6 +39,9 @@ type Webhook struct {
 func NewWebhook(url string, logger *slog.Logger) *Webhook {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxIdleConnections, maxResponseBytes
+	transport.DialContext = tcpdial.DialContext
+	// A timeout closes a connection of HTTP/1.1, but only a lost ping closes one of HTTP/2.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: postTimeout, PingTimeout: postTimeout}
 	// Following a redirect would turn the POST into a GET without a body.
 	stopAtRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	counts := prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -76,6 +81,8 @@ func (w *Webhook) sendRequest(ctx context.Context, wakes []Wake) error {
 	request.Header.Set("Content-Type", "application/json")
 	response, err := w.client.Do(request)
 	if err != nil {
+		// The cause may have silenced the idle connections too, and each would cost another postTimeout.
+		w.client.CloseIdleConnections()
 		return err
 	}
 	defer response.Body.Close()
