@@ -33,25 +33,37 @@ func NewAuthorization(redirectURL, nonce string) Authorization {
 	return Authorization{RedirectURL: redirectURL, State: rand.Text(), CodeVerifier: oauth2.GenerateVerifier(), Nonce: nonce}
 }
 
-func (v *Verifier) buildOAuthConfig(redirectURL string) (*oauth2.Config, error) {
-	provider, err := v.getProvider()
+// getMetadata returns the provider's endpoints.
+func (v *Verifier) getMetadata(ctx context.Context) (*providerMetadata, error) {
+	if v.clientMetadata != nil {
+		return v.clientMetadata, nil
+	}
+	provider, err := v.getProvider(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &provider.Metadata, nil
+}
+
+func (v *Verifier) buildOAuthConfig(ctx context.Context, redirectURL string) (*oauth2.Config, error) {
+	metadata, err := v.getMetadata(ctx)
 	if err != nil {
 		return nil, err
 	}
 	scopes := []string{oidc.ScopeOpenID}
 	for _, scope := range []string{"profile", "email", v.config.AdministratorClaim} {
-		if slices.Contains(provider.Metadata.Scopes, scope) {
+		if slices.Contains(metadata.Scopes, scope) {
 			scopes = append(scopes, scope)
 		}
 	}
-	endpoint := oauth2.Endpoint{AuthURL: provider.Metadata.AuthorizationURL, TokenURL: provider.Metadata.TokenURL}
+	endpoint := oauth2.Endpoint{AuthURL: metadata.AuthorizationURL, TokenURL: metadata.TokenURL}
 	return &oauth2.Config{ClientID: v.config.ClientID, Endpoint: endpoint, RedirectURL: redirectURL, Scopes: scopes}, nil
 }
 
 // BuildAuthorizationURL returns the URL to open in the browser. It demands re-authentication,
 // because a stolen device holds the provider's session cookie.
 func (v *Verifier) BuildAuthorizationURL(authorization Authorization) (string, error) {
-	config, err := v.buildOAuthConfig(authorization.RedirectURL)
+	config, err := v.buildOAuthConfig(context.Background(), authorization.RedirectURL)
 	if err != nil {
 		return "", err
 	}
@@ -81,7 +93,7 @@ func (v *Verifier) RedeemCode(ctx context.Context, authorization Authorization, 
 	if query.Has("error") {
 		return "", fmt.Errorf("provider refused the sign-in with error %q: %q", query.Get("error"), query.Get("error_description"))
 	}
-	config, err := v.buildOAuthConfig(authorization.RedirectURL)
+	config, err := v.buildOAuthConfig(ctx, authorization.RedirectURL)
 	if err != nil {
 		return "", err
 	}
@@ -126,6 +138,11 @@ func (f BrowserFlow) FetchToken(ctx context.Context, nonce string) (string, erro
 	if err != nil {
 		return "", err
 	}
+	metadata, err := verifier.downloadMetadata(ctx)
+	if err != nil {
+		return "", verifier.wrapDiscoveryError(err)
+	}
+	verifier.clientMetadata = &metadata
 	listener, err := net.Listen("tcp", cmp.Or(f.RedirectAddress, "127.0.0.1:0"))
 	if err != nil {
 		return "", fmt.Errorf("listen for the sign-in redirect: %w", err)

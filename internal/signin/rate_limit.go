@@ -2,7 +2,9 @@ package signin
 
 import (
 	"cmp"
+	"context"
 	"net/http"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -11,6 +13,7 @@ import (
 const (
 	providerRequestsPerSecond = 5
 	providerRequestBurst      = 20
+	maxRateLimitWait          = 4 * time.Second
 )
 
 type rateLimitedTransport struct {
@@ -25,9 +28,11 @@ func limitRequestRate(client http.Client) *http.Client {
 	return &client
 }
 
-// RoundTrip fails at once if the request would have to wait past its deadline.
+// RoundTrip fails at once if the request would have to wait past its deadline or maxRateLimitWait.
 func (t rateLimitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if err := t.limiter.Wait(request.Context()); err != nil {
+	ctx, cancel := context.WithTimeout(request.Context(), maxRateLimitWait)
+	defer cancel()
+	if err := t.limiter.Wait(ctx); err != nil {
 		if request.Body != nil {
 			_ = request.Body.Close()
 		}

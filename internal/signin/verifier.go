@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +28,6 @@ const (
 	standardACRClaim = "acr"
 	defaultMaxAge    = 5 * time.Minute
 	maxClockSkew     = time.Minute
-	providerTimeout  = 4 * time.Second
 
 	// administratorCacheTime bounds the time for which a token outlives its signing key.
 	administratorCacheTime  = 5 * time.Second
@@ -93,7 +93,9 @@ type Verifier struct {
 	discovery singleflight.Group
 	provider  atomic.Pointer[provider]
 	archive   providerArchive
-	clock     atomic.Pointer[func() time.Time]
+	// clientMetadata is set by a BrowserFlow, which verifies no token and so needs no keys.
+	clientMetadata *providerMetadata
+	clock          atomic.Pointer[func() time.Time]
 	// Separate limits keep the redemption of codes from delaying the download of keys.
 	keyClient, tokenClient *http.Client
 	// administrators is indexed by token. A help desk polls each revocation's status with the same one.
@@ -123,7 +125,7 @@ func NewVerifier(config Config) (*Verifier, error) {
 	}
 	config.AdministratorClaim = cmp.Or(config.AdministratorClaim, "groups")
 	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
-	config.HTTPClient = cmp.Or(config.HTTPClient, &http.Client{Timeout: providerTimeout})
+	config.HTTPClient = cmp.Or(config.HTTPClient, defaultClient)
 	administrators, err := lru.New[string, cachedAdministrator](maxCachedAdministrators)
 	return &Verifier{
 		config: config, keyClient: limitRequestRate(*config.HTTPClient), tokenClient: limitRequestRate(*config.HTTPClient),
@@ -133,8 +135,10 @@ func NewVerifier(config Config) (*Verifier, error) {
 
 func checkIssuerURL(issuerURL string) error {
 	parsed, err := url.Parse(issuerURL)
-	if err != nil {
+	if err != nil && !strings.Contains(issuerURL, "@") {
 		return fmt.Errorf("OIDC issuer URL: %w", err)
+	} else if err != nil || parsed.User != nil {
+		return errors.New("OIDC issuer URL is malformed or has a user name or password") // Errors and profiles quote the URL.
 	}
 	if parsed.Scheme == "https" || parsed.Scheme == "http" && isLoopbackHost(parsed.Hostname()) {
 		return nil
