@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,8 +39,13 @@ type Host struct {
 // ParseHost parses HOST[:PORT][@ZONE]. An IPv6 address is written in brackets.
 func ParseHost(text string) (Host, error) {
 	address, zone, _ := strings.Cut(text, "@")
+	if strings.Count(address, ":") > 1 && !strings.HasPrefix(address, "[") {
+		return Host{}, fmt.Errorf("node %q is not HOST[:PORT][@ZONE]: write an IPv6 address in brackets, as in [fd00::1]:7400", text)
+	} else if strings.Contains(text, ",") {
+		return Host{}, fmt.Errorf("node %q is not HOST[:PORT][@ZONE]: separate nodes by spaces, without commas", text)
+	}
 	parsed, err := url.Parse("//" + address)
-	if err != nil || parsed.Host != address || parsed.Hostname() == "" {
+	if err != nil || parsed.Host != address || !isHostName(parsed.Hostname()) || strings.Contains(zone, "@") {
 		return Host{}, fmt.Errorf("node %q is not HOST[:PORT][@ZONE]", text)
 	}
 	port, _ := strconv.Atoi(cmp.Or(parsed.Port(), strconv.Itoa(DefaultPort)))
@@ -47,6 +53,12 @@ func ParseHost(text string) (Host, error) {
 		return Host{}, fmt.Errorf("the port of node %q is not in the range 1 to %d", text, maxPort)
 	}
 	return Host{parsed.Hostname(), port, zone}, nil
+}
+
+var hostNamePattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
+
+func isHostName(name string) bool {
+	return net.ParseIP(name) != nil || hostNamePattern.MatchString(name)
 }
 
 func (h Host) formatAddress(name string, portOffset int) string {

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -59,6 +61,12 @@ func Load(path string) (p Profile, err error) {
 	}
 	if len(p.Addresses) == 0 {
 		return p, fmt.Errorf("profile %s has no addresses", path)
+	}
+	for _, address := range p.Addresses {
+		_, port, _ := net.SplitHostPort(address)
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return p, fmt.Errorf("profile %s has the address %q, expected HOST:PORT", path, address)
+		}
 	}
 	if p.CAFile != "" && !filepath.IsAbs(p.CAFile) {
 		p.CAFile = filepath.Join(filepath.Dir(path), p.CAFile)
