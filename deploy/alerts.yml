@@ -76,6 +76,10 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot post to the wake webhook, so sleeping phones do not refresh." }
+      - alert: KorvelLogLinesDropped
+        expr: increase(korvel_log_dropped_lines_total[5m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Nothing reads the standard error of {{ $labels.instance }} fast enough. Check its log collector." }
       - alert: KorvelCertificateExpiring
         expr: korvel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,9 +26,13 @@ func main() {
 	localcluster.RunNodeIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal terminates the process immediately
-	err := newRootCommand().ExecuteContext(ctx)
+	command, err := newRootCommand().ExecuteContextC(ctx)
 	if err == nil {
 		return
+	}
+	if command.Name() == "node" {
+		// A failed node must exit, and so be restarted, even if nothing reads its standard error.
+		time.AfterFunc(time.Second, func() { os.Exit(1) })
 	}
 	fmt.Fprintln(os.Stderr, "korvel:", err)
 	if coded, ok := errors.AsType[exitCodeError](err); ok {

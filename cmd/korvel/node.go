@@ -2,12 +2,10 @@ package main
 
 import (
 	"cmp"
-	"io"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/node"
 )
 
@@ -27,28 +25,14 @@ func newNodeCommand() *cobra.Command {
 			config.DataDirectory = cmp.Or(dataDirectory, config.DataDirectory)
 			config.RuntimeDirectory = cmp.Or(runtimeDirectory, config.RuntimeDirectory)
 			if printConfig {
-				return printNodeConfig(command.OutOrStdout(), config)
+				return toml.NewEncoder(command.OutOrStdout()).Encode(config.RedactSecrets())
 			}
-			return node.Run(command.Context(), config, env.System)
+			return node.RunProcess(command.Context(), config)
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "/etc/korvel/node.toml", "configuration `file`")
 	command.Flags().StringVar(&dataDirectory, "data-directory", "", "override data_directory")
 	command.Flags().StringVar(&runtimeDirectory, "runtime-directory", "", "override runtime_directory")
-	command.Flags().BoolVar(&printConfig, "print-config", false, "validate the configuration, print it as it was read and exit")
+	command.Flags().BoolVar(&printConfig, "print-config", false, "validate the configuration, print it without its secrets and exit")
 	return command
-}
-
-func printNodeConfig(output io.Writer, config *node.Config) error {
-	redactClientSecret(&config.SignIn)
-	for index := range config.AdditionalSignIn {
-		redactClientSecret(&config.AdditionalSignIn[index])
-	}
-	return toml.NewEncoder(output).Encode(config)
-}
-
-func redactClientSecret(provider *node.SignInConfig) {
-	if provider.ClientSecret != "" {
-		provider.ClientSecret = "REDACTED"
-	}
 }

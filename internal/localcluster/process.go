@@ -15,7 +15,6 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
-	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/priority"
 )
@@ -57,7 +56,7 @@ func serveNode() error {
 	if err != nil {
 		return err
 	}
-	return node.Run(ctx, config, env.System)
+	return node.RunProcess(ctx, config)
 }
 
 func startChild(command *exec.Cmd) error {

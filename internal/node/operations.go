@@ -56,6 +56,9 @@ func (n *node) buildRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(n.gateway.ListCollectors()...)
 	registry.MustRegister(n.guards.ListCollectors()...)
+	if logOutput, hasMetrics := n.environment.LogOutput.(prometheus.Collector); hasMetrics {
+		registry.MustRegister(logOutput)
+	}
 	if n.ledgers != nil {
 		registry.MustRegister(n.ledgers.ListCollectors()...)
 	}
