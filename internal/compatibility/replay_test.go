@@ -75,9 +75,9 @@ func formatExtraRows(rows, others []applytrace.Row) string {
 	return text.String()
 }
 
-func replayTrace(t *testing.T, trace *applytrace.Trace, cacheBytes int) {
+func replayTrace(t *testing.T, trace *applytrace.Trace, version shard.Version, cacheBytes int) {
 	store := shard.NewMemoryStore()
-	store.CommandVersion = shard.Version2
+	store.CommandVersion = version
 	for _, row := range trace.Rows {
 		store.Set([]byte(row.Key), []byte(row.Value))
 	}
@@ -97,12 +97,14 @@ func replayTrace(t *testing.T, trace *applytrace.Trace, cacheBytes int) {
 
 // After an upgrade, each replica replays its log from its own flush point, so an old command must change exactly the
 // rows that it did in its release. testdata/README.md describes the traces.
-func TestVersion2CommandsApplyAsTheyDid(t *testing.T) {
-	for index, trace := range readTraces(t, "testdata/version2-traces.gob.gz") {
-		t.Run(fmt.Sprint(trace.Kind, "-", index), func(t *testing.T) {
-			t.Parallel()
-			replayTrace(t, trace, 1<<20)
-			replayTrace(t, trace, 0)
-		})
+func TestEarlierCommandsApplyAsTheyDid(t *testing.T) {
+	for _, version := range []shard.Version{shard.Version2, shard.Version3} {
+		for index, trace := range readTraces(t, fmt.Sprintf("testdata/version%d-traces.gob.gz", version)) {
+			t.Run(fmt.Sprintf("version%d/%s-%d", version, trace.Kind, index), func(t *testing.T) {
+				t.Parallel()
+				replayTrace(t, trace, version, 1<<20)
+				replayTrace(t, trace, version, 0)
+			})
+		}
 	}
 }
