@@ -21,6 +21,9 @@ const firstRelease = "169307f"
 // secondRelease is the commit of release 0.2.0.
 const secondRelease = "5203d39"
 
+// thirdRelease is the commit of release 0.3.0.
+const thirdRelease = "1e6e5133"
+
 // productDirectories has the packages outside faulttest whose TestFault functions share the harness of their other tests.
 var productDirectories = map[string]string{"simcluster": "./internal/simcluster", "device": "./device"}
 
@@ -28,12 +31,17 @@ var productDirectories = map[string]string{"simcluster": "./internal/simcluster"
 func buildTests(ctx context.Context, directory string) (names []string, err error) {
 	const script = `chmod 755 "$1" # One test runs a node as another user.
 		go build -o "$1/korvel" ./cmd/korvel
-		go test -tags faulttest -c -o "$1/tests/" $(go list -tags faulttest ./faulttest/... | grep /faulttest/) "${@:4}"
+		go test -tags faulttest -c -o "$1/tests/" $(go list -tags faulttest ./faulttest/... | grep /faulttest/) "${@:5}"
 		git archive --prefix=previous/ "$2" | tar -x -C "$1"
 		go build -C "$1/previous" -o "$1/korvel-previous" ./cmd/korvel
 		git archive --prefix=second/ "$3" | tar -x -C "$1"
-		go build -C "$1/second" -o "$1/korvel-second" ./cmd/korvel`
-	command := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script, "bash", directory, firstRelease, secondRelease)
+		# Nodes refuse the SDK of 0.2.0. Tests need the stores that it writes, so this build sets client_version to 3.
+		sed -i 's/request, start := s.buildAuthentication(conn), time.Now()/&; request.GetAuthenticate().ProtoReflect().SetUnknown([]byte{5 << 3, 3})/' \
+			"$1/second/device/transport/session.go"
+		go build -C "$1/second" -o "$1/korvel-second" ./cmd/korvel
+		git archive --prefix=third/ "$4" | tar -x -C "$1"
+		go build -C "$1/third" -o "$1/korvel-third" ./cmd/korvel`
+	command := exec.CommandContext(ctx, "bash", "-eo", "pipefail", "-c", script, "bash", directory, firstRelease, secondRelease, thirdRelease)
 	command.Args = slices.AppendSeq(command.Args, maps.Values(productDirectories))
 	output, err := command.CombinedOutput()
 	if err != nil {
@@ -68,7 +76,8 @@ func runTest(ctx context.Context, binaryDirectory, name string) (string, error) 
 	command.Dir = cmp.Or(productDirectories[packageName], filepath.Join("faulttest", packageName))
 	command.Env = append(command.Environ(), "KORVEL_BINARY="+filepath.Join(binaryDirectory, "korvel"),
 		"KORVEL_PREVIOUS_BINARY="+filepath.Join(binaryDirectory, "korvel-previous"),
-		"KORVEL_SECOND_RELEASE_BINARY="+filepath.Join(binaryDirectory, "korvel-second"))
+		"KORVEL_SECOND_RELEASE_BINARY="+filepath.Join(binaryDirectory, "korvel-second"),
+		"KORVEL_THIRD_RELEASE_BINARY="+filepath.Join(binaryDirectory, "korvel-third"))
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS,
 	}

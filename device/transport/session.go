@@ -28,7 +28,7 @@ type Handler struct {
 	AcceptsAbridgedCommits bool
 	// HandlesDeposits is AuthenticateRequest.handles_deposits.
 	HandlesDeposits bool
-	// ClientVersion is AuthenticateRequest.client_version.
+	// ClientVersion is AuthenticateRequest.client_version. It defaults to korvelv1.ClientVersion3.
 	ClientVersion uint32
 	// GetHistory returns AuthenticateRequest.account_sequence and history_receipts. It must not use the Client.
 	GetHistory func() (accountSequence uint64, receipts []*korvelv1.HistoryReceipt)
@@ -149,7 +149,7 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 			AcceptsHomeAddresses:   len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
 			HandlesDeposits:        s.handler.HandlesDeposits,
 			AcceptsAbridgedCommits: s.handler.AcceptsAbridgedCommits,
-			ClientVersion:          s.handler.ClientVersion,
+			ClientVersion:          cmp.Or(s.handler.ClientVersion, korvelv1.ClientVersion3),
 		},
 	}}
 	if input := request.GetAuthenticate(); s.handler.GetHistory != nil {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -190,30 +189,4 @@ func TestFaultRebuildRemovesReinstatedMembers(t *testing.T) {
 				len(removedUsers), len(members), removedUsers, removals, c.requireAdmin("changes", "kofi", "laptop", "--since", since))
 		}
 	})
-}
-
-// The operator goes back to 0.2.0 with copies of the data directories. That release must refuse the newer ledgers, whose
-// entries would make it panic, and serve with the copies of its own.
-func TestFaultDowngradeCrashesAllNodes(t *testing.T) {
-	c, previous, group := startRelease(t, "KORVEL_SECOND_RELEASE_BINARY", clusterOptions{})
-	c.stopAllNodes()
-	copyDirectory(t, c.buildPath("primary"), c.buildPath("copy"))
-	c.upgradeNodes()
-	previous.requireDevice("dan-phone", "enrol", "dan", "phone")
-	c.stopAllNodes()
-	c.binary = previous.binary
-	for _, id := range c.listNodes() {
-		copyDirectory(t, c.buildPath("copy/data-%d", id), c.getDataDirectory(id))
-		output, _ := c.runCommand("node", "--config", c.getConfigPath(id), "--data-directory", c.getDataDirectory(id),
-			"--runtime-directory", t.TempDir())
-		if !strings.Contains(output, "ledger_directory") || !strings.Contains(output, "is a directory") {
-			t.Fatalf("release 0.2.0 printed %q, expected a refusal of the ledger directory", output)
-		}
-	}
-	c.site = "copy"
-	c.startNodes(c.listNodes()...)
-	c.waitUntilHealthy()
-	previous.requireDevice("ama-phone", "send", group, "on 0.2.0 again")
-	c.upgradeNodes()
-	c.expectConversation(group)
 }

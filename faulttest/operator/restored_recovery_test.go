@@ -4,7 +4,6 @@ package operator
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -92,35 +91,6 @@ func TestFaultRebuildEvictsARecoveredUserWithoutKeyPackage(t *testing.T) {
 		}
 		c.requireAdmin("revoke", "kofi", "watch")
 		c.restoreCluster(backupDirectory)
-		s.colleague.sendMessages(s.group, "after the restore")
-		tablet.openDevice().expectCondition(10*time.Second, s.group, "the message after the restore", func() bool {
-			return slices.Contains(tablet.listMessages(s.group), "after the restore")
-		})
-	})
-}
-
-// P7, O17: as above, but dan rebuilds the group with release 0.2.0. In the control he has this release.
-func TestFaultRebuildByPreviousReleaseEvictsARecoveredUser(t *testing.T) {
-	runWithControl(t, func(t *testing.T, hasTrigger bool) {
-		c := startCluster(t, clusterOptions{})
-		s, rebuilder := c.prepareTheft("kofi"), commandLine{c, c.binary}
-		if hasTrigger {
-			rebuilder.binary = os.Getenv("KORVEL_SECOND_RELEASE_BINARY")
-		}
-		s.phone.closeDevice()
-		rebuilder.requireDevice("dan-phone", "enrol", "dan", "phone")
-		s.colleague.addMembers(s.group, "dan")
-		s.colleague.closeDevice()
-		rebuilder.requireDevice("dan-phone", "sync")
-		backupDirectory := c.createBackup("before")
-		tablet := c.installApplication("kofi", "tablet")
-		harness.RequireSuccess(t, "recover", tablet.startDevice(device.Recover))
-		tablet.linkDevice("watch").closeDevice()
-		tablet.closeDevice()
-		c.requireAdmin("revoke", "kofi", "watch")
-		c.restoreCluster(backupDirectory)
-		rebuilder.requireDevice("dan-phone", "send", s.group.String(), "rebuilt", "--timeout", "40s")
-		s.colleague.openDevice().updateLeaf(s.group) // The deposit of release 0.2.0 has no inner layer, and opens its epoch.
 		s.colleague.sendMessages(s.group, "after the restore")
 		tablet.openDevice().expectCondition(10*time.Second, s.group, "the message after the restore", func() bool {
 			return slices.Contains(tablet.listMessages(s.group), "after the restore")

@@ -76,7 +76,7 @@ func TestHeldUpgradeOfDivergentReplicas(t *testing.T) {
 		others := excludeElement(c.listNodes(), leader)
 		c.signalNodes(syscall.SIGKILL, others...)
 		c.signalNodes(syscall.SIGKILL, leader)
-		c.binary = os.Getenv("KORVEL_BINARY")
+		c.prepareUpgrade()
 		c.startNodes(others...)
 		c.waitForStatusText(fmt.Sprintf("after an upgrade; waiting for nodes [%d]", leader))
 		c.startNodes(leader)

@@ -58,9 +58,11 @@ func (u *userCycle) runSteps(line commandLine) (isFinished bool) {
 }
 
 type upgradeLoad struct {
-	t             *testing.T
-	workers       sync.WaitGroup
-	isStopped     atomic.Bool
+	t         *testing.T
+	workers   sync.WaitGroup
+	isStopped atomic.Bool
+	// line runs the devices of the next cycles.
+	line          atomic.Pointer[commandLine]
 	finishedCount atomic.Int32
 	cycles        [upgradeWorkerCount][]*userCycle
 }
@@ -68,6 +70,7 @@ type upgradeLoad struct {
 // startUpgradeLoad runs devices of the cluster's present binary.
 func startUpgradeLoad(c *cluster) *upgradeLoad {
 	load, line := &upgradeLoad{t: c.t}, commandLine{new(*c), c.binary}
+	load.line.Store(&line)
 	for worker := range upgradeWorkerCount {
 		reader := fmt.Sprint("reader", worker)
 		line.requireDevice(reader+"-phone", "enrol", reader, "phone")
@@ -75,7 +78,7 @@ func startUpgradeLoad(c *cluster) *upgradeLoad {
 			for index := 0; !load.isStopped.Load(); index++ {
 				cycle := &userCycle{user: fmt.Sprintf("user%dx%d", worker, index), reader: reader}
 				load.cycles[worker] = append(load.cycles[worker], cycle)
-				if cycle.runSteps(line) {
+				if cycle.runSteps(*load.line.Load()) {
 					load.finishedCount.Add(1)
 				}
 			}
@@ -123,58 +126,70 @@ func (l *upgradeLoad) verifyCycles(c *cluster) {
 	}
 }
 
-// TestHeldUpgradeUnderLoad checks O21 and B2. Users enrol, link, send and revoke throughout. Node 1 flushes continually,
-// node 2 is rebuilt from snapshots, and node 3 is killed before the upgrade and starts last.
+// The devices stay on release 0.3.0 throughout.
+func TestUpgradeFromThirdReleaseUnderLoad(t *testing.T) {
+	upgradeUnderLoad(t, os.Getenv("KORVEL_THIRD_RELEASE_BINARY"))
+}
+
 func TestHeldUpgradeUnderLoad(t *testing.T) {
 	first, second := os.Getenv("KORVEL_PREVIOUS_BINARY"), os.Getenv("KORVEL_SECOND_RELEASE_BINARY")
 	for name, binaries := range map[string][]string{"0.1.0": {first}, "0.2.0": {second}, "0.1.0 and 0.2.0": {first, second}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, clusterOptions{binary: binaries[0]})
-			load := startUpgradeLoad(c)
-			c.signalNodes(syscall.SIGTERM, 1)
-			config := append(harness.ReadFile(t, c.getConfigPath(1)), "[storage]\nlog_retention_bytes = 262144\n"...)
-			harness.WriteFile(t, c.getConfigPath(1), config)
-			c.startNodes(1)
-			c.waitUntilHealthy()
-			load.waitForProgress()
-			c.signalNodes(syscall.SIGKILL, 2)
-			harness.RequireSuccess(t, "empty a data directory", os.RemoveAll(c.getDataDirectory(2)))
-			c.startNodes(2)
-			c.waitUntilHealthy()
-			load.waitForProgress()
-
-			if len(binaries) > 1 { // The replicas diverge, and that release may fence a shard.
-				c.stopAllNodes()
-				c.binary = binaries[1]
-				c.startNodes(c.listNodes()...)
-				time.Sleep(5 * time.Second)
-			} else {
-				c.signalNodes(syscall.SIGKILL, 3)
-				load.waitForProgress()
-			}
-			c.stopAllNodes()
-			c.binary = os.Getenv("KORVEL_BINARY")
-			c.startNodes(1, 2)
-			time.Sleep(3 * time.Second)
-			c.startNodes(3)
-			harness.RequireSuccess(t, "wait for a healthy cluster", retryCall(4*callTimeout, func() error {
-				output, err := c.runOperator("membership", "status")
-				if len(binaries) > 1 && strings.Contains(output, "fenced") {
-					t.Log(c.requireOperator("backup", "resume"))
-				}
-				return err
-			}))
-			for _, id := range c.listNodes() {
-				c.signalNodes(syscall.SIGTERM, id)
-				load.waitForProgress()
-				c.startNodes(id)
-				c.waitUntilHealthy()
-			}
-			load.stopWorkers()
-			harness.CompareReplicas(t, c.getConfigPath(1))
-			load.verifyCycles(c)
-			t.Logf("%d users finished their cycle", load.finishedCount.Load())
+			upgradeUnderLoad(t, binaries...)
 		})
 	}
+}
+
+// upgradeUnderLoad takes a cluster through binaries to this release. Users enrol, link, send and revoke throughout.
+// Node 1 flushes continually, node 2 is rebuilt from snapshots, and node 3 is killed before the upgrade and starts last.
+func upgradeUnderLoad(t *testing.T, binaries ...string) {
+	c := startCluster(t, clusterOptions{binary: binaries[0]})
+	load := startUpgradeLoad(c)
+	c.signalNodes(syscall.SIGTERM, 1)
+	config := append(harness.ReadFile(t, c.getConfigPath(1)), "[storage]\nlog_retention_bytes = 262144\n"...)
+	harness.WriteFile(t, c.getConfigPath(1), config)
+	c.startNodes(1)
+	c.waitUntilHealthy()
+	load.waitForProgress()
+	c.signalNodes(syscall.SIGKILL, 2)
+	harness.RequireSuccess(t, "empty a data directory", os.RemoveAll(c.getDataDirectory(2)))
+	c.startNodes(2)
+	c.waitUntilHealthy()
+	load.waitForProgress()
+
+	if len(binaries) > 1 { // The replicas diverge, and that release may fence a shard.
+		c.stopAllNodes()
+		c.binary = binaries[1]
+		c.startNodes(c.listNodes()...)
+		time.Sleep(5 * time.Second)
+	} else {
+		c.signalNodes(syscall.SIGKILL, 3)
+		load.waitForProgress()
+	}
+	c.stopAllNodes()
+	c.prepareUpgrade()
+	if binaries[0] != os.Getenv("KORVEL_THIRD_RELEASE_BINARY") { // The nodes refuse earlier devices.
+		load.line.Store(&commandLine{new(*c), c.binary})
+	}
+	c.startNodes(1, 2)
+	time.Sleep(3 * time.Second)
+	c.startNodes(3)
+	harness.RequireSuccess(t, "wait for a healthy cluster", retryCall(4*callTimeout, func() error {
+		output, err := c.runOperator("membership", "status")
+		if len(binaries) > 1 && strings.Contains(output, "fenced") {
+			t.Log(c.requireOperator("backup", "resume"))
+		}
+		return err
+	}))
+	for _, id := range c.listNodes() {
+		c.signalNodes(syscall.SIGTERM, id)
+		load.waitForProgress()
+		c.startNodes(id)
+		c.waitUntilHealthy()
+	}
+	load.stopWorkers()
+	harness.CompareReplicas(t, c.getConfigPath(1))
+	load.verifyCycles(c)
+	t.Logf("%d users finished their cycle", load.finishedCount.Load())
 }

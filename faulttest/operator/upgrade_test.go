@@ -82,9 +82,12 @@ func startRelease(t *testing.T, variable string, options clusterOptions) (c *clu
 	return c, previous, group
 }
 
+// prepareUpgrade selects this release, and takes the upgrade steps that precede the start of its nodes.
+func (c *cluster) prepareUpgrade() { c.binary = os.Getenv("KORVEL_BINARY") }
+
 func (c *cluster) startUpgradedNodes() {
 	c.stopAllNodes()
-	c.binary = os.Getenv("KORVEL_BINARY")
+	c.prepareUpgrade()
 	c.startNodes(c.listNodes()...)
 }
 
@@ -159,32 +162,6 @@ func TestHeldUpgrade(t *testing.T) {
 			c.restoreCluster(backupDirectory)
 			c.expectConversation(group)
 		},
-		"restore with old devices offline": func(c *cluster, previous commandLine, group string) {
-			c.upgradeNodes()
-			backupDirectory := c.createBackup("backup")
-			previous.requireDevice("kofi-phone", "revoke", "laptop")
-			c.restoreCluster(backupDirectory)
-			commandLine{c, c.binary}.requireDevice("ama-phone", "send", group, "after the restore")
-			c.expectConversation(group, "after the restore")
-		},
-		"restore with old devices online": func(c *cluster, previous commandLine, group string) {
-			c.upgradeNodes()
-			backupDirectory := c.createBackup("backup")
-			previous.requireDevice("kofi-phone", "revoke", "laptop")
-			previous.requireDevice("bob-phone", "send", group, "lost")
-			c.restoreCluster(backupDirectory)
-			for _, storeName := range []string{"ama-phone", "bob-phone", "kofi-phone"} {
-				_, _ = previous.runDevice(storeName, "sync") // 169307f cannot follow a restore.
-			}
-			c.expectConversation(group)
-		},
-		"restore with one old device online": func(c *cluster, previous commandLine, group string) {
-			c.upgradeNodes()
-			c.restoreCluster(c.createBackup("backup"))
-			commandLine{c, c.binary}.requireDevice("ama-phone", "send", group, "after the restore")
-			_, _ = previous.runDevice("kofi-phone", "sync") // 169307f cannot follow a restore.
-			c.expectConversation(group)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -243,7 +220,7 @@ func TestFaultUpgradeRevokesDevicesAndLosesARecovery(t *testing.T) {
 			c.waitUntilHealthy()
 		}
 		c.stopAllNodes()
-		c.binary = os.Getenv("KORVEL_BINARY")
+		c.prepareUpgrade()
 		c.startNodes(2, 3) // The first leader is then not node 1.
 		time.Sleep(3 * time.Second)
 		c.startNodes(1)

@@ -162,7 +162,8 @@ func (c *cluster) openSession(nodeIndex int, user string, key ed25519.PrivateKey
 
 func (s *socket) buildAuthentication(user string, key ed25519.PrivateKey) *korvelv1.Request {
 	return &korvelv1.Request{Body: &korvelv1.Request_Authenticate{Authenticate: &korvelv1.AuthenticateRequest{
-		User: user, DeviceKey: key[ed25519.SeedSize:], Signature: ed25519.Sign(key, korvelv1.BuildAuthenticationMessage(s.challenge, user)),
+		ClientVersion: korvelv1.ClientVersion3,
+		User:          user, DeviceKey: key[ed25519.SeedSize:], Signature: ed25519.Sign(key, korvelv1.BuildAuthenticationMessage(s.challenge, user)),
 	}}}
 }
 

@@ -1,7 +1,6 @@
 package account
 
 import (
-	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/account/accountpb"
@@ -30,11 +29,4 @@ func (t *transaction) recordAuthentications(authentications []*accountpb.Authent
 			t.store.Set(tableDevice.buildUserKey(authentication.User, authentication.DeviceKey), encodeRow(row))
 		}
 	}
-}
-
-// IsUpgradePending reports that an account of format version 1 has active devices, none of which reads
-// deposits. Later accounts, which store an organization, cannot use this to escape the sealed-time budget.
-func IsUpgradePending(reader shard.Reader, user string, state *accountpb.Account) bool {
-	handlesDeposits := func(key []byte) bool { return getDevice(reader, user, key).GetDevice().GetHandlesDeposits() }
-	return len(state.GetActiveKeys()) > 0 && state.Organization == "" && !slices.ContainsFunc(state.ActiveKeys, handlesDeposits)
 }

@@ -1,7 +1,6 @@
 package compatibility
 
 import (
-	"context"
 	"errors"
 	"path/filepath"
 	"testing"
@@ -43,31 +42,22 @@ func TestVersion1DataIsRestoredAfterTheUpgrade(t *testing.T) {
 	a.requireDone(a.fetchRevocation("kofi-laptop"), 2)
 }
 
-// Ama's phone has not connected since the upgrade, so it may be unable to read deposits.
-func TestWaitingSenderDoesNotEvictAVersion1Device(t *testing.T) {
+// Ama's phone has not connected since the upgrade, and a sender evicts her.
+func TestVersion1DeviceReadsTheMessagesOfItsEviction(t *testing.T) {
 	a := startArchive(t, "testdata/version1.zip", 0)
 	yaw := a.openDevice("yaw-desktop")
-	a.requireNoError(yaw.Sync(a.ctx))
 	for !a.fetchRevocation("ama-laptop").Sealed {
 		time.Sleep(10 * time.Millisecond)
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, 30*siblingTimeout)
-	defer cancel()
-	if _, err := yaw.Send(ctx, a.listGroups()[0], []byte("sealed")); err == nil || ctx.Err() == nil {
-		t.Fatalf("Send returned %v, expected it to wait until its deadline", err)
+	for _, group := range a.listGroups() {
+		_, err := yaw.Send(a.ctx, group, []byte("evicted"))
+		a.requireNoError(err)
+		a.Messages[group.String()] = append(a.Messages[group.String()], "evicted")
 	}
-	// The leader may still hold the abandoned request, for which it rightly evicts the upgraded phone after siblingTimeout.
-	// A restart ends that request, and keeps an eviction that was proposed.
-	for _, n := range a.cluster.Nodes() {
-		a.requireNoError(n.Stop())
+	for a.fetchRevocation("ama-laptop").EvictedCount != 3 {
+		time.Sleep(10 * time.Millisecond)
 	}
-	for _, n := range a.cluster.Nodes() {
-		a.requireNoError(n.Restart())
-	}
-	a.requireNoError(a.cluster.WaitHealthy(a.ctx))
-	status, err := a.openDevice("ama-phone").WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
-	a.requireNoError(err)
-	a.requireDone(status, 3)
+	a.requireMessages(a.openDevice("ama-phone"), a.Messages)
 }
 
 func TestUpgradedDeviceReplacesItsShortLivedLastResortKeyPackage(t *testing.T) {

@@ -209,7 +209,8 @@ func (s *testSession) getPushes() receivedPushes {
 
 func buildAuthentication(challenge []byte, user string, key ed25519.PrivateKey) *korvelv1.Request {
 	return &korvelv1.Request{Body: &korvelv1.Request_Authenticate{Authenticate: &korvelv1.AuthenticateRequest{
-		User: user, DeviceKey: key[ed25519.SeedSize:], Signature: ed25519.Sign(key, korvelv1.BuildAuthenticationMessage(challenge, user)),
+		ClientVersion: korvelv1.ClientVersion3,
+		User:          user, DeviceKey: key[ed25519.SeedSize:], Signature: ed25519.Sign(key, korvelv1.BuildAuthenticationMessage(challenge, user)),
 	}}}
 }
 

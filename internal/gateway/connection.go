@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -72,6 +73,9 @@ type connection struct {
 	// shedAuthentication is the latest OVERLOADED refusal of an authentication, at shedTime.
 	shedAuthentication *korvelv1.Error
 	shedTime           time.Duration
+	// inferredVersion is the result of inferClientVersion, once hasReadFrame is set.
+	inferredVersion uint32
+	hasReadFrame    bool
 }
 
 // AcceptStream serves the sessions of stream in the background, until it calls stream.Abort.
@@ -138,6 +142,9 @@ func (c *connection) serveFrames() {
 }
 
 func (c *connection) handleFrame(frame []byte, readError error) {
+	if !c.hasReadFrame {
+		c.hasReadFrame, c.inferredVersion = true, inferClientVersion(frame)
+	}
 	if readError != nil {
 		c.cancel(readError)
 	} else if err := visitFields(frame, c.handleField); err != nil {
@@ -263,7 +270,10 @@ func (c *connection) authenticate(r request) *korvelv1.Error {
 	g := c.gateway
 	s := &clientSession{connection: c, id: r.sessionID, acceptsHomes: input.AcceptsHomeAddresses}
 	s.Owner, s.User, s.DeviceKey, s.HandlesDeposits = s, input.User, input.DeviceKey, input.HandlesDeposits
-	s.ClientVersion = input.ClientVersion
+	s.ClientVersion = cmp.Or(input.ClientVersion, c.inferredVersion)
+	if refusal := checkClientVersion(s.ClientVersion); refusal != nil {
+		return refusal
+	}
 	var ticket flowcontrol.Ticket
 	admission := flowcontrol.Request{Kind: traffic.KindAuthentication, Session: &s.usage, ByteCount: authenticationBytes}
 	if refusal := g.admitRequest(&ticket, admission); refusal != nil {

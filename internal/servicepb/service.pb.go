@@ -31,8 +31,6 @@ const (
 	ExpediteResponse_UNDECIDED  ExpediteResponse_Verdict = 0
 	ExpediteResponse_REFRESHING ExpediteResponse_Verdict = 1
 	ExpediteResponse_EVICT      ExpediteResponse_Verdict = 2
-	// An eviction would cost every device its messages, so only the eviction delay applies.
-	ExpediteResponse_UPGRADE_PENDING ExpediteResponse_Verdict = 3
 )
 
 // Enum value maps for ExpediteResponse_Verdict.
@@ -41,13 +39,11 @@ var (
 		0: "UNDECIDED",
 		1: "REFRESHING",
 		2: "EVICT",
-		3: "UPGRADE_PENDING",
 	}
 	ExpediteResponse_Verdict_value = map[string]int32{
-		"UNDECIDED":       0,
-		"REFRESHING":      1,
-		"EVICT":           2,
-		"UPGRADE_PENDING": 3,
+		"UNDECIDED":  0,
+		"REFRESHING": 1,
+		"EVICT":      2,
 	}
 )
 
@@ -2003,15 +1999,14 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12!\n" +
 	"\favailable_ms\x18\x03 \x01(\x03R\vavailableMs\x12\x1b\n" +
-	"\twaited_ms\x18\x04 \x01(\x03R\bwaitedMs\"\xa2\x01\n" +
+	"\twaited_ms\x18\x04 \x01(\x03R\bwaitedMs\"\x8d\x01\n" +
 	"\x10ExpediteResponse\x12D\n" +
-	"\bverdicts\x18\x01 \x03(\x0e2(.korvel.service.ExpediteResponse.VerdictR\bverdicts\"H\n" +
+	"\bverdicts\x18\x01 \x03(\x0e2(.korvel.service.ExpediteResponse.VerdictR\bverdicts\"3\n" +
 	"\aVerdict\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REFRESHING\x10\x01\x12\t\n" +
-	"\x05EVICT\x10\x02\x12\x13\n" +
-	"\x0fUPGRADE_PENDING\x10\x03\"\x93\x02\n" +
+	"\x05EVICT\x10\x02\"\x93\x02\n" +
 	"\n" +
 	"GroupEvent\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +

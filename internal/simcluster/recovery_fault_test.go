@@ -40,7 +40,8 @@ func (g *busyGroup) uploadMessage(ctx context.Context, device *fixture.Device, a
 			return err
 		case frame.Hello != nil:
 			request.Body = &korvelv1.Request_Authenticate{Authenticate: &korvelv1.AuthenticateRequest{
-				User: device.User(), DeviceKey: key.Public().(ed25519.PublicKey),
+				ClientVersion: korvelv1.ClientVersion3,
+				User:          device.User(), DeviceKey: key.Public().(ed25519.PublicKey),
 				Signature: ed25519.Sign(key, korvelv1.BuildAuthenticationMessage(frame.Hello.Challenge, device.User())),
 			}}
 		case len(frame.Responses) == 0:

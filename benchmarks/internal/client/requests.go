@@ -54,7 +54,8 @@ type device struct {
 
 func (c *Connection) buildAuthentication(d device) *korvelv1.Request {
 	return &korvelv1.Request{Body: &korvelv1.Request_Authenticate{Authenticate: &korvelv1.AuthenticateRequest{
-		User: d.user, DeviceKey: d.key.Public().(ed25519.PublicKey), HandlesDeposits: true,
+		ClientVersion: korvelv1.ClientVersion3,
+		User:          d.user, DeviceKey: d.key.Public().(ed25519.PublicKey), HandlesDeposits: true,
 		Signature: ed25519.Sign(d.key, korvelv1.BuildAuthenticationMessage(c.hello.Challenge, d.user)),
 	}}}
 }

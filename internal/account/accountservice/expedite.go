@@ -41,23 +41,14 @@ func (s *service) expediteRefreshes(ctx context.Context, request *servicepb.Expe
 	response := &servicepb.ExpediteResponse{Verdicts: make([]servicepb.ExpediteResponse_Verdict, len(request.Users))}
 	var decisions []func()
 	for index, user := range request.Users {
-		var isUpgradePending bool
 		state, err := readThrough(s.replica.View, func(reader shard.Reader) (*accountpb.Account, error) {
-			state := account.GetAccount(reader, user)
-			isUpgradePending = account.IsUpgradePending(reader, user, state)
-			return state, nil
+			return account.GetAccount(reader, user), nil
 		})
 		if err != nil {
 			return nil, err
 		}
 		leader.publisher.enqueueGroups(user, state, [][]byte{request.GroupId}, nil)
-		decisions = append(decisions, func() {
-			verdict := leader.reconciler.decideVerdict(ctx, user, state, request)
-			if isUpgradePending && verdict != servicepb.ExpediteResponse_REFRESHING {
-				verdict = servicepb.ExpediteResponse_UPGRADE_PENDING
-			}
-			response.Verdicts[index] = verdict
-		})
+		decisions = append(decisions, func() { response.Verdicts[index] = leader.reconciler.decideVerdict(ctx, user, state, request) })
 	}
 	// The pushes need not wait for this, but a deposed leader sees neither sessions nor progress.
 	if err := s.replica.ReadBarrier(ctx); err != nil {

@@ -204,18 +204,6 @@ func TestSealedTimeHasAnHourlyBudget(t *testing.T) {
 	})
 }
 
-func TestPendingUpgradePreventsAnEarlyEviction(t *testing.T) {
-	runWithGroup(t, 2, func(f *fixture) {
-		f.accounts.verdict = servicepb.ExpediteResponse_UPGRADE_PENDING
-		f.sealMember(f.members[1], 1)
-		for start := time.Now(); time.Since(start) < 2*group.HourlySealBudget; {
-			if f.requireSuccess(f.members[0], &korvelv1.AwaitUnsealRequest{}).GetUnseal().CommitRequired {
-				f.Fatalf("the eviction was proposed after %v, expected no proposal", time.Since(start))
-			}
-		}
-	})
-}
-
 func TestSealedTimeBudgetSurvivesALeaderChange(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		f.accounts.verdict = servicepb.ExpediteResponse_REFRESHING

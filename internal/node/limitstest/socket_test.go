@@ -79,7 +79,9 @@ func (s *socket) callOnce(requests ...*korvelv1.Request) (refusal error) {
 
 func (s *socket) buildAuthentication(id int, user string, key ed25519.PrivateKey) *korvelv1.Request {
 	signature := ed25519.Sign(key, korvelv1.BuildAuthenticationMessage(s.challenge, user))
-	authenticate := &korvelv1.AuthenticateRequest{User: user, DeviceKey: key[ed25519.SeedSize:], Signature: signature}
+	authenticate := &korvelv1.AuthenticateRequest{
+		User: user, DeviceKey: key[ed25519.SeedSize:], Signature: signature, ClientVersion: korvelv1.ClientVersion3,
+	}
 	return &korvelv1.Request{SessionId: uint32(id), Body: &korvelv1.Request_Authenticate{Authenticate: authenticate}}
 }
 

@@ -531,7 +531,7 @@ type AuthenticateRequest struct {
 	// A sequence of the account's log that the device has applied, or zero before its enrolment or link. With it, a key
 	// that is not active is refused: with DEVICE_REVOKED if a later restore has lost it, and otherwise with UNAVAILABLE.
 	AccountSequence uint64 `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
-	// The highest version of this protocol that the client implements (ClientVersion).
+	// The highest version of this protocol that the client implements (ClientVersion). A node refuses one below 3.
 	ClientVersion uint32 `protobuf:"varint,5,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
