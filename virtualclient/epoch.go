@@ -102,12 +102,9 @@ func (e *Epoch) modify(change func()) {
 // deriveOperationSecret returns the operation_secret without consuming the
 // generation. The ratchet's advance is reproducible, so it need not be saved.
 func (e *Epoch) deriveOperationSecret(operation *Operation, operationContext []byte) ([]byte, error) {
-	generationSecret, ratchet, stepCount, err := e.findGenerationSecret(operation)
+	generationSecret, err := e.findGenerationSecret(operation)
 	if err != nil {
 		return nil, err
-	}
-	if keyring := e.keyring.Load(); keyring != nil && stepCount > 0 {
-		keyring.limitRetainedSecrets(stepCount, ratchet)
 	}
 	context := wire.AppendVector(make([]byte, 0, 128), e.id)
 	context = wire.AppendUint32(wire.AppendUint32(context, operation.Leaf), operation.Generation)
@@ -115,32 +112,31 @@ func (e *Epoch) deriveOperationSecret(operation *Operation, operationContext []b
 	return innerSuite.ExpandWithLabel(generationSecret, "vc operation", context, innerSuite.HashSize()), nil
 }
 
-// findGenerationSecret also returns the ratchet of operation, which it has advanced by stepCount.
-func (e *Epoch) findGenerationSecret(operation *Operation) (_ []byte, _ *operationRatchet, stepCount int, _ error) {
+func (e *Epoch) findGenerationSecret(operation *Operation) ([]byte, error) {
+	e.mutex.Lock()
+	stepCount := e.countStepsLocked(operation)
+	e.mutex.Unlock()
+	keyring := e.keyring.Load()
+	usesCheckpoints := keyring != nil && stepCount > 1 && !keyring.reserveSecrets(stepCount)
+
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	stepCount = e.countStepsLocked(operation)
-	ratchet, err := e.tree.advanceRatchet(ratchetID{operation.Leaf, operation.Type}, operation.Generation)
+	ratchet, err := e.tree.advanceRatchet(ratchetID{operation.Leaf, operation.Type}, operation.Generation, usesCheckpoints)
 	if err != nil {
-		return nil, nil, 0, err
+		return nil, err
 	}
-	secret, found := ratchet.retained[operation.Generation]
-	if !found {
-		return nil, nil, 0, fmt.Errorf("%w: inner leaf %d, type %d, generation %d",
+	secret := ratchet.findSecret(operation.Generation)
+	if secret == nil {
+		return nil, fmt.Errorf("%w: inner leaf %d, type %d, generation %d",
 			ErrGenerationConsumed, operation.Leaf, operation.Type, operation.Generation)
 	}
-	return secret, ratchet, stepCount, nil
+	return secret, nil
 }
 
 // consumeGenerationLocked deletes the generation's secret and reports whether it existed.
 func (e *Epoch) consumeGenerationLocked(operation *Operation) bool {
-	ratchet, err := e.tree.advanceRatchet(ratchetID{operation.Leaf, operation.Type}, operation.Generation)
-	if err != nil {
-		return false
-	}
-	_, found := ratchet.retained[operation.Generation]
-	delete(ratchet.retained, operation.Generation)
-	return found
+	ratchet, err := e.tree.advanceRatchet(ratchetID{operation.Leaf, operation.Type}, operation.Generation, false)
+	return err == nil && ratchet.consumeSecret(operation.Generation)
 }
 
 // importSecret is the draft's ImportSecret.
@@ -161,6 +157,9 @@ func (e *Epoch) clone() *Epoch {
 func (e *Epoch) cloneForTransfer() *Epoch {
 	copied := e.clone()
 	copied.ownIndex = mls.NoLeaf
+	for _, ratchet := range copied.tree.ratchets {
+		ratchet.checkpoints = nil
+	}
 	maps.DeleteFunc(copied.keyPackages, func(_ string, m *keyPackageMaterial) bool { return m.isDeferred() })
 	return copied
 }
@@ -202,7 +201,8 @@ func (e *Epoch) marshal() []byte {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	out := appendSigningMaterial(appendRetainedEpoch(e, []byte{formatVersion}), e)
-	return wire.AppendList(wire.AppendUint32(out, e.ownIndex), e.listKeyPackages(), appendStoredKeyPackage)
+	out = wire.AppendList(wire.AppendUint32(out, e.ownIndex), e.listKeyPackages(), appendStoredKeyPackage)
+	return e.tree.appendCheckpoints(out)
 }
 
 func parseEpoch(data []byte) (*Epoch, error) {
@@ -216,6 +216,7 @@ func parseEpoch(data []byte) (*Epoch, error) {
 			material := readStoredKeyPackage(d)
 			e.keyPackages[material.ref] = material
 		})
+		e.tree.readCheckpoints(d)
 		return e
 	})
 }

@@ -72,7 +72,7 @@ type Transition struct {
 	Commit    *mls.Message
 	Welcome   *mls.Welcome
 	GroupInfo *mls.GroupInfo
-	// Uploads holds the KeyPackageUpload actions of a received commit, for
+	// Uploads holds the KeyPackageUpload actions of a received commit that name the committer's leaf, for
 	// Keyring.ProcessKeyPackageUpload. Marshal omits them.
 	Uploads [][]byte
 }
@@ -200,7 +200,11 @@ func (g *InnerGroup) ProcessCommit(commit *mls.Message) (*Transition, error) {
 			return nil, err
 		}
 	}
-	transition.Uploads = actions.uploads
+	// Siblings consume the generation of an upload, so it must be one of the committer's own.
+	transition.Uploads = slices.DeleteFunc(actions.uploads, func(upload []byte) bool {
+		operation, err := ParseUploadOperation(upload)
+		return err != nil || operation.Leaf != summary.Committer
+	})
 	return transition, nil
 }
 

@@ -51,7 +51,8 @@ func (r *JoinRequest) Join(welcome *mls.Welcome) (*Transition, *Transfer, error)
 	}
 	var transfer *Transfer
 	if data, found := opened.GroupInfo.Extensions.FindComponent(ComponentID); found {
-		if transfer, err = parseTransfer(data, group.Epoch()); err != nil {
+		// The joiner derives the Welcome's own epoch, so the transfer must end before it.
+		if transfer, err = parseReceivedTransfer(data, max(group.Epoch(), 1)-1); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -231,7 +231,7 @@ type OpenedWelcome struct {
 	// GroupInfo identifies the tree that Join needs. Join verifies it.
 	GroupInfo *mls.GroupInfo
 
-	config        *mls.Config
+	keyring       *Keyring
 	opened        *mls.OpenedWelcome
 	epoch         *Epoch
 	material      *keyPackageMaterial
@@ -255,7 +255,7 @@ func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &OpenedWelcome{opened.GroupInfo, k.config, opened, epoch, material, encryptionKey}, nil
+		return &OpenedWelcome{opened.GroupInfo, k, opened, epoch, material, encryptionKey}, nil
 	}
 	return nil, fmt.Errorf("%w: none of the Welcome's %d recipients is retained", ErrUnknownKeyPackage, len(welcome.Secrets))
 }
@@ -265,7 +265,7 @@ func (w *OpenedWelcome) KeyPackageRef() []byte { return []byte(w.material.ref) }
 
 // Join enters the group. A nil tree selects the GroupInfo's ratchet_tree extension.
 func (w *OpenedWelcome) Join(tree *mls.Tree) (*Joined, error) {
-	group, err := w.opened.Join(w.config, tree, w.encryptionKey, w.epoch.signingKey)
+	group, err := w.opened.Join(w.keyring.config, tree, w.encryptionKey, w.epoch.signingKey)
 	if err != nil {
 		return nil, err
 	}
@@ -273,11 +273,25 @@ func (w *OpenedWelcome) Join(tree *mls.Tree) (*Joined, error) {
 	if err != nil {
 		return nil, err
 	}
-	if id, _ := LeafEpochID(leaf); !bytes.Equal(id, w.epoch.id) || !bytes.Equal(leaf.SignatureKey, w.epoch.signingKey.Public) {
-		return nil, fmt.Errorf("%w: KeyPackage leaf does not match inner epoch %d", ErrForeignLeaf, w.epoch.number)
+	if err := w.verifyLeaf(leaf); err != nil {
+		return nil, err
 	}
 	isLastResort := w.material.isLastResort() && !w.material.isReplacement()
 	return &Joined{Group: group, Operation: w.buildOperation(), LastResort: isLastResort}, nil
+}
+
+// verifyLeaf requires that the DerivationInfo of leaf decrypts, and names the KeyPackage whose seed opened the Welcome.
+func (w *OpenedWelcome) verifyLeaf(leaf *mls.LeafNode) error {
+	info, err := w.keyring.openDerivationInfo(leaf)
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrForeignLeaf, err) //nolint:errorlint // The keyring does not lack the Welcome's epoch.
+	}
+	m, operation := w.material, info.operation
+	if !bytes.Equal(operation.EpochID, w.epoch.id) || operation.Type != OperationKeyPackage || operation.Leaf != m.leaf ||
+		operation.Generation != m.generation || info.keyPackageIndex != m.index {
+		return fmt.Errorf("%w: DerivationInfo does not name KeyPackage %x of inner epoch %d", ErrForeignLeaf, m.ref, w.epoch.number)
+	}
+	return nil
 }
 
 func (w *OpenedWelcome) buildOperation() *Operation {

@@ -82,7 +82,9 @@ func (k *Keyring) AddEpoch(epoch *Epoch) {
 	}
 	k.mutex.Unlock()
 	if isNew {
-		k.limitRetainedSecrets(epoch.countRetainedSecrets(), nil)
+		k.retentionMutex.Lock()
+		defer k.retentionMutex.Unlock()
+		k.retainedUpperBound += epoch.countRetainedSecrets()
 	}
 }
 

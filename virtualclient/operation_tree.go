@@ -47,8 +47,20 @@ func compareRatchetIDs(a, b ratchetID) int {
 type operationRatchet struct {
 	nextGeneration uint32
 	nextSecret     []byte
-	// retained holds the secret of each unconsumed generation below nextGeneration.
-	retained map[uint32][]byte
+	// retained and checkpoints hold each unconsumed generation below nextGeneration.
+	retained    map[uint32][]byte
+	checkpoints []checkpoint
+}
+
+func deriveGenerationSecret(ratchetSecret []byte) []byte {
+	return innerSuite.DeriveSecret(ratchetSecret, "VC Operation Secret")
+}
+
+func advanceRatchetSecret(ratchetSecret []byte, stepCount uint32) []byte {
+	for range stepCount {
+		ratchetSecret = innerSuite.DeriveSecret(ratchetSecret, "VC Operation Ratchet")
+	}
+	return ratchetSecret
 }
 
 // operationTree is the Virtual Client Operation Secret Tree. Secrets are never
@@ -68,8 +80,9 @@ func newOperationTree(baseSecret []byte, leafCount uint32) operationTree {
 	}
 }
 
-// advanceRatchet returns ratchet id, advanced beyond generation.
-func (t *operationTree) advanceRatchet(id ratchetID, generation uint32) (*operationRatchet, error) {
+// advanceRatchet returns ratchet id, advanced beyond generation. With usesCheckpoints it retains only that
+// generation as a separate secret.
+func (t *operationTree) advanceRatchet(id ratchetID, generation uint32, usesCheckpoints bool) (*operationRatchet, error) {
 	if generation >= MaxGenerations {
 		return nil, fmt.Errorf("%w: generation %d, limit %d", ErrGenerationLimit, generation, MaxGenerations)
 	}
@@ -81,9 +94,12 @@ func (t *operationTree) advanceRatchet(id ratchetID, generation uint32) (*operat
 		return nil, fmt.Errorf("%w: inner leaf %d of %d has no ratchet of type %d",
 			ErrForeignLeaf, id.leaf, t.leafCount, id.operationType)
 	}
+	if usesCheckpoints {
+		ratchet.skipByCheckpoints(generation)
+	}
 	for ; ratchet.nextGeneration <= generation; ratchet.nextGeneration++ {
-		ratchet.retained[ratchet.nextGeneration] = innerSuite.DeriveSecret(ratchet.nextSecret, "VC Operation Secret")
-		ratchet.nextSecret = innerSuite.DeriveSecret(ratchet.nextSecret, "VC Operation Ratchet")
+		ratchet.retained[ratchet.nextGeneration] = deriveGenerationSecret(ratchet.nextSecret)
+		ratchet.nextSecret = advanceRatchetSecret(ratchet.nextSecret, 1)
 	}
 	return ratchet, nil
 }
@@ -121,7 +137,9 @@ func (t *operationTree) expandLeaf(leaf mls.LeafIndex) {
 func (t *operationTree) clone() operationTree {
 	copied := operationTree{t.leafCount, maps.Clone(t.nodes), make(map[ratchetID]*operationRatchet, len(t.ratchets))}
 	for id, ratchet := range t.ratchets {
-		copied.ratchets[id] = &operationRatchet{ratchet.nextGeneration, ratchet.nextSecret, maps.Clone(ratchet.retained)}
+		copied.ratchets[id] = &operationRatchet{
+			ratchet.nextGeneration, ratchet.nextSecret, maps.Clone(ratchet.retained), slices.Clone(ratchet.checkpoints),
+		}
 	}
 	return copied
 }
@@ -151,7 +169,7 @@ func readOperationTree(d *wire.Decoder) operationTree {
 		leaf, ratchetType := readLeafIndex(d), d.ReadUint8()
 		d.Require(ratchetType == ratchetOperation, "operation tree has a ratchet of type %d", ratchetType)
 		id := ratchetID{leaf, OperationType(d.ReadUint8())}
-		ratchet := &operationRatchet{d.ReadUint32(), readSecret(d, size), map[uint32][]byte{}}
+		ratchet := &operationRatchet{d.ReadUint32(), readSecret(d, size), map[uint32][]byte{}, nil}
 		d.ReadList(func() {
 			generation := d.ReadUint32()
 			ratchet.retained[generation] = readSecret(d, size)

@@ -93,6 +93,9 @@ func (r *leafResolver) readmit(summary *mls.CommitSummary, encodedWelcome []byte
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", mls.ErrInvalidWelcome, err)
 	}
+	if err := opened.verifyLeaf(added.New); err != nil {
+		return nil, fmt.Errorf("%w: %w", mls.ErrInvalidWelcome, err)
+	}
 	r.operation = opened.buildOperation()
 	return &mls.Readmission{
 		Welcome: opened.opened, Added: added, EncryptionKey: opened.encryptionKey, SignatureKey: opened.epoch.signingKey,

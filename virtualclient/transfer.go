@@ -78,6 +78,9 @@ func (t *Transfer) HasSigningKey(publicKey []byte) bool {
 	return slices.ContainsFunc(t.epochs, func(epoch *Epoch) bool { return slices.Equal(epoch.SigningPublicKey(), publicKey) })
 }
 
+// Epochs returns the derivation epochs. Their credentials are not verified.
+func (t *Transfer) Epochs() []*Epoch { return slices.Clone(t.epochs) }
+
 // DeleteEpochs removes the epochs for which isRejected returns true.
 func (t *Transfer) DeleteEpochs(isRejected func(*Epoch) bool) {
 	t.epochs = slices.DeleteFunc(t.epochs, isRejected)
@@ -86,7 +89,11 @@ func (t *Transfer) DeleteEpochs(isRejected func(*Epoch) bool) {
 // ApplyTransfer adds the epochs of transfer that the keyring does not hold.
 func (k *Keyring) ApplyTransfer(transfer *Transfer) {
 	for _, epoch := range transfer.epochs {
-		k.AddEpoch(epoch.cloneForTransfer())
+		if k.FindEpoch(epoch.id) == nil {
+			copied := epoch.cloneForTransfer()
+			k.limitTransferredEpoch(copied)
+			k.AddEpoch(copied)
+		}
 	}
 }
 
@@ -144,7 +151,24 @@ func (g *InnerGroup) OpenTransfer(data []byte) (*Transfer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: sealed transfer: %w", mls.ErrDecrypt, err)
 	}
-	return parseTransfer(plaintext, g.group.Epoch())
+	return parseReceivedTransfer(plaintext, g.group.Epoch())
+}
+
+// parseReceivedTransfer also requires that the epochs are sorted by number and have distinct IDs. Numbers may repeat,
+// because a rollback of the inner group uses them again.
+func parseReceivedTransfer(data []byte, lastEpoch uint64) (*Transfer, error) {
+	transfer, err := parseTransfer(data, lastEpoch)
+	if err != nil {
+		return nil, err
+	}
+	seenIDs := map[string]bool{}
+	for index, epoch := range transfer.epochs {
+		if seenIDs[string(epoch.id)] || index > 0 && epoch.number < transfer.epochs[index-1].number {
+			return nil, fmt.Errorf("%w: retained_vc_epochs[%d] is a duplicate or out of order", ErrMalformed, index)
+		}
+		seenIDs[string(epoch.id)] = true
+	}
+	return transfer, nil
 }
 
 // DeleteTransferKey returns g without the exporter secret of its epoch, so that it opens no transfer of that epoch

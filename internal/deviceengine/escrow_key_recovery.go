@@ -44,9 +44,10 @@ func (a *account) adoptEscrowKeyEndorsement(listed *korvelv1.Device) {
 func (a *account) lacksEscrowKey() bool { return len(a.listEpochsWithoutEscrowKey()) > 0 }
 
 func (a *account) listEpochsWithoutEscrowKey() (credentialEpochs []uint64) {
+	held := a.buildHeldKeySet()
 	for _, epoch := range a.device.keyring.Epochs() {
 		issued, err := credential.Parse(epoch.Credential())
-		if err == nil && !a.holdsEscrowKey(issued) {
+		if err == nil && !held.holdsEscrowKey(issued) {
 			credentialEpochs = append(credentialEpochs, issued.Epoch)
 		}
 	}
@@ -57,7 +58,7 @@ func (a *account) listEpochsWithoutEscrowKey() (credentialEpochs []uint64) {
 // holders may never connect again (P7). That helps only if the device holds the key of the current credential.
 func (a *account) updateLeavesWithoutEscrowKey(ctx context.Context) error {
 	a.mutex.Lock()
-	if a.hasCheckedEscrowKey = true; a.holdsEscrowKey(a.credential) {
+	if a.hasCheckedEscrowKey = true; a.buildHeldKeySet().holdsEscrowKey(a.credential) {
 		a.epochsWithoutEscrowKey.Store(new(a.listEpochsWithoutEscrowKey()))
 	}
 	a.mutex.Unlock()
@@ -95,13 +96,15 @@ func (t *transaction) scheduleEscrowKeyUpdate() {
 func (a *account) holdsOmittedEscrowKey(transfer *virtualclient.Transfer) bool {
 	sent := &storepb.EpochTransfer{}
 	_ = sent.UnmarshalVT(transfer.ApplicationData) // Invalid data has no seeds.
-	keys := a.listSigningKeys()
-	return slices.ContainsFunc(a.device.keyring.Epochs(), func(epoch *virtualclient.Epoch) bool {
-		issued, err := credential.Parse(epoch.Credential())
-		return err == nil && !isOwnEscrowKey(issued) && slices.ContainsFunc(keys, func(key mls.KeyPair) bool {
-			return bytes.Equal(key.Public, issued.EscrowKey) && !transfer.HasSigningKey(key.Public) &&
-				!bytes.Contains(sent.RetiredSigningSeeds, key.Private[:ed25519.SeedSize])
-		})
+	used := keySet{}
+	for _, epoch := range a.device.keyring.Epochs() {
+		if issued, err := credential.Parse(epoch.Credential()); err == nil && !isOwnEscrowKey(issued) {
+			used[string(issued.EscrowKey)] = true
+		}
+	}
+	return slices.ContainsFunc(a.listSigningKeys(), func(key mls.KeyPair) bool {
+		return used[string(key.Public)] && !transfer.HasSigningKey(key.Public) &&
+			!bytes.Contains(sent.RetiredSigningSeeds, key.Private[:ed25519.SeedSize])
 	})
 }
 

@@ -33,11 +33,7 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 	case korvelv1.AccountRecord_RESTORE:
 		c.applyRestoreRecord(record)
 	case korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD:
-		// A Welcome for a KeyPackage that cannot be derived leads to a resync.
-		if err := d.keyring.ProcessKeyPackageUpload(record.Body); err != nil {
-			d.config.Logger.Warn("KeyPackage upload is unusable", "sequence", record.Sequence, "error", err)
-			c.deferUpload(record.Body)
-		}
+		c.applyUpload(record.Body, record.Sequence)
 	case korvelv1.AccountRecord_INNER_MESSAGE:
 		return c.applyTransferRecord(record)
 	}
@@ -87,7 +83,26 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	case message.Public.Sender.Type == mls.SenderNewMemberCommit:
 		c.stored.OwesEpochs, c.stored.ResyncedDeviceKey = true, record.DeviceKey
 	}
-	return c.adoptTransition(transition, record)
+	previous := c.device.keyring.Current()
+	if err := c.adoptTransition(transition, record); err != nil {
+		return err
+	}
+	for _, upload := range transition.Uploads {
+		// In an earlier epoch, the committer's leaf index may be another device's.
+		operation, err := virtualclient.ParseUploadOperation(upload)
+		if err == nil && previous != nil && bytes.Equal(operation.EpochID, previous.ID()) {
+			c.applyUpload(upload, record.Sequence)
+		}
+	}
+	return nil
+}
+
+func (a *account) applyUpload(upload []byte, sequence uint64) {
+	// A Welcome for a KeyPackage that cannot be derived leads to a resync.
+	if err := a.device.keyring.ProcessKeyPackageUpload(upload); err != nil {
+		a.device.config.Logger.Warn("KeyPackage upload is unusable", "sequence", sequence, "error", err)
+		a.deferUpload(upload)
+	}
 }
 
 // adoptTransition enters the inner epoch that record started.
@@ -99,7 +114,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.getPublicKey())
 	if isTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
 		return err
-	} else if issued != nil && !a.holdsEscrowKey(issued) && !bytes.Equal(issued.EscrowKey, a.stored.EndorsedEscrowKey) {
+	} else if issued != nil && !a.acceptsEscrowKey(issued) {
 		d.config.Logger.Warn("the credential has an unknown escrow key", "credential_epoch", issued.Epoch)
 		if a.credential == nil {
 			return fmt.Errorf("%w: the first credential has the unknown escrow key %x", errInvalidResponse, issued.EscrowKey)

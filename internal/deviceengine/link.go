@@ -111,7 +111,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		transfer = &virtualclient.Transfer{}
 	} else if snapshotSequence, size := binary.Uvarint(transfer.ApplicationData); size > 0 {
 		sequence = min(sequence, snapshotSequence)
-		d.account.adoptLinkData(transfer.ApplicationData[size:])
+		d.account.adoptLinkData(transfer.ApplicationData[size:], transfer)
 	}
 	d.addTransferredEpochs(transfer)
 	// Holding logMutex keeps a group from resyncing before its state is imported.

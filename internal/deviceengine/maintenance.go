@@ -119,16 +119,26 @@ func (a *account) getEpochAge(id []byte, now time.Time) time.Duration {
 			a.stored.EpochStartUnixMs = map[string]int64{}
 		}
 		a.stored.EpochStartUnixMs[key] = now.UnixMilli()
-		a.save(nil)
 	}
 	return 0
+}
+
+// saveEpochStarts stores what getEpochAge has recorded since EpochStartUnixMs had previousCount entries.
+func (a *account) saveEpochStarts(previousCount int) {
+	if len(a.stored.EpochStartUnixMs) != previousCount {
+		a.save(nil)
+	}
 }
 
 // updateOldEpoch starts a new derivation epoch when the current one is old, so that its skipped
 // generations can be deleted in time.
 func (a *account) updateOldEpoch(ctx context.Context) error {
 	maxAge, now := innerUpdateFactor*a.device.config.SelfUpdateInterval, a.device.clock.readRetentionTime()
-	if maxAge < 0 || !readLocked(a, func() bool { return a.getEpochAge(a.credential.EpochID, now) > maxAge }) {
+	isOld := func() bool {
+		defer a.saveEpochStarts(len(a.stored.EpochStartUnixMs))
+		return a.getEpochAge(a.credential.EpochID, now) > maxAge
+	}
+	if maxAge < 0 || !readLocked(a, isOld) {
 		return nil
 	} else if err := a.operationMutex.lock(ctx); err != nil {
 		return err
@@ -152,8 +162,9 @@ func (a *account) dropUnusedEpochs(ctx context.Context) error {
 		return err
 	}
 	return a.update(func() error {
-		for _, id := range a.listUnusedEpochs(now) {
-			a.dropEpoch(id)
+		ids := a.listUnusedEpochs(now)
+		a.dropEpochs(ids)
+		for _, id := range ids {
 			delete(a.stored.EpochStartUnixMs, hex.EncodeToString(id))
 		}
 		return nil
@@ -163,6 +174,7 @@ func (a *account) dropUnusedEpochs(ctx context.Context) error {
 // listUnusedEpochs returns the derivation epochs to which no leaf, KeyPackage or unread record can
 // refer. By I3, a group's unread records refer to no epoch older than that of its own leaf.
 func (a *account) listUnusedEpochs(now time.Time) (ids [][]byte) {
+	defer a.saveEpochStarts(len(a.stored.EpochStartUnixMs))
 	d, oldestInUse := a.device, a.credential.Epoch
 	for _, g := range d.getGroups() {
 		if view := g.getView(); view.NeedsJoin() || view.IsActive() && view.GetLatestJoin() > view.Sequence {

@@ -117,14 +117,14 @@ func appendBounded[T any](list []T, element T, maxCount int) []T {
 
 // adoptLinkData takes the encoded EpochTransfer of the sibling that links this device. That may be stolen, so its size
 // is bounded.
-func (a *account) adoptLinkData(encoded []byte) {
+func (a *account) adoptLinkData(encoded []byte, transfer *virtualclient.Transfer) {
 	sent := &storepb.EpochTransfer{}
 	if len(encoded) > maxLinkDataBytes || sent.UnmarshalVT(encoded) != nil {
 		return
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
+	a.adoptSigningSeeds(sent.RetiredSigningSeeds, transfer)
 	a.mergeReplacedLeaves(sent.ReplacedLeaves)
 	a.adoptEpochChain(sent.EpochChain)
 }
@@ -172,7 +172,7 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 	if sent.UnmarshalVT(transfer.ApplicationData) != nil {
 		sent.Reset()
 	}
-	a.addRetiredSigningSeeds(sent.RetiredSigningSeeds)
+	a.adoptSigningSeeds(sent.RetiredSigningSeeds, transfer)
 	if a.stored.LostPrivateKey != nil && len(transfer.ApplicationData) <= maxLinkDataBytes {
 		a.mergeReplacedLeaves(sent.ReplacedLeaves)
 		a.adoptEpochChain(sent.EpochChain)

@@ -48,11 +48,13 @@ func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
 		return
 	}
 	a.retentionEndUnixMs.Store(time.Now().Add(rollbackSecretRetention).UnixMilli())
+	var ids [][]byte
 	for _, epoch := range a.device.keyring.Epochs() {
 		if epoch.Number() >= next.Group().Epoch() {
-			a.dropEpoch(epoch.ID())
+			ids = append(ids, epoch.ID())
 		}
 	}
+	a.dropEpochs(ids)
 }
 
 // verifyIncarnation requires a credential from the incarnation of sequence. Only the issuer can

@@ -8,33 +8,87 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
+	"korvel.example/korvel/virtualclient"
 )
 
 // A deposit opens with the escrow key of the evicted leaf, which is the signing key of a credential that names no
-// other. The device keeps the latest such keys. They decrypt nothing without its device key.
+// other. The device keeps such keys. They decrypt nothing without its device key.
 
-const maxRetiredSigningKeys = 64
+const (
+	// maxRetiredSigningKeys does not apply to the keys that a retained credential names.
+	maxRetiredSigningKeys = 64
+	// maxTransferredSigningKeys bounds the key derivations for one transfer.
+	maxTransferredSigningKeys = 1024
+)
 
-// dropEpoch deletes a derivation epoch, but keeps its signing key if that is an escrow key, or the fallback for one that
-// the device lacks. The caller holds a.mutex.
-func (a *account) dropEpoch(id []byte) {
-	if epoch := a.device.keyring.FindEpoch(id); epoch != nil {
-		if issued, err := credential.Parse(epoch.Credential()); err == nil && (isOwnEscrowKey(issued) || !a.holdsEscrowKey(issued)) {
-			a.addRetiredSigningSeeds(epoch.ExportSigningKey().Private)
-		}
-	}
-	a.device.keyring.DropEpoch(id)
+// keySet holds public keys.
+type keySet map[string]bool
+
+// holdsEscrowKey is false if the service may have put a key of its own into issued.
+func (held keySet) holdsEscrowKey(issued *credential.Credential) bool {
+	return isOwnEscrowKey(issued) || held[string(issued.EscrowKey)]
 }
 
-// addRetiredSigningSeeds appends those of the concatenated seeds that are new. The caller holds a.mutex.
-func (a *account) addRetiredSigningSeeds(seeds []byte) {
-	retired := a.stored.RetiredSigningSeeds
-	for seed := range slices.Chunk(seeds, ed25519.SeedSize) {
-		if len(seed) == ed25519.SeedSize && !bytes.Contains(retired, seed) {
-			retired = slices.Concat(retired[max(0, len(retired)-(maxRetiredSigningKeys-1)*ed25519.SeedSize):], seed)
+// dropEpochs deletes derivation epochs, but keeps each signing key that is an escrow key, or the fallback for one that
+// the device lacks. The caller holds a.mutex.
+func (a *account) dropEpochs(ids [][]byte) {
+	keyring, held, named := a.device.keyring, a.buildHeldKeySet(), a.buildNamedKeySet(nil)
+	seeds := slices.Clone(a.stored.RetiredSigningSeeds)
+	for _, id := range ids {
+		if epoch := keyring.FindEpoch(id); epoch != nil {
+			issued, err := credential.Parse(epoch.Credential())
+			if err == nil && (named[string(issued.SigningKey)] || !held.holdsEscrowKey(issued)) {
+				seeds = append(seeds, epoch.ExportSigningKey().Private[:ed25519.SeedSize]...)
+			}
+		}
+		keyring.DropEpoch(id)
+	}
+	a.setRetiredSigningSeeds(seeds, nil)
+}
+
+// adoptSigningSeeds takes the concatenated seeds that a sibling has sent with transfer. That sibling may be stolen, so
+// they count as older than the device's own. The caller holds a.mutex.
+func (a *account) adoptSigningSeeds(sent []byte, transfer *virtualclient.Transfer) {
+	sent = sent[:min(len(sent)/ed25519.SeedSize, maxTransferredSigningKeys)*ed25519.SeedSize]
+	if len(sent) > 0 {
+		a.setRetiredSigningSeeds(slices.Concat(sent, a.stored.RetiredSigningSeeds), transfer)
+	}
+}
+
+// setRetiredSigningSeeds stores those of the concatenated seeds that buildNamedKeySet lists, and the last
+// maxRetiredSigningKeys others.
+func (a *account) setRetiredSigningSeeds(seeds []byte, transfer *virtualclient.Transfer) {
+	named, seen, unnamedCount := a.buildNamedKeySet(transfer), keySet{}, 0
+	var kept [][]byte
+	for _, seed := range slices.Backward(slices.Collect(slices.Chunk(seeds, ed25519.SeedSize))) {
+		key := string(ciphersuite.Default().DeriveSigningKey(seed).Public)
+		if seen[key] || !named[key] && unnamedCount == maxRetiredSigningKeys {
+			continue
+		} else if !named[key] {
+			unnamedCount++
+		}
+		seen[key], kept = true, append(kept, seed)
+	}
+	slices.Reverse(kept)
+	a.stored.RetiredSigningSeeds = slices.Concat(kept...)
+}
+
+// buildNamedKeySet returns the escrow keys of the verified credentials of the device and of transfer, which may be nil.
+func (a *account) buildNamedKeySet(transfer *virtualclient.Transfer) keySet {
+	named, epochs := keySet{string(a.stored.EndorsedEscrowKey): true}, a.device.keyring.Epochs()
+	if a.credential != nil {
+		named[string(a.credential.GetEscrowKey())] = true
+	}
+	if transfer != nil {
+		isUncertified := func(epoch *virtualclient.Epoch) bool { return !a.device.isEpochCertified(epoch) }
+		epochs = append(epochs, slices.DeleteFunc(transfer.Epochs(), isUncertified)...)
+	}
+	for _, epoch := range epochs {
+		if issued, err := credential.Parse(epoch.Credential()); err == nil {
+			named[string(issued.GetEscrowKey())] = true
 		}
 	}
-	a.stored.RetiredSigningSeeds = retired
+	return named
 }
 
 // listSigningKeys returns the escrow keys that a leaf of the user may have had. The caller holds a.mutex.
@@ -48,10 +102,20 @@ func (a *account) listSigningKeys() (keys []mls.KeyPair) {
 	return keys
 }
 
-// holdsEscrowKey is false if the service may have put a key of its own into issued. The caller holds a.mutex.
-func (a *account) holdsEscrowKey(issued *credential.Credential) bool {
-	matches := func(key mls.KeyPair) bool { return bytes.Equal(key.Public, issued.EscrowKey) }
-	return isOwnEscrowKey(issued) || slices.ContainsFunc(a.listSigningKeys(), matches)
+// buildHeldKeySet returns the public keys of listSigningKeys.
+func (a *account) buildHeldKeySet() keySet {
+	held := keySet{}
+	for _, key := range a.listSigningKeys() {
+		held[string(key.Public)] = true
+	}
+	return held
+}
+
+// acceptsEscrowKey includes the key of the current credential, so that a lost private key costs at most deposits and
+// never the refresh (P3). The caller holds a.mutex.
+func (a *account) acceptsEscrowKey(issued *credential.Credential) bool {
+	return a.credential != nil && bytes.Equal(issued.GetEscrowKey(), a.credential.GetEscrowKey()) ||
+		bytes.Equal(issued.GetEscrowKey(), a.stored.EndorsedEscrowKey) || a.buildHeldKeySet().holdsEscrowKey(issued)
 }
 
 func isOwnEscrowKey(issued *credential.Credential) bool {

@@ -5,7 +5,7 @@ func (d *Device) DropEarlierEpochs() (droppedCount int, err error) {
 	err = d.account.update(func() error {
 		for _, epoch := range d.keyring.Epochs() {
 			if epoch != d.keyring.Current() {
-				d.account.dropEpoch(epoch.ID())
+				d.account.dropEpochs([][]byte{epoch.ID()})
 				droppedCount++
 			}
 		}
