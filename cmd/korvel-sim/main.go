@@ -42,6 +42,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "korvel-sim", Short: "Run workloads and check Korvel's promises", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newPopulateCommand(), newCheckCommand(), newSummarizeCommand(), newPlanCommand(), newPlotCommand())
+	root.AddCommand(newRunCommand(), newPopulateCommand(), newCheckCommand(), newSummarizeCommand(), newExplainCommand(),
+		newPlanCommand(), newPlotCommand())
 	return root
 }

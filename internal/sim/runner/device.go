@@ -14,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
+	"korvel.example/korvel/internal/sim/timing"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -83,6 +84,8 @@ type simulatedDevice struct {
 	index, user int
 	// isOnline marks a background device that is connected in the measured phase.
 	isOnline, isStolen bool
+	// isSibling marks the other devices of a revoked user.
+	isSibling bool
 	// isReturning marks an offline device that connects and is checked after the measured phase.
 	isReturning bool
 	// sendsProbes marks a derived device that connects in verification even if it is offline.
@@ -155,7 +158,8 @@ func (d *simulatedDevice) sendMessage(ctx context.Context, sender messageSender,
 // RecordAttempt implements observe.Sink. Reads are kept only for a stolen device.
 func (d *simulatedDevice) RecordAttempt(attempt *history.Attempt) {
 	d.worker.metrics.countRequest(attempt)
-	if attempt.Operation == history.Attempt_OTHER && !d.isStolen {
+	isAccountStep := d.isSibling && timing.IsAccountStep(attempt)
+	if attempt.Operation == history.Attempt_OTHER && !d.isStolen && !isAccountStep {
 		return
 	}
 	if attempt.Operation == history.Attempt_COMMIT && attempt.IsAccepted() {

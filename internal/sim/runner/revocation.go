@@ -58,6 +58,7 @@ func (w *worker) newRevocation(planned *plan.Revocation) *revocation {
 		r.thefts = append(r.thefts, r.newTheft(d))
 	}
 	for offset, state := range r.SiblingStates {
+		devices[r.StolenDeviceCount+offset].isSibling = true
 		r.siblings = append(r.siblings, &siblingDevice{simulatedDevice: devices[r.StolenDeviceCount+offset], state: state})
 	}
 	if r.CrashAtProgress > 0 {
