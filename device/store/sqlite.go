@@ -188,7 +188,7 @@ func (s *SQLite) decryptValue(destination []byte, key string, sealed []byte) ([]
 			return value, nil
 		}
 	}
-	return nil, fmt.Errorf("the value of key %q is corrupt", key)
+	return nil, fmt.Errorf("%w: key %q", ErrCorrupt, key)
 }
 
 // blobScanner receives a column without the copy that package sql makes for a []byte.

@@ -2,6 +2,12 @@
 // SQLite file. A browser (GOOS=js) has only the first.
 package store
 
+import "errors"
+
+// ErrCorrupt is wrapped by the error of a Get or Scan that has found a damaged value. A device then discards what
+// that value held, so a Store must not use it for a failure that may be temporary.
+var ErrCorrupt = errors.New("a stored value is corrupt")
+
 // Change sets Key to Value, or deletes Key when Value is nil.
 type Change struct {
 	Key   string

@@ -1,14 +1,20 @@
 package deviceengine
 
 import (
+	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
+
+	"korvel.example/korvel/device/store"
 )
 
 // chunkReader reads the snapshot of a group's tree from the store.
 type chunkReader struct {
 	group      *group
 	chunkCount int
+	// isDamaged reports a corrupt or missing chunk. Once a snapshot is replaced, its reader is not consulted.
+	isDamaged atomic.Bool
 }
 
 // chunkCache holds the last chunks that were read. An operation reads several pages from each of a few chunks.
@@ -60,6 +66,8 @@ func (c *chunkCache) readChunk(r *chunkReader, index int) (_ []byte, err error) 
 	chunk.data, err = r.group.device.writer.AppendValue(chunk.data[:0], formatTreeKey(chunkPrefix, r.group.id, index))
 	if err == nil {
 		chunk.reader, chunk.index = r, index
+	} else if errors.Is(err, store.ErrCorrupt) {
+		r.isDamaged.Store(true)
 	}
 	return chunk.data, err
 }

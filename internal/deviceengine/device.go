@@ -132,7 +132,7 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 		return nil, err
 	}
 	d := newDevice(config, stored)
-	if err := cmp.Or(d.account.load(source), d.loadGroups(source), d.inbox.load(source), d.history.load(source)); err != nil {
+	if err := d.loadRows(source); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	stored.NeedsEscrowKey = stored.NeedsEscrowKey && d.account.lacksEscrowKey()
@@ -174,10 +174,7 @@ func (d *Device) loadGroups(source store.Store) error {
 		scan(progressPrefix, func(g *group, value []byte) error {
 			var stored storepb.Progress
 			err := stored.UnmarshalVT(value)
-			g.handleEvent(groupstate.ProgressStored{Progress: groupstate.DecodeProgress(&stored)})
-			if view := g.getView(); view.IsActive() && isLaterIncarnation(view.Sequence, 0) {
-				g.handleEvent(groupstate.RestoreSurvived{}) // The store does not record whether the rebuild has finished.
-			}
+			g.adoptStoredProgress(&stored)
 			return err
 		}),
 		scan(membershipPrefix, func(g *group, value []byte) error {

@@ -24,7 +24,7 @@ const evictionCheckInterval = 5 * time.Second
 // loadReportedEvictions resumes the checks after a restart.
 func (g *group) loadReportedEvictions() error {
 	var stored escrowpb.VerifiedEvictions
-	encoded, err := g.device.writer.Find(formerMembersPrefix + g.id.String())
+	encoded, err := g.device.writer.FindIntact(formerMembersPrefix + g.id.String())
 	err = cmp.Or(err, stored.UnmarshalVT(encoded))
 	g.escrow.hasReportedEvictions.Store(slices.ContainsFunc(stored.Evictions, (*escrowpb.Eviction).GetIsReported))
 	return err

@@ -25,6 +25,7 @@ type storedTree struct {
 	counter       uint64
 	// versions holds the snapshot's tree, then the tree after each delta.
 	versions []treeVersion
+	reader   *chunkReader
 }
 
 type treeVersion struct {
@@ -39,6 +40,13 @@ func formatTreeKey(prefix string, id GroupID, index int) string {
 
 func countChunks(snapshotBytes int64) int {
 	return int((snapshotBytes + chunkBytes - 1) / chunkBytes)
+}
+
+func (g *group) adoptStoredProgress(stored *storepb.Progress) {
+	view := g.handleEvent(groupstate.ProgressStored{Progress: groupstate.DecodeProgress(stored)})
+	if view.IsActive() && isLaterIncarnation(view.Sequence, 0) {
+		g.handleEvent(groupstate.RestoreSurvived{}) // The store does not record whether the rebuild has finished.
+	}
 }
 
 func (g *group) loadState() error {
@@ -74,8 +82,8 @@ func (g *group) loadState() error {
 
 // loadTree fills stored.versions and returns the newest tree.
 func (g *group) loadTree(stored *storedTree) (*mls.Tree, error) {
-	reader := &chunkReader{group: g, chunkCount: countChunks(stored.snapshotBytes)}
-	tree, err := mls.OpenTree(g.device.mlsConfig, reader, stored.snapshotBytes)
+	stored.reader = &chunkReader{group: g, chunkCount: countChunks(stored.snapshotBytes)}
+	tree, err := mls.OpenTree(g.device.mlsConfig, stored.reader, stored.snapshotBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +115,8 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 		return nil, nil
 	}
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
-	e.changes = append(t.removalChanges, encodeProgress(t.group.id, t.Progress))
+	progress := t.Progress.Encode()
+	e.changes = append(t.removalChanges, encodeChange(progressPrefix+name, progress))
 	if !t.IsNew() && t.group.getView().IsNew() {
 		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
 	}
@@ -120,6 +129,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 		return nil, err
 	}
 	e.stored.MlsState, e.stored.Proposals, e.stored.SentMessages = t.mls.MarshalState(), t.proposals, t.sentMessages
+	e.stored.Progress = progress
 	if t.tree != nil {
 		e.stored.SnapshotBytes, e.stored.DeltaCounter = t.tree.snapshotBytes, t.tree.counter
 	} else if e.stored.SnapshotBytes > 0 {
@@ -169,7 +179,7 @@ func (e *stateEncoder) encodeDelta(tree *mls.Tree) (isStored bool, err error) {
 	}
 	e.deleteKeys(deltaPrefix, deltaCount, len(versions)-1)
 	e.changes = append(e.changes, store.Change{Key: formatTreeKey(deltaPrefix, e.group.id, deltaCount-1), Value: delta})
-	e.tree = &storedTree{e.tree.snapshotBytes, e.tree.counter + 1, append(versions[:deltaCount:deltaCount], version)}
+	e.tree = &storedTree{e.tree.snapshotBytes, e.tree.counter + 1, append(versions[:deltaCount:deltaCount], version), e.tree.reader}
 	return true, nil
 }
 

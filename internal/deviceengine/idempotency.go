@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
@@ -208,17 +209,21 @@ func (d *Device) cleanSendLog(ctx context.Context) error {
 // deleteExpiredSends scans the sendLog at most once in each sendLogCleanupInterval.
 func (d *Device) deleteExpiredSends(ctx context.Context, now time.Time) error {
 	writer, interval := d.getSendLogWriter(), strconv.AppendInt(nil, now.Truncate(sendLogCleanupInterval).Unix(), 10)
-	if cleaned, err := writer.Find(sentCleanupKey); err != nil || bytes.Equal(cleaned, interval) {
+	if cleaned, err := writer.FindIntact(sentCleanupKey); err != nil || bytes.Equal(cleaned, interval) {
 		return err
 	}
 	err := writer.ScanKeys(sentPrefix, func(key string) error {
 		s := &idempotentSend{device: d, storeKey: key}
-		return s.useEntry(ctx, func() error {
+		err := s.useEntry(ctx, func() error {
 			if s.stored.ExpiryUnixMs < now.UnixMilli() {
 				writer.Enqueue([]store.Change{{Key: key}})
 			}
 			return ctx.Err()
 		})
+		if errors.Is(err, store.ErrCorrupt) { // The entry stays, so that its key cannot log a second message.
+			return nil
+		}
+		return err
 	})
 	if err == nil {
 		writer.Enqueue([]store.Change{{Key: sentCleanupKey, Value: interval}})

@@ -237,7 +237,7 @@ func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, m
 	if a.revocationCount.Load() > revocationCount || slices.ContainsFunc(a.device.getGroups(), (*group).isEvictable) {
 		return errEvictable
 	}
-	if _, err := a.device.exportGroups(transfer, minEpochs); err != nil {
+	if _, err := a.device.exportGroups(ctx, transfer, minEpochs); err != nil {
 		return err
 	}
 	change := virtualclient.InnerChange{Add: keyPackage, Now: a.device.clock.readTime(), Transfer: transfer}

@@ -16,11 +16,17 @@ const maxTransferBytes = 22 << 20
 
 // exportGroups adds every group to transfer, with its past epochs from minEpochs on, whose messages
 // the service may still accept (P7). It returns the size of each group's past epochs, if it has any.
-func (d *Device) exportGroups(transfer *virtualclient.Transfer, minEpochs map[GroupID]uint64) (map[GroupID]int, error) {
+// It stops at the next group once ctx ends, because a revocation may be waiting for the caller's operationMutex (P3).
+func (d *Device) exportGroups(
+	ctx context.Context, transfer *virtualclient.Transfer, minEpochs map[GroupID]uint64,
+) (map[GroupID]int, error) {
+	seenRemovals, err := d.scanSeenRemovals(removalPrefix)
+	if err != nil {
+		return nil, err
+	}
 	pastEpochBytes := map[GroupID]int{}
 	for _, g := range d.getGroups() {
-		seenRemovals, err := g.readSeenRemovals()
-		if err != nil {
+		if err := context.Cause(ctx); err != nil {
 			return nil, err
 		}
 		err = g.update(func(t *transaction) error {
@@ -31,7 +37,7 @@ func (d *Device) exportGroups(transfer *virtualclient.Transfer, minEpochs map[Gr
 			if len(cursor.PastEpochs) > 0 {
 				pastEpochBytes[g.id] = len(cursor.PastEpochs)
 			}
-			cursor.SeenRemovals = seenRemovals
+			cursor.SeenRemovals = g.selectSeenRemovals(seenRemovals)
 			cursor.UnrepairedEpoch, cursor.UnconfirmedEpoch = t.Repair.UnrepairedEpoch, t.Repair.UnconfirmedEpoch
 			encoded, err := cursor.MarshalVT()
 			if t.IsActive() {
@@ -53,7 +59,7 @@ func (d *Device) exportGroups(transfer *virtualclient.Transfer, minEpochs map[Gr
 // returns the first epoch that each of those groups needs.
 func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[GroupID]uint64, err error) {
 	transfer := d.keyring.BeginTransfer()
-	pastEpochBytes, err := d.exportGroups(transfer, nil)
+	pastEpochBytes, err := d.exportGroups(ctx, transfer, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (g *group) resumeImport(ctx context.Context) error {
 	if g.device.writer == nil || !g.getView().IsNew() {
 		return nil
 	}
-	encoded, err := g.device.writer.Find(transferPrefix + g.id.String())
+	encoded, err := g.device.writer.FindIntact(transferPrefix + g.id.String())
 	if encoded == nil {
 		return err
 	}

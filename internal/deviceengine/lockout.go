@@ -24,7 +24,9 @@ func (d *Device) saveLockout(cause error) {
 // checkLockout returns the error that saveLockout has stored in source, or nil.
 func checkLockout(source store.Store) error {
 	name, err := source.Get(lockoutKey)
-	if err != nil {
+	if errors.Is(err, store.ErrCorrupt) { // Only a lockout writes that row.
+		return ErrRevoked
+	} else if err != nil {
 		return fmt.Errorf("%w: reading key %q: %w", ErrStorage, lockoutKey, err)
 	}
 	return lockoutErrors[string(name)]

@@ -186,7 +186,7 @@ func (a *account) listUnusedEpochs(now time.Time) (ids [][]byte) {
 	}
 	epochs := d.keyring.Epochs()
 	slices.SortFunc(epochs, func(a, b *virtualclient.Epoch) int { return cmp.Compare(a.Number(), b.Number()) })
-	for index, epoch := range epochs[:len(epochs)-1] {
+	for index, epoch := range epochs[:max(len(epochs)-1, 0)] {
 		// An epoch without a credential was never used. Format version 2 stored transferred epochs without verifying them.
 		issued, err := credential.Parse(epoch.Credential())
 		if err == nil && (issued.Epoch <= a.credential.Epoch || d.isEpochCertified(epoch)) {

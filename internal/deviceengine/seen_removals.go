@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"korvel.example/korvel/device/store"
@@ -51,21 +52,39 @@ func (t *transaction) rememberRemoval(user string, sequence uint64) {
 
 // readSeenRemovals returns the sequence of each user's latest removal, as far as the writer has stored them.
 func (g *group) readSeenRemovals() (map[string]uint64, error) {
-	sequences := map[string]uint64{}
-	if g.device.writer == nil {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		return maps.Clone(g.seenRemovals), nil
+	sequencesByGroup, err := g.device.scanSeenRemovals(removalPrefix + g.id.String())
+	return g.selectSeenRemovals(sequencesByGroup), err
+}
+
+// selectSeenRemovals takes the result of scanSeenRemovals.
+func (g *group) selectSeenRemovals(sequencesByGroup map[string]map[string]uint64) map[string]uint64 {
+	if g.device.writer != nil {
+		return sequencesByGroup[g.id.String()]
 	}
-	err := g.device.config.Store.Scan(removalPrefix+g.id.String(), func(key string, value []byte) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return maps.Clone(g.seenRemovals)
+}
+
+// scanSeenRemovals returns the stored removals whose keys have prefix, by hexadecimal group ID and user.
+func (d *Device) scanSeenRemovals(prefix string) (map[string]map[string]uint64, error) {
+	if d.writer == nil {
+		return nil, nil
+	}
+	sequencesByGroup, rows := map[string]map[string]uint64{}, &intactRows{Store: d.config.Store}
+	err := rows.Scan(prefix, func(key string, value []byte) error {
 		sequence, size := binary.Uvarint(value)
 		if size <= 0 {
 			return fmt.Errorf("%w: the value of key %q has no sequence", ErrStorage, key)
 		}
-		sequences[string(value[size:])] = sequence
+		name, _, _ := strings.Cut(strings.TrimPrefix(key, removalPrefix), "/")
+		if sequencesByGroup[name] == nil {
+			sequencesByGroup[name] = map[string]uint64{}
+		}
+		sequencesByGroup[name][string(value[size:])] = sequence
 		return nil
 	})
-	return sequences, err
+	return sequencesByGroup, err
 }
 
 // repeatLostRemovals does nothing unless cursor has passed a restore since its last success.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"slices"
 
 	"korvel.example/korvel/device/store"
@@ -133,7 +134,7 @@ func (d *Device) ExportSecrets() (*Secrets, error) {
 
 // ReadSecrets is ExportSecrets for the device in source, with no connection.
 func ReadSecrets(source store.Store) (*Secrets, error) {
-	d, err := loadDevice(Config{Store: source, Shared: NewShared(0), MaxLoadedGroups: 1}, source)
+	d, err := loadDevice(Config{Store: source, Shared: NewShared(0), MaxLoadedGroups: 1, Logger: slog.New(slog.DiscardHandler)}, source)
 	if err != nil {
 		return nil, err
 	}

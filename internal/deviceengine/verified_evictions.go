@@ -31,7 +31,7 @@ func (t *transaction) reportEvictions(change func(escrow.Evictions) []MemberChan
 	g, writer := t.group, t.group.device.writer
 	key, encoded, stored := formerMembersPrefix+g.id.String(), g.escrow.encodedEvictions, &escrowpb.VerifiedEvictions{}
 	if writer != nil {
-		encoded, err = writer.Find(key)
+		encoded, err = writer.FindIntact(key)
 	}
 	if err := cmp.Or(err, stored.UnmarshalVT(encoded)); err != nil {
 		return fmt.Errorf("%w: loading key %q: %w", ErrStorage, key, err)

@@ -252,11 +252,20 @@ func (w *Writer) Find(key string) ([]byte, error) {
 	return value, nil
 }
 
+// FindIntact is Find for a value that the caller can do without. A damaged one is absent.
+func (w *Writer) FindIntact(key string) ([]byte, error) {
+	value, err := w.Find(key)
+	if errors.Is(err, store.ErrCorrupt) {
+		return nil, nil
+	}
+	return value, err
+}
+
 // Get is Find for a key that must exist.
 func (w *Writer) Get(key string) ([]byte, error) {
 	value, err := w.Find(key)
 	if err == nil && value == nil {
-		return nil, fmt.Errorf("%w: key %q is missing", ErrStorage, key)
+		return nil, fmt.Errorf("%w: %w: key %q is missing", ErrStorage, store.ErrCorrupt, key)
 	}
 	return value, err
 }

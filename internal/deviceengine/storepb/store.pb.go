@@ -939,7 +939,9 @@ type GroupState struct {
 	InlineTree    []byte `protobuf:"bytes,4,opt,name=inline_tree,json=inlineTree,proto3" json:"inline_tree,omitempty"`
 	SnapshotBytes int64  `protobuf:"varint,5,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// The number of saves since the snapshot. Each set bit has one delta.
-	DeltaCounter  uint64 `protobuf:"varint,6,opt,name=delta_counter,json=deltaCounter,proto3" json:"delta_counter,omitempty"`
+	DeltaCounter uint64 `protobuf:"varint,6,opt,name=delta_counter,json=deltaCounter,proto3" json:"delta_counter,omitempty"`
+	// A copy, which replaces a damaged row of progress. It is absent before 0.4.0.
+	Progress      *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1016,13 @@ func (x *GroupState) GetDeltaCounter() uint64 {
 		return x.DeltaCounter
 	}
 	return 0
+}
+
+func (x *GroupState) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
 }
 
 // SentMessage identifies a message of this device that it has not yet seen in the log.
@@ -1599,7 +1608,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a@\n" +
 	"\x12GroupContextsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfb\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb6\x02\n" +
 	"\n" +
 	"GroupState\x12\x1b\n" +
 	"\tmls_state\x18\x01 \x01(\fR\bmlsState\x12\x1c\n" +
@@ -1608,7 +1617,8 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\vinline_tree\x18\x04 \x01(\fR\n" +
 	"inlineTree\x12%\n" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x03R\rsnapshotBytes\x12#\n" +
-	"\rdelta_counter\x18\x06 \x01(\x04R\fdeltaCounter\"[\n" +
+	"\rdelta_counter\x18\x06 \x01(\x04R\fdeltaCounter\x129\n" +
+	"\bprogress\x18\a \x01(\v2\x1d.korvel.device.store.ProgressR\bprogress\"[\n" +
 	"\vSentMessage\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -1700,13 +1710,14 @@ var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
 	8,  // 8: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
 	16, // 9: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
 	8,  // 10: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	10, // 11: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	17, // 12: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 11: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
+	10, // 12: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	17, // 13: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
