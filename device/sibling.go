@@ -41,7 +41,8 @@ func (d *Device) ApproveRecovery(ctx context.Context, code string) error {
 	return d.engine.ApproveRecovery(ctx, code)
 }
 
-// ListDevices returns the user's linking, active and revoked devices.
+// ListDevices returns the user's linking, active and revoked devices. ApprovedBy and ApprovedUnixMs say which device
+// let each into the account, and when.
 func (d *Device) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
 	return d.engine.ListDevices(ctx)
 }
@@ -55,15 +56,20 @@ func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus,
 }
 
 // GetRevocation returns the service's status of the revocation of id. Only this status has the pending
-// groups and MembershipChangeCount, which is nil while a group shard is unavailable.
+// groups and MembershipChangeCount, which is nil while a group shard is unavailable. It also has the Review.
 func (d *Device) GetRevocation(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {
 	return d.engine.GetRevocation(ctx, id)
 }
 
 // WatchRevocation waits until id is revoked and the service reports that as done. It passes
-// each status, without the pending groups, to report, which may be nil.
+// each status, without the pending groups, to report, which may be nil. The result has the Review.
+// While that is open, others may still read through the revoked device: see DecideReview.
 func (d *Device) WatchRevocation(
 	ctx context.Context, id ID, report func(*korvelv1.RevocationStatus),
 ) (*korvelv1.RevocationStatus, error) {
-	return d.engine.WatchRevocation(ctx, id, report)
+	status, err := d.engine.WatchRevocation(ctx, id, report)
+	if err == nil {
+		status.Review = d.engine.ReadReviewSummary(ctx, id)
+	}
+	return status, err
 }

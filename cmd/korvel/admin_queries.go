@@ -90,7 +90,7 @@ func (s *adminSession) newDevicesCommand() *cobra.Command {
 }
 
 func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
-	rows := [][]any{{"ID", "NAME", "STATE", "ADDED", "LAST SEEN"}}
+	rows := [][]any{{"ID", "NAME", "STATE", "ADDED", "LAST SEEN", "APPROVED BY"}}
 	for _, device := range summary.Devices {
 		lastSeen := formatUnixMilliseconds(device.LastSeenUnixMs)
 		if device.Connected {
@@ -98,7 +98,7 @@ func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
 		}
 		rows = append(rows, []any{
 			abbreviateDeviceKey(device.Key), device.Name, formatEnumValue(device.State),
-			formatUnixMilliseconds(device.CreatedUnixMs), lastSeen,
+			formatUnixMilliseconds(device.CreatedUnixMs), lastSeen, cmp.Or(abbreviateDeviceKey(device.ApprovedBy), "-"),
 		})
 	}
 	if summary.IsNameReassigned {

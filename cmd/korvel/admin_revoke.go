@@ -214,6 +214,10 @@ func (s *adminSession) printNextSteps(targets []*revocationTarget) {
 			fmt.Fprintf(s.errorOutput,
 				"Warning: user %q has no active device left, and must recover the account by signing in on a new one.\n", target.user)
 		}
+		if review := target.status.GetReview(); review.GetIsOpen() {
+			fmt.Fprintf(s.errorOutput, "Device %s of user %q: %s\n",
+				abbreviateDeviceKey(review.DeviceKey), target.user, describeOpenReview(review, `"korvel admin review".`))
+		}
 		if target.status.GetMembershipChangeCount() > 0 {
 			fmt.Fprintf(s.errorOutput, `Device %s of user %q changed memberships. Review them with "korvel admin changes".`+"\n",
 				abbreviateDeviceKey(target.status.DeviceKey), target.user)
@@ -279,13 +283,13 @@ func (s *adminSession) printTargets(targets []*revocationTarget) error {
 	if s.useJSON {
 		return s.printTargetsAsJSON(targets)
 	}
-	rows := [][]any{{"USER", "DEVICE", "ID", "STATE", "REFRESHED", "EVICTED", "PENDING", "SEAL", "MEMBERSHIP CHANGES"}}
+	rows := [][]any{{"USER", "DEVICE", "ID", "STATE", "REFRESHED", "EVICTED", "PENDING", "SEAL", "REVIEW", "MEMBERSHIP CHANGES"}}
 	var pendingRows [][]any
 	for _, target := range targets {
 		status := target.status
 		rows = append(rows, []any{target.user, target.selector, abbreviateDeviceKey(status.GetDeviceKey()), target.describeState(),
 			status.GetRefreshedCount(), status.GetEvictedCount(), status.GetPendingCount(), describeSeal(status.GetSealed()),
-			describeChangeCount(status)})
+			describeReview(status.GetReview()), describeChangeCount(status)})
 		for _, group := range status.GetPending() {
 			reason := formatEnumValue(group.Reason)
 			if target.needsRecovery && group.Reason == korvelv1.PendingGroup_AWAITING_SIBLING {

@@ -134,6 +134,13 @@ func (h adminHarness) checkTheftCommands(colleague *fixture.Device) {
 	h.runAdmin(0, `locked out .* 2\n`, "revoke", "--file", path)
 	h.runAdmin(adminExitIncomplete, "awaiting recovery", "status", "esi")
 
+	h.runAdmin(adminExitIncomplete, `open +2\n`, "status", "esi")
+	listID := regexp.MustCompile(`--close (\w+)`).FindStringSubmatch(h.runAdmin(0, "ama .* the device", "review", "esi", "laptop"))[1]
+	h.runAdmin(adminExitNotFound, "^$", "review", "esi", "laptop", "--remove", "absent", "--close", listID)
+	h.runAdmin(adminExitIncomplete, "The review is open", "review", "esi", "laptop", "--close", "outdated")
+	h.runAdmin(0, "(?s)Decided by administrator admin.*is closed", "review", "esi", "laptop", "--close", listID)
+	h.runAdmin(adminExitIncomplete, `closed +2\n`, "status", "esi")
+
 	h.runAdmin(0, fmt.Sprintf("%s +%d\n\n.*sent: 1", group, position.Sequence), "messages", "esi", "laptop", "--since", "1h")
 	listed := h.runAdmin(0, "can still read: 2", "changes", "esi", "laptop", "--since", "1h")
 	changeID := regexp.MustCompile(`(\w+) .* ama +undoable`).FindStringSubmatch(listed)[1]

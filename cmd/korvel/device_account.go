@@ -131,7 +131,11 @@ func (s *deviceSession) listDevices(ctx context.Context, _ []string) error {
 		return err
 	}
 	for _, entry := range devices {
-		if err := s.printResult(entry, [][]any{{abbreviateDeviceKey(entry.Key), formatEnumValue(entry.State), entry.Name}}); err != nil {
+		row := []any{abbreviateDeviceKey(entry.Key), formatEnumValue(entry.State), entry.Name}
+		if len(entry.ApprovedBy) > 0 {
+			row = append(row, fmt.Sprintf("approved by %s at %s", abbreviateDeviceKey(entry.ApprovedBy), formatUnixMilliseconds(entry.ApprovedUnixMs)))
+		}
+		if err := s.printResult(entry, [][]any{row}); err != nil {
 			return err
 		}
 	}
@@ -146,8 +150,16 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 	if target == s.device.ID() {
 		return s.printSelfRevocation(status)
 	}
+	if err := s.finishRevocation(ctx, target); err != nil {
+		return err
+	}
+	return s.showRevocation(ctx, target)
+}
+
+// finishRevocation keeps the device online until the revocation of target is done.
+func (s *deviceSession) finishRevocation(ctx context.Context, target device.ID) error {
 	progress := rate.Sometimes{Interval: time.Second}
-	_, err = s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
+	_, err := s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
 		progress.Do(func() {
 			fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount, "unsealed:", status.UnsealedCount)
 		})
@@ -159,7 +171,7 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 	if err := s.device.SyncAccount(ctx); err != nil && !errors.Is(s.device.Err(), device.ErrStorage) {
 		return fmt.Errorf("the revocation is done, but new KeyPackages may be missing: %w", err)
 	}
-	return s.showRevocation(ctx, target)
+	return nil
 }
 
 // printSelfRevocation omits the stages and group counts, which the service no longer tells this device.
@@ -183,10 +195,13 @@ func (s *deviceSession) printRevocation(status *korvelv1.RevocationStatus) error
 	rows := [][]any{
 		{"locked out", status.Acknowledged}, {"sealed", status.Sealed}, {"done", status.Done},
 		{"refreshed", status.RefreshedCount}, {"evicted", status.EvictedCount}, {"pending", status.PendingCount},
-		{"unsealed", status.UnsealedCount}, {"membership changes", describeChangeCount(status)},
+		{"unsealed", status.UnsealedCount}, {"membership changes", describeChangeCount(status)}, {"review", describeReview(status.Review)},
 	}
 	for _, group := range status.Pending {
 		rows = append(rows, []any{fmt.Sprintf("%x", group.GroupId), formatEnumValue(group.Reason), describeSeal(group.Sealed)})
+	}
+	if status.Review.GetIsOpen() {
+		fmt.Fprintln(s.errorOutput, describeOpenReview(status.Review, "korvel device review "+abbreviateDeviceKey(status.DeviceKey)))
 	}
 	if status.GetMembershipChangeCount() > 0 {
 		fmt.Fprintf(s.errorOutput, "The device changed memberships, which a revocation does not undo. See: korvel device changes %s\n",

@@ -26,13 +26,14 @@ type changeClient interface {
 	ListSentMessages(context.Context) ([]*korvelv1.SentMessage, error)
 }
 
-// changeCommands builds the commands changes, undo and messages, of korvel admin or of korvel device.
+// changeCommands builds the commands changes, undo, messages and review, of korvel admin or of korvel device.
 type changeCommands struct {
 	*clientSession
 	// targetNames are the leading arguments, which openClient resolves.
 	targetNames []string
 	newCommand  func(use, short string, check cobra.PositionalArgs, run func(context.Context, []string) error) *cobra.Command
 	openClient  func(ctx context.Context, arguments []string, since time.Time) (changeClient, error)
+	openReview  func(ctx context.Context, arguments []string) (*korvelv1.Review, reviewDecider, error)
 
 	since      time.Time
 	selectsAll bool
@@ -40,6 +41,7 @@ type changeCommands struct {
 
 func (s *adminSession) newChangeCommands() []*cobra.Command {
 	c := &changeCommands{clientSession: &s.clientSession, targetNames: []string{"USER", "DEVICE"}, newCommand: s.newSubcommand}
+	c.openReview = s.openReview
 	c.openClient = func(ctx context.Context, arguments []string, since time.Time) (changeClient, error) {
 		key, err := s.findRevokedKey(ctx, arguments[0], arguments[1])
 		return admin.NewUndoClient(s.client, arguments[0], key, since), err
@@ -48,7 +50,7 @@ func (s *adminSession) newChangeCommands() []*cobra.Command {
 }
 
 func (s *deviceSession) newChangeCommands() []*cobra.Command {
-	c := &changeCommands{clientSession: &s.clientSession, targetNames: []string{"DEVICE"}}
+	c := &changeCommands{clientSession: &s.clientSession, targetNames: []string{"DEVICE"}, openReview: s.openReview}
 	c.newCommand = func(use, short string, check cobra.PositionalArgs, run func(context.Context, []string) error) *cobra.Command {
 		return s.newCommand(use, short, check, s.withDevice(run))
 	}
@@ -95,7 +97,7 @@ func (c *changeCommands) buildCommands() []*cobra.Command {
 			return err
 		})
 	}
-	return commands
+	return append(commands, c.newReviewCommand())
 }
 
 const timeExamples = `36h (ago), 2027-01-08, "2027-01-08 09:30" (local time) or 2027-01-08T09:30:00Z`

@@ -133,6 +133,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.editAccount(t.caller.User).revokeDevice(body.Revoke)
 	case *accountpb.Command_ApproveRecovery:
 		return t.editAccount(t.caller.User).approveRecovery(body.ApproveRecovery)
+	case *accountpb.Command_DecideReview:
+		return t.editAccount(t.caller.User).decideReview(body.DecideReview)
 	case *accountpb.Command_SaveProviderKeys:
 		t.saveProviderKeys(body.SaveProviderKeys)
 	case *accountpb.Command_ReserveSubject:

@@ -104,7 +104,7 @@ func (t *transaction) checkSignIn(command *accountpb.Command) error {
 		return nil
 	}
 	entry := GetDirectoryEntry(t.store, t.caller.User)
-	if entry != nil && !IsOwner(entry, command.SignIn, command.GetRevoke() != nil) {
+	if entry != nil && !IsOwner(entry, command.SignIn, command.GetRevoke() != nil || command.GetDecideReview() != nil) {
 		return NewOtherUserError(command.SignIn, t.caller.User)
 	}
 	if entry != nil && command.SignIn.NeedsApprovalToBind && !isBoundTo(entry, command.SignIn) {

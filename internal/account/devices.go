@@ -157,17 +157,21 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 		e.holdRecovery()
 		e.spendLinkTokens(len(e.ActiveKeys))
 	}
+	approverKey := e.findRecoveryApprover()
 	e.revokeAllDevices()
 	e.activateDevice(&korvelv1.Device{
 		Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs, HandlesDeposits: e.caller.HandlesDeposits,
 		ClientVersion: e.caller.ClientVersion,
-	})
+	}, approverKey)
 	e.appendAuditEntry(action, key)
 	e.applyTransition(korvelv1.AccountRecord_INNER_CREATION, command.Creation)
 	return nil
 }
 
-func (e *editor) activateDevice(device *korvelv1.Device) {
+func (e *editor) activateDevice(device *korvelv1.Device, approverKey []byte) {
+	if e.store.GetCommandVersion() >= shard.Version4 {
+		device.ApprovedBy, device.ApprovedUnixMs = approverKey, e.unixMs
+	}
 	device.State, device.KeyPackage = korvelv1.Device_ACTIVE, nil
 	e.setRow(tableDevice, device.Key, &accountpb.DeviceRow{Device: device})
 	e.ActiveKeys, e.LinkingKeys = append(e.ActiveKeys, device.Key), excludeKey(e.LinkingKeys, device.Key)
@@ -266,5 +270,6 @@ func ListDevices(reader shard.Reader, user string) (devices []*korvelv1.Device) 
 		return true
 	})
 	slices.SortStableFunc(devices, func(a, b *korvelv1.Device) int { return cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs) })
+	fillLegacyApprovals(reader, user, devices)
 	return devices
 }

@@ -49,7 +49,7 @@ func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	e.setBinding(source.SignIn.Binding)
 	for _, device := range source.Devices[1:] {
 		device.CreatedUnixMs = t.unixMs
-		e.activateDevice(device)
+		e.activateDevice(device, nil)
 		e.recordEscrowKey(device.Key, creation.EscrowKey, nil)
 		e.appendAuditEntry(korvelv1.AuditEntry_LINKED, device.Key)
 	}

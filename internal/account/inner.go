@@ -28,7 +28,7 @@ func (e *editor) commitInner(transition *accountpb.InnerTransition) error {
 	if row := getDevice(e.store, e.user, transition.AddedKey); row != nil {
 		link := transition.Link.CloneVT()
 		link.Record = record
-		e.activateDevice(row.Device)
+		e.activateDevice(row.Device, e.caller.DeviceKey)
 		if signIn := row.PendingSignIn; signIn != nil && awaitsBinding(buildDirectoryEntry(e.user, e.Account), signIn) {
 			e.recordSignIn(signIn)
 		}

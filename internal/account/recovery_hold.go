@@ -77,6 +77,7 @@ func (e *editor) markUnreported(keys [][]byte) {
 // reportSelfRevokedDevice keeps a thief from avoiding the hold by revoking the stolen device first.
 func (e *editor) reportSelfRevokedDevice(row *accountpb.DeviceRow) {
 	row.Device.IsUnreported = false
+	e.setReporter(row.Device)
 	e.setRow(tableDevice, row.Device.Key, row)
 	e.appendAuditEntry(korvelv1.AuditEntry_THEFT_REPORTED, row.Device.Key)
 	e.holdRecovery()

@@ -117,7 +117,7 @@ func (e *editor) revokeUnverifiedDevices() {
 	if len(e.ActiveKeys) == 0 {
 		// The status of a revocation drives seals and evictions, and it needs a device.
 		key := computeDigest(encodeUint64(start))[:ed25519.PublicKeySize]
-		e.activateDevice(&korvelv1.Device{Key: key, Name: "devices lost in a restore", CreatedUnixMs: e.unixMs})
+		e.activateDevice(&korvelv1.Device{Key: key, Name: "devices lost in a restore", CreatedUnixMs: e.unixMs}, nil)
 	}
 	if e.store.GetCommandVersion() >= shard.Version3 {
 		e.markUnreported(e.ActiveKeys)
@@ -219,7 +219,8 @@ func (e *editor) reopenRevocations() {
 		if status == nil || CountBelow(e.Leaves, status.RevocationCount) == 0 {
 			continue
 		}
-		e.setRow(tableDevice, device.Key, &accountpb.DeviceRow{Device: device})
+		// ListDevices adds fields that the row may lack.
+		e.setRow(tableDevice, device.Key, &accountpb.DeviceRow{Device: getDevice(e.store, e.user, device.Key).Device})
 		e.Revocations = slices.DeleteFunc(e.Revocations, func(kept *korvelv1.RevocationStatus) bool {
 			return kept.RevocationCount == status.RevocationCount
 		})

@@ -43,6 +43,7 @@ const (
 const (
 	tableUserAudit    table = 'u' // audit cursor: AuditEntry
 	tableDevice       table = 'd' // device key: DeviceRow
+	tableReview       table = 'y' // device key: ReviewRow
 	tableLink         table = 'w' // device key: GetLinkResponse
 	tableGenerations  table = 'g' // device key: GenerationCounters
 	tableEpochID      table = 'e' // epoch ID that has been certified: empty

@@ -18,6 +18,7 @@ func TestConsole(t *testing.T) {
 		{"former holder", testFormerHolderIsMarked},
 		{"revocation", testRevocationShowsProgress},
 		{"undo", testUndoRemovesSelectedUsers},
+		{"review", testDecisionRevokesAndRemovesTheSelection},
 		{"messages", testSentMessagesAreListed},
 		{"back", testBackClosesTheDialog},
 		{"slow request", testRunningRequestCannotBeCancelled},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"korvel.example/korvel/internal/traffic"
 	"korvel.example/korvel/internal/undo"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
@@ -24,6 +25,19 @@ func (s *Server) UndoMembershipChanges(
 ) (*korvelv1.UndoMembershipChangesResponse, error) {
 	body := &korvelv1.Request_UndoMembershipChanges{UndoMembershipChanges: request}
 	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
+	return response.GetUndo(), err
+}
+
+// GetReview implements korvelgrpc.AdminServer.
+func (s *Server) GetReview(ctx context.Context, request *korvelv1.GetReviewRequest) (*korvelv1.Review, error) {
+	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: &korvelv1.Request_GetReview{GetReview: request}})
+	return response.GetReview(), err
+}
+
+// DecideReview implements korvelgrpc.AdminServer.
+func (s *Server) DecideReview(ctx context.Context, request *korvelv1.DecideReviewRequest) (*korvelv1.UndoMembershipChangesResponse, error) {
+	ctx = traffic.WithClass(ctx, traffic.Revocation)
+	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: &korvelv1.Request_DecideReview{DecideReview: request}})
 	return response.GetUndo(), err
 }
 
@@ -52,6 +66,21 @@ func NewUndoClient(client korvelgrpc.AdminClient, user string, deviceKey []byte,
 		},
 		CallUndo: func(ctx context.Context, request *korvelv1.UndoMembershipChangesRequest) error {
 			_, err := client.UndoMembershipChanges(ctx, request)
+			return err
+		},
+	}
+}
+
+// NewReviewClient returns a client for the reviews of the revoked devices of user.
+func NewReviewClient(client korvelgrpc.AdminClient, user string) undo.ReviewClient {
+	return undo.ReviewClient{
+		CallGet: func(ctx context.Context, request *korvelv1.GetReviewRequest) (*korvelv1.Review, error) {
+			request.User = user
+			return client.GetReview(ctx, request)
+		},
+		CallDecide: func(ctx context.Context, request *korvelv1.DecideReviewRequest) error {
+			request.User = user
+			_, err := client.DecideReview(ctx, request)
 			return err
 		},
 	}

@@ -76,6 +76,8 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "list_membership_changes", destination: destinationOwnAccount, flowKind: traffic.KindRead},
 	{name: "list_sent_messages", destination: destinationOwnAccount, flowKind: traffic.KindRead},
 	{name: "undo_membership_changes", destination: destinationOwnAccount},
+	{name: "get_review", destination: destinationOwnAccount, flowKind: traffic.KindRead},
+	{name: "decide_review", destination: destinationOwnAccount, hasPriority: true},
 
 	{name: "send", flowKind: traffic.KindMessage, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true, isStored: true},
 	{name: "commit", flowKind: traffic.KindCommit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes, isStored: true},

@@ -52,6 +52,9 @@ type changeTrace struct {
 
 // ListChanges answers servicepb.ListChanges.
 func (v *View) ListChanges(query *servicepb.ChangeQuery) *korvelv1.ListMembershipChangesResponse {
+	if query.AdditionLimit > 0 {
+		return v.listPresentAdditions(query)
+	}
 	page := &korvelv1.ListMembershipChangesResponse{}
 	firstGroupID := query.Cursor[:min(len(query.Cursor), len(ID{}))]
 	for {

@@ -300,7 +300,9 @@ type ChangeQuery struct {
 	// The administrator's organization and its partners.
 	Organizations []string `protobuf:"bytes,24,rep,name=organizations,proto3" json:"organizations,omitempty"`
 	// Set by the group shard, for the users whom it has looked up: true if the user belongs to none of organizations.
-	ForeignUsers  map[string]bool `protobuf:"bytes,25,rep,name=foreign_users,json=foreignUsers,proto3" json:"foreign_users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ForeignUsers map[string]bool `protobuf:"bytes,25,rep,name=foreign_users,json=foreignUsers,proto3" json:"foreign_users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For ListChanges. Unless it is zero, the page has only the additions of present members, and at most this many.
+	AdditionLimit uint32 `protobuf:"varint,26,opt,name=addition_limit,json=additionLimit,proto3" json:"addition_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *ChangeQuery) GetForeignUsers() map[string]bool {
 		return x.ForeignUsers
 	}
 	return nil
+}
+
+func (x *ChangeQuery) GetAdditionLimit() uint32 {
+	if x != nil {
+		return x.AdditionLimit
+	}
+	return 0
 }
 
 type ChangeCount struct {
@@ -543,7 +552,7 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12#\n" +
-	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xc0\x04\n" +
+	"\rlast_sequence\x18\x04 \x01(\x04R\flastSequence\"\xe7\x04\n" +
 	"\vChangeQuery\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -557,7 +566,8 @@ const file_internal_servicepb_change_log_proto_rawDesc = "" +
 	"\radministrator\x18\x16 \x01(\tR\radministrator\x126\n" +
 	"\x17active_revocation_count\x18\x17 \x01(\x04R\x15activeRevocationCount\x12$\n" +
 	"\rorganizations\x18\x18 \x03(\tR\rorganizations\x12R\n" +
-	"\rforeign_users\x18\x19 \x03(\v2-.korvel.service.ChangeQuery.ForeignUsersEntryR\fforeignUsers\x1a?\n" +
+	"\rforeign_users\x18\x19 \x03(\v2-.korvel.service.ChangeQuery.ForeignUsersEntryR\fforeignUsers\x12%\n" +
+	"\x0eaddition_limit\x18\x1a \x01(\rR\radditionLimit\x1a?\n" +
 	"\x11ForeignUsersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"#\n" +

@@ -119,6 +119,7 @@ func (m *ChangeQuery) CloneVT() *ChangeQuery {
 	r.IsAdministrator = m.IsAdministrator
 	r.Administrator = m.Administrator
 	r.ActiveRevocationCount = m.ActiveRevocationCount
+	r.AdditionLimit = m.AdditionLimit
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -482,6 +483,13 @@ func (m *ChangeQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdditionLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdditionLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.ForeignUsers) > 0 {
 		for k := range m.ForeignUsers {
@@ -865,6 +873,9 @@ func (m *ChangeQuery) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + 1
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.AdditionLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdditionLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2063,6 +2074,25 @@ func (m *ChangeQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForeignUsers[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdditionLimit", wireType)
+			}
+			m.AdditionLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdditionLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

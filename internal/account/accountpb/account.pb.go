@@ -1361,6 +1361,7 @@ type Command struct {
 	//	*Command_RecordUndo
 	//	*Command_RecordAuthentications
 	//	*Command_ApproveRecovery
+	//	*Command_DecideReview
 	//	*Command_SaveProviderKeys
 	//	*Command_ReserveSubject
 	//	*Command_SaveDeactivations
@@ -1705,6 +1706,15 @@ func (x *Command) GetApproveRecovery() *ApproveRecovery {
 	return nil
 }
 
+func (x *Command) GetDecideReview() *DecideReview {
+	if x != nil {
+		if x, ok := x.Body.(*Command_DecideReview); ok {
+			return x.DecideReview
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSaveProviderKeys() *servicepb.ProviderKeys {
 	if x != nil {
 		if x, ok := x.Body.(*Command_SaveProviderKeys); ok {
@@ -1846,6 +1856,10 @@ type Command_ApproveRecovery struct {
 	ApproveRecovery *ApproveRecovery `protobuf:"bytes,80,opt,name=approve_recovery,json=approveRecovery,proto3,oneof"`
 }
 
+type Command_DecideReview struct {
+	DecideReview *DecideReview `protobuf:"bytes,65,opt,name=decide_review,json=decideReview,proto3,oneof"`
+}
+
 type Command_SaveProviderKeys struct {
 	SaveProviderKeys *servicepb.ProviderKeys `protobuf:"bytes,81,opt,name=save_provider_keys,json=saveProviderKeys,proto3,oneof"`
 }
@@ -1911,6 +1925,8 @@ func (*Command_RecordUndo) isCommand_Body() {}
 func (*Command_RecordAuthentications) isCommand_Body() {}
 
 func (*Command_ApproveRecovery) isCommand_Body() {}
+
+func (*Command_DecideReview) isCommand_Body() {}
 
 func (*Command_SaveProviderKeys) isCommand_Body() {}
 
@@ -2331,6 +2347,112 @@ func (x *ApproveRecovery) GetRecordsOrganization() bool {
 	return false
 }
 
+// DecideReview is as korvel.v1.DecideReviewRequest. The leader has checked that the review lists revoked_keys.
+type DecideReview struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey              []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	RevokedKeys            [][]byte               `protobuf:"bytes,2,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	ClosingRevocationCount uint64                 `protobuf:"varint,3,opt,name=closing_revocation_count,json=closingRevocationCount,proto3" json:"closing_revocation_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *DecideReview) Reset() {
+	*x = DecideReview{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecideReview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecideReview) ProtoMessage() {}
+
+func (x *DecideReview) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecideReview.ProtoReflect.Descriptor instead.
+func (*DecideReview) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DecideReview) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *DecideReview) GetRevokedKeys() [][]byte {
+	if x != nil {
+		return x.RevokedKeys
+	}
+	return nil
+}
+
+func (x *DecideReview) GetClosingRevocationCount() uint64 {
+	if x != nil {
+		return x.ClosingRevocationCount
+	}
+	return 0
+}
+
+// ReviewRow has at most one decision of each device, and one of the help desk.
+type ReviewRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Decisions     []*v1.ReviewDecision   `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviewRow) Reset() {
+	*x = ReviewRow{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviewRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviewRow) ProtoMessage() {}
+
+func (x *ReviewRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviewRow.ProtoReflect.Descriptor instead.
+func (*ReviewRow) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReviewRow) GetDecisions() []*v1.ReviewDecision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
 type Deactivate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2339,7 +2461,7 @@ type Deactivate struct {
 
 func (x *Deactivate) Reset() {
 	*x = Deactivate{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2473,7 @@ func (x *Deactivate) String() string {
 func (*Deactivate) ProtoMessage() {}
 
 func (x *Deactivate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2486,7 @@ func (x *Deactivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deactivate.ProtoReflect.Descriptor instead.
 func (*Deactivate) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
 }
 
 type Upload struct {
@@ -2382,7 +2504,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2516,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2529,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Upload) GetUpload() []byte {
@@ -2457,7 +2579,7 @@ type ConfirmLeases struct {
 
 func (x *ConfirmLeases) Reset() {
 	*x = ConfirmLeases{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2591,7 @@ func (x *ConfirmLeases) String() string {
 func (*ConfirmLeases) ProtoMessage() {}
 
 func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2604,7 @@ func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeases.ProtoReflect.Descriptor instead.
 func (*ConfirmLeases) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmLeases) GetCursor() uint64 {
@@ -2510,7 +2632,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2644,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2657,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaseHolder) GetGatewayId() uint64 {
@@ -2563,7 +2685,7 @@ type ChangeLeaseHolders struct {
 
 func (x *ChangeLeaseHolders) Reset() {
 	*x = ChangeLeaseHolders{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2697,7 @@ func (x *ChangeLeaseHolders) String() string {
 func (*ChangeLeaseHolders) ProtoMessage() {}
 
 func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2710,7 @@ func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLeaseHolders.ProtoReflect.Descriptor instead.
 func (*ChangeLeaseHolders) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeLeaseHolders) GetAdded() *LeaseHolder {
@@ -2618,7 +2740,7 @@ type RecordEviction struct {
 
 func (x *RecordEviction) Reset() {
 	*x = RecordEviction{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2752,7 @@ func (x *RecordEviction) String() string {
 func (*RecordEviction) ProtoMessage() {}
 
 func (x *RecordEviction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2765,7 @@ func (x *RecordEviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEviction.ProtoReflect.Descriptor instead.
 func (*RecordEviction) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecordEviction) GetUser() string {
@@ -2684,7 +2806,7 @@ type RecordUndo struct {
 
 func (x *RecordUndo) Reset() {
 	*x = RecordUndo{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2818,7 @@ func (x *RecordUndo) String() string {
 func (*RecordUndo) ProtoMessage() {}
 
 func (x *RecordUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2831,7 @@ func (x *RecordUndo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordUndo.ProtoReflect.Descriptor instead.
 func (*RecordUndo) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecordUndo) GetDeviceKey() []byte {
@@ -2763,7 +2885,7 @@ type Authentications struct {
 
 func (x *Authentications) Reset() {
 	*x = Authentications{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2897,7 @@ func (x *Authentications) String() string {
 func (*Authentications) ProtoMessage() {}
 
 func (x *Authentications) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2910,7 @@ func (x *Authentications) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentications.ProtoReflect.Descriptor instead.
 func (*Authentications) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Authentications) GetEntries() []*Authentication {
@@ -2811,7 +2933,7 @@ type Authentication struct {
 
 func (x *Authentication) Reset() {
 	*x = Authentication{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2945,7 @@ func (x *Authentication) String() string {
 func (*Authentication) ProtoMessage() {}
 
 func (x *Authentication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2958,7 @@ func (x *Authentication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentication.ProtoReflect.Descriptor instead.
 func (*Authentication) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Authentication) GetUser() string {
@@ -2884,7 +3006,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3018,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3031,7 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{28}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExpireRows) GetRetentionClockMs() int64 {
@@ -2927,7 +3049,7 @@ type IndexAccounts struct {
 
 func (x *IndexAccounts) Reset() {
 	*x = IndexAccounts{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3061,7 @@ func (x *IndexAccounts) String() string {
 func (*IndexAccounts) ProtoMessage() {}
 
 func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3074,7 @@ func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAccounts.ProtoReflect.Descriptor instead.
 func (*IndexAccounts) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{29}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{31}
 }
 
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
@@ -2971,7 +3093,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3105,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3118,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{30}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Replay) GetUser() string {
@@ -3038,7 +3160,7 @@ type SubjectReservation struct {
 
 func (x *SubjectReservation) Reset() {
 	*x = SubjectReservation{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3172,7 @@ func (x *SubjectReservation) String() string {
 func (*SubjectReservation) ProtoMessage() {}
 
 func (x *SubjectReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3185,7 @@ func (x *SubjectReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubjectReservation.ProtoReflect.Descriptor instead.
 func (*SubjectReservation) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{31}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubjectReservation) GetName() string {
@@ -3090,7 +3212,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3224,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3264,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3276,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3289,7 @@ func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload_Entry.ProtoReflect.Descriptor instead.
 func (*Upload_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Upload_Entry) GetRef() []byte {
@@ -3319,7 +3441,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xae\x12\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xf3\x12\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3362,7 +3484,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\vrecord_undo\x18< \x01(\v2\x1a.korvel.account.RecordUndoH\x00R\n" +
 	"recordUndo\x12X\n" +
 	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthentications\x12L\n" +
-	"\x10approve_recovery\x18P \x01(\v2\x1f.korvel.account.ApproveRecoveryH\x00R\x0fapproveRecovery\x12L\n" +
+	"\x10approve_recovery\x18P \x01(\v2\x1f.korvel.account.ApproveRecoveryH\x00R\x0fapproveRecovery\x12C\n" +
+	"\rdecide_review\x18A \x01(\v2\x1c.korvel.account.DecideReviewH\x00R\fdecideReview\x12L\n" +
 	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeys\x12B\n" +
 	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubject\x12O\n" +
 	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivationsB\x06\n" +
@@ -3407,7 +3530,14 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12@\n" +
 	"\x1caccepts_unknown_organization\x18\x03 \x01(\bR\x1aacceptsUnknownOrganization\x121\n" +
-	"\x14records_organization\x18\x04 \x01(\bR\x13recordsOrganization\"\f\n" +
+	"\x14records_organization\x18\x04 \x01(\bR\x13recordsOrganization\"\x8a\x01\n" +
+	"\fDecideReview\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12!\n" +
+	"\frevoked_keys\x18\x02 \x03(\fR\vrevokedKeys\x128\n" +
+	"\x18closing_revocation_count\x18\x03 \x01(\x04R\x16closingRevocationCount\"D\n" +
+	"\tReviewRow\x127\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x19.korvel.v1.ReviewDecisionR\tdecisions\"\f\n" +
 	"\n" +
 	"Deactivate\"\xae\x02\n" +
 	"\x06Upload\x12\x16\n" +
@@ -3477,7 +3607,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -3498,108 +3628,113 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*RequestLink)(nil),                  // 16: korvel.account.RequestLink
 	(*Revoke)(nil),                       // 17: korvel.account.Revoke
 	(*ApproveRecovery)(nil),              // 18: korvel.account.ApproveRecovery
-	(*Deactivate)(nil),                   // 19: korvel.account.Deactivate
-	(*Upload)(nil),                       // 20: korvel.account.Upload
-	(*ConfirmLeases)(nil),                // 21: korvel.account.ConfirmLeases
-	(*LeaseHolder)(nil),                  // 22: korvel.account.LeaseHolder
-	(*ChangeLeaseHolders)(nil),           // 23: korvel.account.ChangeLeaseHolders
-	(*RecordEviction)(nil),               // 24: korvel.account.RecordEviction
-	(*RecordUndo)(nil),                   // 25: korvel.account.RecordUndo
-	(*Authentications)(nil),              // 26: korvel.account.Authentications
-	(*Authentication)(nil),               // 27: korvel.account.Authentication
-	(*ExpireRows)(nil),                   // 28: korvel.account.ExpireRows
-	(*IndexAccounts)(nil),                // 29: korvel.account.IndexAccounts
-	(*Replay)(nil),                       // 30: korvel.account.Replay
-	(*SubjectReservation)(nil),           // 31: korvel.account.SubjectReservation
-	(*SealProgress_Shard)(nil),           // 32: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 33: korvel.account.Upload.Entry
-	(*servicepb.Binding)(nil),            // 34: korvel.service.Binding
-	(*v1.RevocationStatus)(nil),          // 35: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 36: korvel.v1.Device
-	(*servicepb.VerifiedSignIn)(nil),     // 37: korvel.service.VerifiedSignIn
-	(*v1.Membership)(nil),                // 38: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 39: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 40: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 41: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 42: korvel.service.Quota
-	(*v1.PrepareLinkRequest)(nil),        // 43: korvel.v1.PrepareLinkRequest
-	(*v1.InnerMessageRequest)(nil),       // 44: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 45: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 46: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 47: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 48: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 49: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 50: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 51: korvel.service.SetQuotaRequest
-	(*servicepb.ProviderKeys)(nil),       // 52: korvel.service.ProviderKeys
-	(*servicepb.LookupResponse)(nil),     // 53: korvel.service.LookupResponse
-	(*v1.GetLinkResponse)(nil),           // 54: korvel.v1.GetLinkResponse
-	(*v1.Replacement)(nil),               // 55: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 56: korvel.v1.AuditEntry
+	(*DecideReview)(nil),                 // 19: korvel.account.DecideReview
+	(*ReviewRow)(nil),                    // 20: korvel.account.ReviewRow
+	(*Deactivate)(nil),                   // 21: korvel.account.Deactivate
+	(*Upload)(nil),                       // 22: korvel.account.Upload
+	(*ConfirmLeases)(nil),                // 23: korvel.account.ConfirmLeases
+	(*LeaseHolder)(nil),                  // 24: korvel.account.LeaseHolder
+	(*ChangeLeaseHolders)(nil),           // 25: korvel.account.ChangeLeaseHolders
+	(*RecordEviction)(nil),               // 26: korvel.account.RecordEviction
+	(*RecordUndo)(nil),                   // 27: korvel.account.RecordUndo
+	(*Authentications)(nil),              // 28: korvel.account.Authentications
+	(*Authentication)(nil),               // 29: korvel.account.Authentication
+	(*ExpireRows)(nil),                   // 30: korvel.account.ExpireRows
+	(*IndexAccounts)(nil),                // 31: korvel.account.IndexAccounts
+	(*Replay)(nil),                       // 32: korvel.account.Replay
+	(*SubjectReservation)(nil),           // 33: korvel.account.SubjectReservation
+	(*SealProgress_Shard)(nil),           // 34: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 35: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 36: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 37: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 38: korvel.v1.Device
+	(*servicepb.VerifiedSignIn)(nil),     // 39: korvel.service.VerifiedSignIn
+	(*v1.Membership)(nil),                // 40: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 41: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 42: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 43: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 44: korvel.service.Quota
+	(*v1.PrepareLinkRequest)(nil),        // 45: korvel.v1.PrepareLinkRequest
+	(*v1.InnerMessageRequest)(nil),       // 46: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 47: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 48: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 49: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 50: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 51: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 52: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 53: korvel.service.SetQuotaRequest
+	(*servicepb.ProviderKeys)(nil),       // 54: korvel.service.ProviderKeys
+	(*servicepb.LookupResponse)(nil),     // 55: korvel.service.LookupResponse
+	(*v1.GetLinkResponse)(nil),           // 56: korvel.v1.GetLinkResponse
+	(*v1.ReviewDecision)(nil),            // 57: korvel.v1.ReviewDecision
+	(*v1.Replacement)(nil),               // 58: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 59: korvel.v1.AuditEntry
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	34, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	36, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
 	4,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	4,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	35, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	37, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	3,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
 	2,  // 5: korvel.account.Account.recovery_approvals:type_name -> korvel.account.RecoveryApproval
-	32, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	36, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	35, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	37, // 9: korvel.account.DeviceRow.pending_sign_in:type_name -> korvel.service.VerifiedSignIn
-	38, // 10: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	39, // 11: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	40, // 12: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	34, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	38, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	37, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	39, // 9: korvel.account.DeviceRow.pending_sign_in:type_name -> korvel.service.VerifiedSignIn
+	40, // 10: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	41, // 11: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	42, // 12: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	8,  // 13: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	41, // 14: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	42, // 15: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	37, // 16: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	43, // 14: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	44, // 15: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	39, // 16: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
 	15, // 17: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	16, // 18: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	43, // 19: korvel.account.Command.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
+	45, // 19: korvel.account.Command.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
 	14, // 20: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	44, // 21: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	46, // 21: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
 	17, // 22: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	19, // 23: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	45, // 24: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	20, // 25: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	46, // 26: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	47, // 27: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	48, // 28: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	21, // 29: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	24, // 30: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	28, // 31: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	23, // 32: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	49, // 33: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	30, // 34: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	21, // 23: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	47, // 24: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	22, // 25: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	48, // 26: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	49, // 27: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	50, // 28: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	23, // 29: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	26, // 30: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	30, // 31: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	25, // 32: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	51, // 33: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	32, // 34: korvel.account.Command.replay:type_name -> korvel.account.Replay
 	3,  // 35: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	50, // 36: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	51, // 37: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	29, // 38: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
-	25, // 39: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
-	26, // 40: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
+	52, // 36: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	53, // 37: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	31, // 38: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	27, // 39: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
+	28, // 40: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
 	18, // 41: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
-	52, // 42: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
-	34, // 43: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
-	53, // 44: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
-	6,  // 45: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	54, // 46: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	14, // 47: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	14, // 48: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	33, // 49: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	55, // 50: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	22, // 51: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	27, // 52: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	13, // 53: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 54: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	56, // 55: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	11, // 56: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	19, // 42: korvel.account.Command.decide_review:type_name -> korvel.account.DecideReview
+	54, // 43: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
+	36, // 44: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
+	55, // 45: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
+	6,  // 46: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	56, // 47: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	14, // 48: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	14, // 49: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	57, // 50: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
+	35, // 51: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	58, // 52: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	24, // 53: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	29, // 54: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	13, // 55: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 56: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	59, // 57: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	11, // 58: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -3635,6 +3770,7 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_RecordUndo)(nil),
 		(*Command_RecordAuthentications)(nil),
 		(*Command_ApproveRecovery)(nil),
+		(*Command_DecideReview)(nil),
 		(*Command_SaveProviderKeys)(nil),
 		(*Command_ReserveSubject)(nil),
 		(*Command_SaveDeactivations)(nil),
@@ -3645,7 +3781,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

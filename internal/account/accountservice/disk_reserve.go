@@ -29,7 +29,7 @@ func newReserveBudgets() *limiterCache[reserveBudgetKey] {
 // chargeDiskReserve bounds a device's commands while the shard has only its disk reserve. The refusal is
 // final, because a device that retried a link would not start the inner Remove of a revocation meanwhile.
 func (c deviceCall) chargeDiskReserve(command *accountpb.Command) error {
-	if command.GetRevoke() != nil || c.replica.CheckDiskSpace() == nil {
+	if command.GetRevoke() != nil || len(command.GetDecideReview().GetRevokedKeys()) > 0 || c.replica.CheckDiskSpace() == nil {
 		return nil
 	}
 	commit := command.GetInnerCommit()

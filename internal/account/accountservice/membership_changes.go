@@ -23,15 +23,20 @@ const (
 	changeCountTimeout = 2 * time.Second
 )
 
-// authorizeChangeQuery requires a revoked device. Revoking needs a sign-in, so a thief cannot read what the user's
-// active devices do.
-func (c deviceCall) authorizeChangeQuery(deviceKey []byte, sinceUnixMs int64) (*servicepb.ChangeQuery, error) {
+func (c deviceCall) buildChangeQuery(deviceKey []byte, sinceUnixMs int64) *servicepb.ChangeQuery {
 	query := &servicepb.ChangeQuery{
 		User: c.caller.User, DeviceKey: deviceKey, SinceUnixMs: sinceUnixMs, IsAdministrator: c.caller.Administrator != "",
 	}
 	if query.IsAdministrator {
 		query.Organizations = c.config.Partners.ListReachable(c.caller.Organization)
 	}
+	return query
+}
+
+// authorizeChangeQuery requires a revoked device. Revoking needs a sign-in, so a thief cannot read what the user's
+// active devices do.
+func (c deviceCall) authorizeChangeQuery(deviceKey []byte, sinceUnixMs int64) (*servicepb.ChangeQuery, error) {
+	query := c.buildChangeQuery(deviceKey, sinceUnixMs)
 	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*servicepb.ChangeQuery, error) {
 		query.ActiveRevocationCount = state.GetRevocationCount()
 		request := &korvelv1.GetRevocationRequest{DeviceKey: deviceKey}
@@ -45,15 +50,21 @@ func (c deviceCall) checkUndoSignIn(request *korvelv1.UndoMembershipChangesReque
 	if request.SignIn == nil {
 		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in is absent: upgrade the application, or ask the help desk to undo")
 	}
-	signIn, err := c.verifySignIn(request.SignIn, korvelv1.SignIn_UNDO, request.DeviceKey)
+	_, err := c.verifyOwner(request.SignIn, korvelv1.SignIn_UNDO, request.DeviceKey)
+	return cmp.Or(err, account.CheckSignInCount(request.SignIn.RevocationCount, revocationCount))
+}
+
+// verifyOwner is verifySignIn for a request whose binding no Apply checks.
+func (c deviceCall) verifyOwner(token *korvelv1.SignIn, action korvelv1.SignIn_Action, subject []byte) (*servicepb.VerifiedSignIn, error) {
+	signIn, err := c.verifySignIn(token, action, subject)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entry, err := c.readDirectoryEntry(c.caller.User)
 	if err == nil && !account.IsOwner(entry, signIn, true) {
 		err = account.NewOtherUserError(signIn, c.caller.User)
 	}
-	return cmp.Or(err, account.CheckSignInCount(request.SignIn.RevocationCount, revocationCount))
+	return signIn, err
 }
 
 // queryGroupShards calls every group shard, because the device may have left the groups that it changed.
@@ -141,7 +152,7 @@ func (c deviceCall) supersedeDeactivatedUsers(changes []*korvelv1.MembershipChan
 	return err
 }
 
-func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) (*korvelv1.Response, error) {
+func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest, needsSignIn bool) (*korvelv1.Response, error) {
 	if len(request.GroupIds) == 0 || max(len(request.GroupIds), len(request.ChangeIds)) > korvelv1.MaxChangesPerUndo {
 		return nil, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
 			"group_ids has %d elements and change_ids %d, expected 1 to %d and at most as many",
@@ -158,7 +169,7 @@ func (c deviceCall) undoChanges(request *korvelv1.UndoMembershipChangesRequest) 
 		return nil, err
 	}
 	query, err := c.authorizeChangeQuery(request.DeviceKey, sinceUnixMs)
-	if err == nil && c.caller.Administrator == "" {
+	if err == nil && needsSignIn {
 		err = c.checkUndoSignIn(request, query.ActiveRevocationCount)
 	}
 	if err != nil {

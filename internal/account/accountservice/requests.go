@@ -3,6 +3,7 @@ package accountservice
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"korvel.example/korvel/internal/account"
@@ -76,7 +77,11 @@ func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Respon
 	case *korvelv1.Request_ListMembershipChanges:
 		return c.listChanges(body.ListMembershipChanges)
 	case *korvelv1.Request_UndoMembershipChanges:
-		return c.undoChanges(body.UndoMembershipChanges)
+		return c.undoChanges(body.UndoMembershipChanges, c.caller.Administrator == "")
+	case *korvelv1.Request_GetReview:
+		return c.getReview(body.GetReview)
+	case *korvelv1.Request_DecideReview:
+		return c.decideReview(body.DecideReview)
 	case *korvelv1.Request_ReserveGenerations:
 		return c.reserveGenerations(body.ReserveGenerations)
 	case *korvelv1.Request_UploadKeyPackages:
@@ -197,7 +202,10 @@ func (c deviceCall) getRevocation(request *korvelv1.GetRevocationRequest) (*korv
 		return account.GetRevocation(reader, c.caller.User, request, listing)
 	})
 	if err == nil && request.CountChanges {
-		status.MembershipChangeCount = c.countChanges(request.DeviceKey)
+		var counting sync.WaitGroup
+		counting.Go(func() { status.MembershipChangeCount = c.countChanges(request.DeviceKey) })
+		status.Review, err = c.readReviewForStatus(request.DeviceKey)
+		counting.Wait()
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Revocation{Revocation: status}}, err
 }

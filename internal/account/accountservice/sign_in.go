@@ -37,11 +37,11 @@ func (c deviceCall) verifySignIn(
 	}
 	isOwner := account.IsOwner(entry, verified, false)
 	isRenamed := isOwner && !account.HoldsName(entry, verified.Binding.Name)
-	if action == korvelv1.SignIn_REVOKE || action == korvelv1.SignIn_APPROVE_RECOVERY || action == korvelv1.SignIn_UNDO {
+	if action != korvelv1.SignIn_ENROL && action != korvelv1.SignIn_LINK && action != korvelv1.SignIn_RECOVER {
 		if isRenamed {
 			go c.claimNameInBackground(verified)
 		}
-		return verified, nil // They never wait for another shard, and Apply or checkUndoSignIn checks the binding.
+		return verified, nil // They never wait for another shard, and Apply or verifyOwner checks the binding.
 	} else if isRenamed {
 		return verified, c.claimName(c.ctx, verified)
 	} else if isOwner {

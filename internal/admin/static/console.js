@@ -15,8 +15,9 @@ const staleAfterMs = idlePollMs + 3000;
 const pageSize = 30;
 const views = ["users", "audit", "cluster"];
 
-// changeCounts is by device and stage of its revocation, because counting asks every group shard.
-const changeCounts = new Map();
+// A review and a count of changes ask every group shard, so they are read less often than the page polls.
+const reviewLifetimeMs = 10000;
+const cachedReviews = new Map();
 let refreshNumber = 0;
 const staleTimers = new Map();
 // A panel that loads late does not take the focus from a user who has typed or clicked in the meantime.
@@ -73,12 +74,16 @@ function showRecoveryHold(account) {
 
 async function fetchRevocation(user, summary) {
   const { deviceKey, acknowledged, done } = summary;
-  const countKey = [deviceKey, acknowledged, done].join();
-  const countChanges = changeCounts.get(countKey) === undefined;
+  const cacheKey = [deviceKey, acknowledged, done].join();
+  let cached = cachedReviews.get(cacheKey);
+  const countChanges = cached?.membershipChangeCount === undefined || Date.now() > cached.expiryUnixMs;
   const status = done && !countChanges ? summary
     : await callApi("GetRevocation", { user, deviceKey, listPending: true, countChanges });
-  if (countChanges) changeCounts.set(countKey, status.membershipChangeCount);
-  return { ...status, membershipChangeCount: changeCounts.get(countKey) };
+  if (countChanges) {
+    cached = { ...status, expiryUnixMs: Date.now() + reviewLifetimeMs };
+    cachedReviews.set(cacheKey, cached);
+  }
+  return { ...status, membershipChangeCount: cached.membershipChangeCount, review: cached.review };
 }
 
 async function fetchAuditPage(user, beforeCursor) {
@@ -221,6 +226,7 @@ getElement("sign-out").onclick = () => {
 for (const id of ["prefix", "pending-only"]) getElement(id).oninput = () => showSearchPage("");
 for (const id of ["since-date", "since-time"]) getElement(id).oninput = refreshView;
 addEventListener("actionend", () => {
+  cachedReviews.clear();
   getElement("account").classList.add("stale");
   refreshView();
 });

@@ -1,5 +1,6 @@
 // Renders API replies.
 
+import { listActiveEntries } from "./access.js";
 import {
   createCard, createCode, createElement, createLabel, createLink, createName, createNote, createTable, formatDeviceId,
   formatEnum, formatHex, formatTime,
@@ -68,19 +69,28 @@ export function renderDevices(account, revokeDevice) {
 }
 
 function describeRevocation(status) {
-  if (status.done) return createLabel("good", "Done");
+  if (status.done) return status.review.isOpen ? createLabel("warning", "Done, review open") : createLabel("good", "Done");
   if (status.acknowledged && status.sealed) return createLabel("warning", "Locked out and sealed, groups pending");
   return createLabel("warning", status.acknowledged ? "Locked out, groups pending" : "Recorded, not yet acknowledged");
 }
 
-function describeChanges(account, { deviceKey, membershipChangeCount }) {
+function describeReview(review) {
+  if (!review.isOpen) return "";
+  const additionCount = review.additions.length;
+  return createElement("p", {}, createLabel("bad", "A review is open."),
+    ` Active devices that this one approved: ${listActiveEntries(review).length - additionCount}.`,
+    ` Members that it added: ${review.nextCursor || !review.isComplete ? "at least " : ""}${additionCount}.`,
+    " They keep their access until you decide.");
+}
+
+function describeChanges(account, { deviceKey, membershipChangeCount, review }) {
   const createReviewLink = (text) => createLink(`review-${deviceKey}`, { user: account.user, review: deviceKey }, text);
   if (membershipChangeCount === 0) {
-    return createNote("The device made no recent membership change. ", createReviewLink("Review its messages"));
+    return createNote("The device made no recent membership change. ", createReviewLink(review.isOpen ? "Review and decide" : "Review its messages"));
   }
   return createElement("p", {},
     createLabel("warning", `Recent membership changes by the device: ${membershipChangeCount ?? "unknown"}.`),
-    " A revocation does not remove the users whom it added. ",
+    " ",
     createReviewLink("Review and undo"));
 }
 
@@ -93,7 +103,7 @@ export function renderRevocation(account, status) {
     createElement("progress", { value: status.pendingCount ? finishedCount / (finishedCount + status.pendingCount) : Number(status.done) }),
     createNote(`${status.refreshedCount} refreshed, ${status.evictedCount} evicted, ${status.pendingCount} pending, `,
       `${status.unsealedCount} unsealed. Reported ${formatTime(status.reportedUnixMs)}.`),
-    describeChanges(account, status));
+    describeReview(status.review), describeChanges(account, status));
   const rows = status.pending.slice(0, maxListedGroups).map((group) => [
     createCode(formatHex(group.groupId)),
     group.sealed ? createLabel("good", "Sealed") : createLabel("bad", "Not sealed: its shard has not answered"),

@@ -1,5 +1,6 @@
 // Lists a revoked device's membership changes, and undoes the selected ones.
 
+import { loadAccess } from "./access.js";
 import { confirmAction } from "./confirmation.js";
 import {
   createCode, createElement, createLabel, createName, createNote, createTable, formatDeviceId, formatEnum, formatHex,
@@ -30,6 +31,7 @@ const isAddition = (change) => change.kind === "ADDED";
 let cachedList;
 let currentQueryKey;
 const selectedIds = new Set();
+addEventListener("actionend", () => { cachedList = undefined; });
 
 async function fetchChanges(query) {
   const changes = [];
@@ -54,7 +56,6 @@ async function undoChanges(query, changes, all) {
     }
   };
   const results = await Promise.allSettled(Array.from({ length: maxConcurrentRequests }, sendBatches));
-  cachedList = undefined;
   const failure = results.find((result) => result.status === "rejected");
   if (failure) throw failure.reason;
 }
@@ -136,8 +137,9 @@ export async function loadReview(user, deviceKey) {
   if (cachedList?.key !== key || Date.now() > cachedList.expiryUnixMs) {
     cachedList = { key, expiryUnixMs: Date.now() + listLifetimeMs, changes: fetchChanges(query) };
   }
-  const changes = await cachedList.changes;
+  const [changes, showAccess] = await Promise.all([cachedList.changes, loadAccess(user, deviceKey)]);
   return () => {
+    showAccess();
     getElement("review-title").textContent = `What device ${formatDeviceId(deviceKey)} did`;
     showSentMessages(query);
     updateElement("since-note", describeTheftTime(query.sinceUnixMs), (text) => [text]);

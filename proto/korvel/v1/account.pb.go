@@ -33,6 +33,9 @@ const (
 	SignIn_APPROVE_RECOVERY SignIn_Action = 5
 	// The nonce has the key of the revoked device. The token serves any number of requests until the next revocation.
 	SignIn_UNDO SignIn_Action = 6
+	// The nonce has the keys of the revoked and of the calling device, concatenated, and a count from that revocation
+	// on. The token serves any number of requests.
+	SignIn_REVIEW SignIn_Action = 7
 )
 
 // Enum value maps for SignIn_Action.
@@ -45,6 +48,7 @@ var (
 		4: "RECOVER",
 		5: "APPROVE_RECOVERY",
 		6: "UNDO",
+		7: "REVIEW",
 	}
 	SignIn_Action_value = map[string]int32{
 		"UNSPECIFIED":      0,
@@ -54,6 +58,7 @@ var (
 		"RECOVER":          4,
 		"APPROVE_RECOVERY": 5,
 		"UNDO":             6,
+		"REVIEW":           7,
 	}
 )
 
@@ -313,6 +318,126 @@ func (PendingGroup_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type MembershipChange_Kind int32
+
+const (
+	MembershipChange_KIND_UNSPECIFIED MembershipChange_Kind = 0
+	MembershipChange_ADDED            MembershipChange_Kind = 1
+	MembershipChange_REMOVED          MembershipChange_Kind = 2
+	MembershipChange_LEFT             MembershipChange_Kind = 3
+)
+
+// Enum value maps for MembershipChange_Kind.
+var (
+	MembershipChange_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "ADDED",
+		2: "REMOVED",
+		3: "LEFT",
+	}
+	MembershipChange_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"ADDED":            1,
+		"REMOVED":          2,
+		"LEFT":             3,
+	}
+)
+
+func (x MembershipChange_Kind) Enum() *MembershipChange_Kind {
+	p := new(MembershipChange_Kind)
+	*p = x
+	return p
+}
+
+func (x MembershipChange_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MembershipChange_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_korvel_v1_account_proto_enumTypes[5].Descriptor()
+}
+
+func (MembershipChange_Kind) Type() protoreflect.EnumType {
+	return &file_proto_korvel_v1_account_proto_enumTypes[5]
+}
+
+func (x MembershipChange_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MembershipChange_Kind.Descriptor instead.
+func (MembershipChange_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8, 0}
+}
+
+type MembershipChange_State int32
+
+const (
+	MembershipChange_STATE_UNSPECIFIED MembershipChange_State = 0
+	// With ADDED, the user is still in the group or, if since_unix_ms is set, can still download the messages of that
+	// membership. An undo ends both. Otherwise no member is left who could add the user again, and an undo lets the
+	// user rejoin, once it has undone the group's additions.
+	MembershipChange_UNDOABLE MembershipChange_State = 1
+	MembershipChange_UNDONE   MembershipChange_State = 2
+	// The membership has changed since, and nothing is left to undo.
+	MembershipChange_SUPERSEDED MembershipChange_State = 3
+	// The user returns only by a member's Add.
+	MembershipChange_NEEDS_ADD MembershipChange_State = 4
+	// The group has no member. The change is UNDOABLE if since_unix_ms is set and the user was a member at that time.
+	MembershipChange_GROUP_EMPTY MembershipChange_State = 5
+	// As UNDOABLE, but the device's user is out of the group for an unrelated reason.
+	MembershipChange_NEEDS_ADMINISTRATOR MembershipChange_State = 6
+)
+
+// Enum value maps for MembershipChange_State.
+var (
+	MembershipChange_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "UNDOABLE",
+		2: "UNDONE",
+		3: "SUPERSEDED",
+		4: "NEEDS_ADD",
+		5: "GROUP_EMPTY",
+		6: "NEEDS_ADMINISTRATOR",
+	}
+	MembershipChange_State_value = map[string]int32{
+		"STATE_UNSPECIFIED":   0,
+		"UNDOABLE":            1,
+		"UNDONE":              2,
+		"SUPERSEDED":          3,
+		"NEEDS_ADD":           4,
+		"GROUP_EMPTY":         5,
+		"NEEDS_ADMINISTRATOR": 6,
+	}
+)
+
+func (x MembershipChange_State) Enum() *MembershipChange_State {
+	p := new(MembershipChange_State)
+	*p = x
+	return p
+}
+
+func (x MembershipChange_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MembershipChange_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_korvel_v1_account_proto_enumTypes[6].Descriptor()
+}
+
+func (MembershipChange_State) Type() protoreflect.EnumType {
+	return &file_proto_korvel_v1_account_proto_enumTypes[6]
+}
+
+func (x MembershipChange_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MembershipChange_State.Descriptor instead.
+func (MembershipChange_State) EnumDescriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8, 1}
+}
+
 // SignIn is a fresh OIDC ID token whose nonce is ComputeSignInNonce of the request's action,
 // the subject device's key, revocation_count and salt.
 type SignIn struct {
@@ -397,8 +522,14 @@ type Device struct {
 	IsUnreported bool `protobuf:"varint,80,opt,name=is_unreported,json=isUnreported,proto3" json:"is_unreported,omitempty"`
 	// From the request in which the device first named its present escrow key.
 	EscrowKeyEndorsement []byte `protobuf:"bytes,81,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The device that approved the link or the recovery of this one. Empty if none did.
+	ApprovedBy []byte `protobuf:"bytes,45,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	// When the device became active.
+	ApprovedUnixMs int64 `protobuf:"varint,46,opt,name=approved_unix_ms,json=approvedUnixMs,proto3" json:"approved_unix_ms,omitempty"`
+	// With REVOKED: the device that reported it. Empty for the help desk, and before release 0.4.0.
+	ReportedBy    []byte `protobuf:"bytes,47,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -511,6 +642,27 @@ func (x *Device) GetIsUnreported() bool {
 func (x *Device) GetEscrowKeyEndorsement() []byte {
 	if x != nil {
 		return x.EscrowKeyEndorsement
+	}
+	return nil
+}
+
+func (x *Device) GetApprovedBy() []byte {
+	if x != nil {
+		return x.ApprovedBy
+	}
+	return nil
+}
+
+func (x *Device) GetApprovedUnixMs() int64 {
+	if x != nil {
+		return x.ApprovedUnixMs
+	}
+	return 0
+}
+
+func (x *Device) GetReportedBy() []byte {
+	if x != nil {
+		return x.ReportedBy
 	}
 	return nil
 }
@@ -805,8 +957,10 @@ type RevocationStatus struct {
 	// The device's adds, removals and leaves within the retention period. Present if count_changes was set
 	// and every group shard answered.
 	MembershipChangeCount *uint32 `protobuf:"varint,21,opt,name=membership_change_count,json=membershipChangeCount,proto3,oneof" json:"membership_change_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Present if count_changes was set. It has at most 100 additions.
+	Review        *Review `protobuf:"bytes,45,opt,name=review,proto3,oneof" json:"review,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationStatus) Reset() {
@@ -937,6 +1091,318 @@ func (x *RevocationStatus) GetMembershipChangeCount() uint32 {
 	return 0
 }
 
+func (x *RevocationStatus) GetReview() *Review {
+	if x != nil {
+		return x.Review
+	}
+	return nil
+}
+
+// Review lists who has access through a revoked device. A revocation ends none of that access.
+type Review struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revoked device.
+	DeviceKey []byte `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// The list has an active device or an addition, or may be incomplete, and no decision counts for the caller.
+	// If it is false, devices and additions need no attention.
+	IsOpen bool `protobuf:"varint,2,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// Every group shard has answered, and no revoked device of the list can still add a user.
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The devices that the revoked one approved, to any depth, without the caller. Revoked ones are included.
+	Devices []*Device `protobuf:"bytes,4,rep,name=devices,proto3" json:"devices,omitempty"`
+	// The present members whom it, or a revoked element of devices, added to a group, to any depth.
+	Additions []*MembershipChange `protobuf:"bytes,5,rep,name=additions,proto3" json:"additions,omitempty"`
+	// Continues additions in a GetReviewRequest. Empty on the last page.
+	NextCursor []byte `protobuf:"bytes,6,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// An added user has added another in a group that the owner is no longer in. Only the help desk sees that user.
+	NeedsAdministrator bool `protobuf:"varint,7,opt,name=needs_administrator,json=needsAdministrator,proto3" json:"needs_administrator,omitempty"`
+	// The latest decision of the help desk and of each active device. That of a device which a revoked one approved,
+	// to any depth, counts only for that device: it may be the thief's.
+	Decisions []*ReviewDecision `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// The device that first reported the theft, if any. No DecideReviewRequest revokes it.
+	ReporterKey []byte `protobuf:"bytes,9,opt,name=reporter_key,json=reporterKey,proto3" json:"reporter_key,omitempty"`
+	// The account's count when the list was read.
+	RevocationCount uint64 `protobuf:"varint,10,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Review) Reset() {
+	*x = Review{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Review) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Review) ProtoMessage() {}
+
+func (x *Review) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Review.ProtoReflect.Descriptor instead.
+func (*Review) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Review) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *Review) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *Review) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *Review) GetDevices() []*Device {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *Review) GetAdditions() []*MembershipChange {
+	if x != nil {
+		return x.Additions
+	}
+	return nil
+}
+
+func (x *Review) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *Review) GetNeedsAdministrator() bool {
+	if x != nil {
+		return x.NeedsAdministrator
+	}
+	return false
+}
+
+func (x *Review) GetDecisions() []*ReviewDecision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Review) GetReporterKey() []byte {
+	if x != nil {
+		return x.ReporterKey
+	}
+	return nil
+}
+
+func (x *Review) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+// ReviewDecision states that the access which remains is legitimate.
+type ReviewDecision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of these two is set.
+	DeviceKey     []byte `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Administrator string `protobuf:"bytes,2,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	UnixMs        int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The decision also covers the reviews of the listed devices that were revoked up to this count.
+	RevocationCount uint64 `protobuf:"varint,4,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReviewDecision) Reset() {
+	*x = ReviewDecision{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviewDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviewDecision) ProtoMessage() {}
+
+func (x *ReviewDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviewDecision.ProtoReflect.Descriptor instead.
+func (*ReviewDecision) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReviewDecision) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *ReviewDecision) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
+	}
+	return ""
+}
+
+func (x *ReviewDecision) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *ReviewDecision) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+// MembershipChange was made by a revoked device, or by a user who entered the group through it. A list has
+// one for each group, user and kind.
+type MembershipChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of group_id, user and kind. If the list has since_unix_ms, a time follows, which an undo uses unless its own is earlier.
+	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	GroupId []byte                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	User    string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Kind    MembershipChange_Kind  `protobuf:"varint,4,opt,name=kind,proto3,enum=korvel.v1.MembershipChange_Kind" json:"kind,omitempty"`
+	State   MembershipChange_State `protobuf:"varint,5,opt,name=state,proto3,enum=korvel.v1.MembershipChange_State" json:"state,omitempty"`
+	UnixMs  int64                  `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The added user who made the change. Empty if the device made it.
+	Actor string `protobuf:"bytes,7,opt,name=actor,proto3" json:"actor,omitempty"`
+	// In a Review: the revoked device from which the change stems.
+	DeviceKey     []byte `protobuf:"bytes,8,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipChange) Reset() {
+	*x = MembershipChange{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipChange) ProtoMessage() {}
+
+func (x *MembershipChange) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
+func (*MembershipChange) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MembershipChange) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *MembershipChange) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *MembershipChange) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *MembershipChange) GetKind() MembershipChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return MembershipChange_KIND_UNSPECIFIED
+}
+
+func (x *MembershipChange) GetState() MembershipChange_State {
+	if x != nil {
+		return x.State
+	}
+	return MembershipChange_STATE_UNSPECIFIED
+}
+
+func (x *MembershipChange) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *MembershipChange) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
 // AccountUpdate is the reply to SyncAccountRequest, and is pushed to every active session.
 // A device whose cursors are behind what a push continues from calls SyncAccount.
 type AccountUpdate struct {
@@ -973,7 +1439,7 @@ type AccountUpdate struct {
 
 func (x *AccountUpdate) Reset() {
 	*x = AccountUpdate{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1451,7 @@ func (x *AccountUpdate) String() string {
 func (*AccountUpdate) ProtoMessage() {}
 
 func (x *AccountUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1464,7 @@ func (x *AccountUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountUpdate.ProtoReflect.Descriptor instead.
 func (*AccountUpdate) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccountUpdate) GetHeadSequence() uint64 {
@@ -1116,7 +1582,7 @@ type SyncAccountRequest struct {
 
 func (x *SyncAccountRequest) Reset() {
 	*x = SyncAccountRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1594,7 @@ func (x *SyncAccountRequest) String() string {
 func (*SyncAccountRequest) ProtoMessage() {}
 
 func (x *SyncAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1607,7 @@ func (x *SyncAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncAccountRequest.ProtoReflect.Descriptor instead.
 func (*SyncAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncAccountRequest) GetAfterSequence() uint64 {
@@ -1174,7 +1640,7 @@ type CredentialRequest struct {
 
 func (x *CredentialRequest) Reset() {
 	*x = CredentialRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1652,7 @@ func (x *CredentialRequest) String() string {
 func (*CredentialRequest) ProtoMessage() {}
 
 func (x *CredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1665,7 @@ func (x *CredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRequest.ProtoReflect.Descriptor instead.
 func (*CredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CredentialRequest) GetEpochId() []byte {
@@ -1246,7 +1712,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1724,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1737,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EnrolRequest) GetSignIn() *SignIn {
@@ -1330,7 +1796,7 @@ type RequestLinkRequest struct {
 
 func (x *RequestLinkRequest) Reset() {
 	*x = RequestLinkRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1808,7 @@ func (x *RequestLinkRequest) String() string {
 func (*RequestLinkRequest) ProtoMessage() {}
 
 func (x *RequestLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1821,7 @@ func (x *RequestLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLinkRequest.ProtoReflect.Descriptor instead.
 func (*RequestLinkRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestLinkRequest) GetSignIn() *SignIn {
@@ -1397,7 +1863,7 @@ type PrepareLinkRequest struct {
 
 func (x *PrepareLinkRequest) Reset() {
 	*x = PrepareLinkRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1875,7 @@ func (x *PrepareLinkRequest) String() string {
 func (*PrepareLinkRequest) ProtoMessage() {}
 
 func (x *PrepareLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1888,7 @@ func (x *PrepareLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareLinkRequest.ProtoReflect.Descriptor instead.
 func (*PrepareLinkRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrepareLinkRequest) GetDeviceKey() []byte {
@@ -1441,7 +1907,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1919,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1932,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
 }
 
 type GetLinkResponse struct {
@@ -1484,7 +1950,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1962,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1975,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetLinkResponse) GetWelcome() []byte {
@@ -1559,7 +2025,7 @@ type ApproveRecoveryRequest struct {
 
 func (x *ApproveRecoveryRequest) Reset() {
 	*x = ApproveRecoveryRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +2037,7 @@ func (x *ApproveRecoveryRequest) String() string {
 func (*ApproveRecoveryRequest) ProtoMessage() {}
 
 func (x *ApproveRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +2050,7 @@ func (x *ApproveRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApproveRecoveryRequest) GetSignIn() *SignIn {
@@ -1617,7 +2083,7 @@ type InnerCommitRequest struct {
 
 func (x *InnerCommitRequest) Reset() {
 	*x = InnerCommitRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +2095,7 @@ func (x *InnerCommitRequest) String() string {
 func (*InnerCommitRequest) ProtoMessage() {}
 
 func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +2108,7 @@ func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerCommitRequest.ProtoReflect.Descriptor instead.
 func (*InnerCommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InnerCommitRequest) GetCommit() []byte {
@@ -1689,7 +2155,7 @@ type InnerMessageRequest struct {
 
 func (x *InnerMessageRequest) Reset() {
 	*x = InnerMessageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +2167,7 @@ func (x *InnerMessageRequest) String() string {
 func (*InnerMessageRequest) ProtoMessage() {}
 
 func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2180,7 @@ func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerMessageRequest.ProtoReflect.Descriptor instead.
 func (*InnerMessageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InnerMessageRequest) GetMessage() []byte {
@@ -1733,7 +2199,7 @@ type GetInnerGroupRequest struct {
 
 func (x *GetInnerGroupRequest) Reset() {
 	*x = GetInnerGroupRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +2211,7 @@ func (x *GetInnerGroupRequest) String() string {
 func (*GetInnerGroupRequest) ProtoMessage() {}
 
 func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +2224,7 @@ func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInnerGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetInnerGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
 }
 
 // RevokeRequest records a revocation. The reply does not wait for the acknowledgement.
@@ -1777,7 +2243,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2255,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2268,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeRequest) GetSignIn() *SignIn {
@@ -1844,7 +2310,7 @@ type GetRevocationRequest struct {
 
 func (x *GetRevocationRequest) Reset() {
 	*x = GetRevocationRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2322,7 @@ func (x *GetRevocationRequest) String() string {
 func (*GetRevocationRequest) ProtoMessage() {}
 
 func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2335,7 @@ func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRevocationRequest) GetDeviceKey() []byte {
@@ -1901,7 +2367,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2379,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2392,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
 }
 
 type ListDevicesResponse struct {
@@ -1942,7 +2408,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2420,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2433,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -2015,7 +2481,7 @@ type ReserveGenerationsRequest struct {
 
 func (x *ReserveGenerationsRequest) Reset() {
 	*x = ReserveGenerationsRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2493,7 @@ func (x *ReserveGenerationsRequest) String() string {
 func (*ReserveGenerationsRequest) ProtoMessage() {}
 
 func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2506,7 @@ func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ReserveGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReserveGenerationsRequest) GetEpochId() []byte {
@@ -2090,7 +2556,7 @@ type GenerationRange struct {
 
 func (x *GenerationRange) Reset() {
 	*x = GenerationRange{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2568,7 @@ func (x *GenerationRange) String() string {
 func (*GenerationRange) ProtoMessage() {}
 
 func (x *GenerationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2581,7 @@ func (x *GenerationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRange.ProtoReflect.Descriptor instead.
 func (*GenerationRange) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GenerationRange) GetEpochId() []byte {
@@ -2162,7 +2628,7 @@ type UploadKeyPackagesRequest struct {
 
 func (x *UploadKeyPackagesRequest) Reset() {
 	*x = UploadKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2640,7 @@ func (x *UploadKeyPackagesRequest) String() string {
 func (*UploadKeyPackagesRequest) ProtoMessage() {}
 
 func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2653,7 @@ func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*UploadKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UploadKeyPackagesRequest) GetUpload() []byte {
@@ -2233,7 +2699,7 @@ type ClaimKeyPackageRequest struct {
 
 func (x *ClaimKeyPackageRequest) Reset() {
 	*x = ClaimKeyPackageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2711,7 @@ func (x *ClaimKeyPackageRequest) String() string {
 func (*ClaimKeyPackageRequest) ProtoMessage() {}
 
 func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2724,7 @@ func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageRequest.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClaimKeyPackageRequest) GetUser() string {
@@ -2294,7 +2760,7 @@ type ClaimKeyPackageResponse struct {
 
 func (x *ClaimKeyPackageResponse) Reset() {
 	*x = ClaimKeyPackageResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2772,7 @@ func (x *ClaimKeyPackageResponse) String() string {
 func (*ClaimKeyPackageResponse) ProtoMessage() {}
 
 func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2785,7 @@ func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageResponse.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClaimKeyPackageResponse) GetKeyPackage() []byte {
@@ -2351,7 +2817,7 @@ type CountKeyPackagesRequest struct {
 
 func (x *CountKeyPackagesRequest) Reset() {
 	*x = CountKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2829,7 @@ func (x *CountKeyPackagesRequest) String() string {
 func (*CountKeyPackagesRequest) ProtoMessage() {}
 
 func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2842,7 @@ func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{30}
 }
 
 type CountKeyPackagesResponse struct {
@@ -2391,7 +2857,7 @@ type CountKeyPackagesResponse struct {
 
 func (x *CountKeyPackagesResponse) Reset() {
 	*x = CountKeyPackagesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2869,7 @@ func (x *CountKeyPackagesResponse) String() string {
 func (*CountKeyPackagesResponse) ProtoMessage() {}
 
 func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2882,7 @@ func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesResponse.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CountKeyPackagesResponse) GetAvailableCount() uint32 {
@@ -2458,7 +2924,7 @@ type HistoryReceipt struct {
 
 func (x *HistoryReceipt) Reset() {
 	*x = HistoryReceipt{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2936,7 @@ func (x *HistoryReceipt) String() string {
 func (*HistoryReceipt) ProtoMessage() {}
 
 func (x *HistoryReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2949,7 @@ func (x *HistoryReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReceipt.ProtoReflect.Descriptor instead.
 func (*HistoryReceipt) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{29}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HistoryReceipt) GetShardId() uint32 {
@@ -2525,11 +2991,11 @@ var File_proto_korvel_v1_account_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a!proto/korvel/v1/replacement.proto\"\xcb\x01\n" +
+	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a!proto/korvel/v1/replacement.proto\"\xd7\x01\n" +
 	"\x06SignIn\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\fR\x04salt\"g\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\"s\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ENROL\x10\x01\x12\b\n" +
@@ -2538,7 +3004,9 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x06REVOKE\x10\x03\x12\v\n" +
 	"\aRECOVER\x10\x04\x12\x14\n" +
 	"\x10APPROVE_RECOVERY\x10\x05\x12\b\n" +
-	"\x04UNDO\x10\x06\"\x87\x04\n" +
+	"\x04UNDO\x10\x06\x12\n" +
+	"\n" +
+	"\x06REVIEW\x10\a\"\xf3\x04\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -2552,7 +3020,12 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10handles_deposits\x18\t \x01(\bR\x0fhandlesDeposits\x12%\n" +
 	"\x0eclient_version\x18\x0f \x01(\rR\rclientVersion\x12#\n" +
 	"\ris_unreported\x18P \x01(\bR\fisUnreported\x124\n" +
-	"\x16escrow_key_endorsement\x18Q \x01(\fR\x14escrowKeyEndorsement\">\n" +
+	"\x16escrow_key_endorsement\x18Q \x01(\fR\x14escrowKeyEndorsement\x12\x1f\n" +
+	"\vapproved_by\x18- \x01(\fR\n" +
+	"approvedBy\x12(\n" +
+	"\x10approved_unix_ms\x18. \x01(\x03R\x0eapprovedUnixMs\x12\x1f\n" +
+	"\vreported_by\x18/ \x01(\fR\n" +
+	"reportedBy\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aLINKING\x10\x01\x12\n" +
@@ -2608,7 +3081,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
 	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
-	"\rAWAITING_SEAL\x10\x05\"\xd8\x04\n" +
+	"\rAWAITING_SEAL\x10\x05\"\x93\x05\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
@@ -2625,8 +3098,56 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x0eunsealed_count\x18\v \x01(\rR\runsealedCount\x12'\n" +
 	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\x121\n" +
 	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\x12;\n" +
-	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01B\x1a\n" +
-	"\x18_membership_change_count\"\xe6\x05\n" +
+	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01\x12.\n" +
+	"\x06review\x18- \x01(\v2\x11.korvel.v1.ReviewH\x01R\x06review\x88\x01\x01B\x1a\n" +
+	"\x18_membership_change_countB\t\n" +
+	"\a_review\"\xa2\x03\n" +
+	"\x06Review\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x17\n" +
+	"\ais_open\x18\x02 \x01(\bR\x06isOpen\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12+\n" +
+	"\adevices\x18\x04 \x03(\v2\x11.korvel.v1.DeviceR\adevices\x129\n" +
+	"\tadditions\x18\x05 \x03(\v2\x1b.korvel.v1.MembershipChangeR\tadditions\x12\x1f\n" +
+	"\vnext_cursor\x18\x06 \x01(\fR\n" +
+	"nextCursor\x12/\n" +
+	"\x13needs_administrator\x18\a \x01(\bR\x12needsAdministrator\x127\n" +
+	"\tdecisions\x18\b \x03(\v2\x19.korvel.v1.ReviewDecisionR\tdecisions\x12!\n" +
+	"\freporter_key\x18\t \x01(\fR\vreporterKey\x12)\n" +
+	"\x10revocation_count\x18\n" +
+	" \x01(\x04R\x0frevocationCount\"\x99\x01\n" +
+	"\x0eReviewDecision\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12$\n" +
+	"\radministrator\x18\x02 \x01(\tR\radministrator\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12)\n" +
+	"\x10revocation_count\x18\x04 \x01(\x04R\x0frevocationCount\"\xd2\x03\n" +
+	"\x10MembershipChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x124\n" +
+	"\x04kind\x18\x04 \x01(\x0e2 .korvel.v1.MembershipChange.KindR\x04kind\x127\n" +
+	"\x05state\x18\x05 \x01(\x0e2!.korvel.v1.MembershipChange.StateR\x05state\x12\x17\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x14\n" +
+	"\x05actor\x18\a \x01(\tR\x05actor\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\b \x01(\fR\tdeviceKey\">\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05ADDED\x10\x01\x12\v\n" +
+	"\aREMOVED\x10\x02\x12\b\n" +
+	"\x04LEFT\x10\x03\"\x81\x01\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bUNDOABLE\x10\x01\x12\n" +
+	"\n" +
+	"\x06UNDONE\x10\x02\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\x03\x12\r\n" +
+	"\tNEEDS_ADD\x10\x04\x12\x0f\n" +
+	"\vGROUP_EMPTY\x10\x05\x12\x17\n" +
+	"\x13NEEDS_ADMINISTRATOR\x10\x06\"\xe6\x05\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -2766,72 +3287,83 @@ func file_proto_korvel_v1_account_proto_rawDescGZIP() []byte {
 	return file_proto_korvel_v1_account_proto_rawDescData
 }
 
-var file_proto_korvel_v1_account_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_proto_korvel_v1_account_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_proto_korvel_v1_account_proto_goTypes = []any{
 	(SignIn_Action)(0),                // 0: korvel.v1.SignIn.Action
 	(Device_State)(0),                 // 1: korvel.v1.Device.State
 	(AccountRecord_Kind)(0),           // 2: korvel.v1.AccountRecord.Kind
 	(Membership_State)(0),             // 3: korvel.v1.Membership.State
 	(PendingGroup_Reason)(0),          // 4: korvel.v1.PendingGroup.Reason
-	(*SignIn)(nil),                    // 5: korvel.v1.SignIn
-	(*Device)(nil),                    // 6: korvel.v1.Device
-	(*AccountRecord)(nil),             // 7: korvel.v1.AccountRecord
-	(*Membership)(nil),                // 8: korvel.v1.Membership
-	(*PendingGroup)(nil),              // 9: korvel.v1.PendingGroup
-	(*RevocationStatus)(nil),          // 10: korvel.v1.RevocationStatus
-	(*AccountUpdate)(nil),             // 11: korvel.v1.AccountUpdate
-	(*SyncAccountRequest)(nil),        // 12: korvel.v1.SyncAccountRequest
-	(*CredentialRequest)(nil),         // 13: korvel.v1.CredentialRequest
-	(*EnrolRequest)(nil),              // 14: korvel.v1.EnrolRequest
-	(*RequestLinkRequest)(nil),        // 15: korvel.v1.RequestLinkRequest
-	(*PrepareLinkRequest)(nil),        // 16: korvel.v1.PrepareLinkRequest
-	(*GetLinkRequest)(nil),            // 17: korvel.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),           // 18: korvel.v1.GetLinkResponse
-	(*ApproveRecoveryRequest)(nil),    // 19: korvel.v1.ApproveRecoveryRequest
-	(*InnerCommitRequest)(nil),        // 20: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 21: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 22: korvel.v1.GetInnerGroupRequest
-	(*RevokeRequest)(nil),             // 23: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 24: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 25: korvel.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),       // 26: korvel.v1.ListDevicesResponse
-	(*ReserveGenerationsRequest)(nil), // 27: korvel.v1.ReserveGenerationsRequest
-	(*GenerationRange)(nil),           // 28: korvel.v1.GenerationRange
-	(*UploadKeyPackagesRequest)(nil),  // 29: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 30: korvel.v1.ClaimKeyPackageRequest
-	(*ClaimKeyPackageResponse)(nil),   // 31: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesRequest)(nil),   // 32: korvel.v1.CountKeyPackagesRequest
-	(*CountKeyPackagesResponse)(nil),  // 33: korvel.v1.CountKeyPackagesResponse
-	(*HistoryReceipt)(nil),            // 34: korvel.v1.HistoryReceipt
-	(*Replacement)(nil),               // 35: korvel.v1.Replacement
+	(MembershipChange_Kind)(0),        // 5: korvel.v1.MembershipChange.Kind
+	(MembershipChange_State)(0),       // 6: korvel.v1.MembershipChange.State
+	(*SignIn)(nil),                    // 7: korvel.v1.SignIn
+	(*Device)(nil),                    // 8: korvel.v1.Device
+	(*AccountRecord)(nil),             // 9: korvel.v1.AccountRecord
+	(*Membership)(nil),                // 10: korvel.v1.Membership
+	(*PendingGroup)(nil),              // 11: korvel.v1.PendingGroup
+	(*RevocationStatus)(nil),          // 12: korvel.v1.RevocationStatus
+	(*Review)(nil),                    // 13: korvel.v1.Review
+	(*ReviewDecision)(nil),            // 14: korvel.v1.ReviewDecision
+	(*MembershipChange)(nil),          // 15: korvel.v1.MembershipChange
+	(*AccountUpdate)(nil),             // 16: korvel.v1.AccountUpdate
+	(*SyncAccountRequest)(nil),        // 17: korvel.v1.SyncAccountRequest
+	(*CredentialRequest)(nil),         // 18: korvel.v1.CredentialRequest
+	(*EnrolRequest)(nil),              // 19: korvel.v1.EnrolRequest
+	(*RequestLinkRequest)(nil),        // 20: korvel.v1.RequestLinkRequest
+	(*PrepareLinkRequest)(nil),        // 21: korvel.v1.PrepareLinkRequest
+	(*GetLinkRequest)(nil),            // 22: korvel.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),           // 23: korvel.v1.GetLinkResponse
+	(*ApproveRecoveryRequest)(nil),    // 24: korvel.v1.ApproveRecoveryRequest
+	(*InnerCommitRequest)(nil),        // 25: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),       // 26: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),      // 27: korvel.v1.GetInnerGroupRequest
+	(*RevokeRequest)(nil),             // 28: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),      // 29: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),        // 30: korvel.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),       // 31: korvel.v1.ListDevicesResponse
+	(*ReserveGenerationsRequest)(nil), // 32: korvel.v1.ReserveGenerationsRequest
+	(*GenerationRange)(nil),           // 33: korvel.v1.GenerationRange
+	(*UploadKeyPackagesRequest)(nil),  // 34: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),    // 35: korvel.v1.ClaimKeyPackageRequest
+	(*ClaimKeyPackageResponse)(nil),   // 36: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesRequest)(nil),   // 37: korvel.v1.CountKeyPackagesRequest
+	(*CountKeyPackagesResponse)(nil),  // 38: korvel.v1.CountKeyPackagesResponse
+	(*HistoryReceipt)(nil),            // 39: korvel.v1.HistoryReceipt
+	(*Replacement)(nil),               // 40: korvel.v1.Replacement
 }
 var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	1,  // 0: korvel.v1.Device.state:type_name -> korvel.v1.Device.State
 	2,  // 1: korvel.v1.AccountRecord.kind:type_name -> korvel.v1.AccountRecord.Kind
 	3,  // 2: korvel.v1.Membership.state:type_name -> korvel.v1.Membership.State
 	4,  // 3: korvel.v1.PendingGroup.reason:type_name -> korvel.v1.PendingGroup.Reason
-	9,  // 4: korvel.v1.RevocationStatus.pending:type_name -> korvel.v1.PendingGroup
-	7,  // 5: korvel.v1.AccountUpdate.records:type_name -> korvel.v1.AccountRecord
-	8,  // 6: korvel.v1.AccountUpdate.memberships:type_name -> korvel.v1.Membership
-	10, // 7: korvel.v1.AccountUpdate.revocations:type_name -> korvel.v1.RevocationStatus
-	34, // 8: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	5,  // 9: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
-	13, // 10: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
-	5,  // 11: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
-	7,  // 12: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
-	5,  // 13: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
-	13, // 14: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
-	5,  // 15: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
-	20, // 16: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	12, // 17: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
-	6,  // 18: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
-	35, // 19: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 4: korvel.v1.RevocationStatus.pending:type_name -> korvel.v1.PendingGroup
+	13, // 5: korvel.v1.RevocationStatus.review:type_name -> korvel.v1.Review
+	8,  // 6: korvel.v1.Review.devices:type_name -> korvel.v1.Device
+	15, // 7: korvel.v1.Review.additions:type_name -> korvel.v1.MembershipChange
+	14, // 8: korvel.v1.Review.decisions:type_name -> korvel.v1.ReviewDecision
+	5,  // 9: korvel.v1.MembershipChange.kind:type_name -> korvel.v1.MembershipChange.Kind
+	6,  // 10: korvel.v1.MembershipChange.state:type_name -> korvel.v1.MembershipChange.State
+	9,  // 11: korvel.v1.AccountUpdate.records:type_name -> korvel.v1.AccountRecord
+	10, // 12: korvel.v1.AccountUpdate.memberships:type_name -> korvel.v1.Membership
+	12, // 13: korvel.v1.AccountUpdate.revocations:type_name -> korvel.v1.RevocationStatus
+	39, // 14: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	7,  // 15: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
+	18, // 16: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
+	7,  // 17: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
+	9,  // 18: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
+	7,  // 19: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
+	18, // 20: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
+	7,  // 21: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
+	25, // 22: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	17, // 23: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
+	8,  // 24: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
+	40, // 25: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_account_proto_init() }
@@ -2846,8 +3378,8 @@ func file_proto_korvel_v1_account_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_account_proto_rawDesc), len(file_proto_korvel_v1_account_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   30,
+			NumEnums:      7,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

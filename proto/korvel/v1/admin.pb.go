@@ -39,6 +39,7 @@ const (
 	AuditEntry_RECOVERY_APPROVED       AuditEntry_Action = 80
 	// A device that had revoked itself was reported as stolen.
 	AuditEntry_THEFT_REPORTED AuditEntry_Action = 81
+	AuditEntry_REVIEW_DECIDED AuditEntry_Action = 45
 )
 
 // Enum value maps for AuditEntry_Action.
@@ -58,6 +59,7 @@ var (
 		13: "REMOVALS_UNDONE",
 		80: "RECOVERY_APPROVED",
 		81: "THEFT_REPORTED",
+		45: "REVIEW_DECIDED",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"UNSPECIFIED":             0,
@@ -74,6 +76,7 @@ var (
 		"REMOVALS_UNDONE":         13,
 		"RECOVERY_APPROVED":       80,
 		"THEFT_REPORTED":          81,
+		"REVIEW_DECIDED":          45,
 	}
 )
 
@@ -1360,7 +1363,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\flist_pending\x18\x03 \x01(\bR\vlistPending\x12#\n" +
 	"\rcount_changes\x18\x04 \x01(\bR\fcountChanges\".\n" +
 	"\x18DeactivateAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\xc8\x06\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\xdc\x06\n" +
 	"\n" +
 	"AuditEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x124\n" +
@@ -1380,7 +1383,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\vdevice_name\x18\x0f \x01(\tR\n" +
 	"deviceName\x12*\n" +
 	"\x11actor_device_name\x18\x10 \x01(\tR\x0factorDeviceName\x12,\n" +
-	"\x12is_name_reassigned\x18\x11 \x01(\bR\x10isNameReassigned\"\x93\x02\n" +
+	"\x12is_name_reassigned\x18\x11 \x01(\bR\x10isNameReassigned\"\xa7\x02\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bENROLLED\x10\x01\x12\x12\n" +
@@ -1396,7 +1399,8 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x10ADDITIONS_UNDONE\x10\f\x12\x13\n" +
 	"\x0fREMOVALS_UNDONE\x10\r\x12\x15\n" +
 	"\x11RECOVERY_APPROVED\x10P\x12\x12\n" +
-	"\x0eTHEFT_REPORTED\x10Q\"d\n" +
+	"\x0eTHEFT_REPORTED\x10Q\x12\x12\n" +
+	"\x0eREVIEW_DECIDED\x10-\"d\n" +
 	"\x13ReadAuditLogRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
 	"\rbefore_cursor\x18\x02 \x01(\fR\fbeforeCursor\x12\x14\n" +

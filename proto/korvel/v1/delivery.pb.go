@@ -841,6 +841,8 @@ type Request struct {
 	//	*Request_ListMembershipChanges
 	//	*Request_UndoMembershipChanges
 	//	*Request_ListSentMessages
+	//	*Request_GetReview
+	//	*Request_DecideReview
 	//	*Request_CreateGroup
 	//	*Request_ProposeUpdate
 	//	*Request_Fetch
@@ -1165,6 +1167,24 @@ func (x *Request) GetListSentMessages() *ListSentMessagesRequest {
 	return nil
 }
 
+func (x *Request) GetGetReview() *GetReviewRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetReview); ok {
+			return x.GetReview
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDecideReview() *DecideReviewRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DecideReview); ok {
+			return x.DecideReview
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateGroup() *CreateGroupRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_CreateGroup); ok {
@@ -1404,6 +1424,14 @@ type Request_ListSentMessages struct {
 	ListSentMessages *ListSentMessagesRequest `protobuf:"bytes,29,opt,name=list_sent_messages,json=listSentMessages,proto3,oneof"`
 }
 
+type Request_GetReview struct {
+	GetReview *GetReviewRequest `protobuf:"bytes,56,opt,name=get_review,json=getReview,proto3,oneof"`
+}
+
+type Request_DecideReview struct {
+	DecideReview *DecideReviewRequest `protobuf:"bytes,57,opt,name=decide_review,json=decideReview,proto3,oneof"`
+}
+
 type Request_CreateGroup struct {
 	CreateGroup *CreateGroupRequest `protobuf:"bytes,30,opt,name=create_group,json=createGroup,proto3,oneof"`
 }
@@ -1514,6 +1542,10 @@ func (*Request_UndoMembershipChanges) isRequest_Body() {}
 
 func (*Request_ListSentMessages) isRequest_Body() {}
 
+func (*Request_GetReview) isRequest_Body() {}
+
+func (*Request_DecideReview) isRequest_Body() {}
+
 func (*Request_CreateGroup) isRequest_Body() {}
 
 func (*Request_ProposeUpdate) isRequest_Body() {}
@@ -1579,6 +1611,7 @@ type Response struct {
 	//	*Response_MembershipChanges
 	//	*Response_Undo
 	//	*Response_SentMessages
+	//	*Response_Review
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1858,6 +1891,15 @@ func (x *Response) GetSentMessages() *ListSentMessagesResponse {
 	return nil
 }
 
+func (x *Response) GetReview() *Review {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Review); ok {
+			return x.Review
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1958,6 +2000,10 @@ type Response_SentMessages struct {
 	SentMessages *ListSentMessagesResponse `protobuf:"bytes,29,opt,name=sent_messages,json=sentMessages,proto3,oneof"`
 }
 
+type Response_Review struct {
+	Review *Review `protobuf:"bytes,56,opt,name=review,proto3,oneof"`
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Send) isResponse_Body() {}
@@ -2005,6 +2051,8 @@ func (*Response_MembershipChanges) isResponse_Body() {}
 func (*Response_Undo) isResponse_Body() {}
 
 func (*Response_SentMessages) isResponse_Body() {}
+
+func (*Response_Review) isResponse_Body() {}
 
 var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
@@ -2071,7 +2119,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12,\n" +
 	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xa2\x17\n" +
+	"\vPingRequest\"\xa7\x18\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2106,7 +2154,10 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x10approve_recovery\x18\x1a \x01(\v2!.korvel.v1.ApproveRecoveryRequestH\x00R\x0fapproveRecovery\x12a\n" +
 	"\x17list_membership_changes\x18\x1b \x01(\v2'.korvel.v1.ListMembershipChangesRequestH\x00R\x15listMembershipChanges\x12a\n" +
 	"\x17undo_membership_changes\x18\x1c \x01(\v2'.korvel.v1.UndoMembershipChangesRequestH\x00R\x15undoMembershipChanges\x12R\n" +
-	"\x12list_sent_messages\x18\x1d \x01(\v2\".korvel.v1.ListSentMessagesRequestH\x00R\x10listSentMessages\x12B\n" +
+	"\x12list_sent_messages\x18\x1d \x01(\v2\".korvel.v1.ListSentMessagesRequestH\x00R\x10listSentMessages\x12<\n" +
+	"\n" +
+	"get_review\x188 \x01(\v2\x1b.korvel.v1.GetReviewRequestH\x00R\tgetReview\x12E\n" +
+	"\rdecide_review\x189 \x01(\v2\x1e.korvel.v1.DecideReviewRequestH\x00R\fdecideReview\x12B\n" +
 	"\fcreate_group\x18\x1e \x01(\v2\x1d.korvel.v1.CreateGroupRequestH\x00R\vcreateGroup\x12H\n" +
 	"\x0epropose_update\x18\x1f \x01(\v2\x1f.korvel.v1.ProposeUpdateRequestH\x00R\rproposeUpdate\x12/\n" +
 	"\x05fetch\x18  \x01(\v2\x17.korvel.v1.FetchRequestH\x00R\x05fetch\x126\n" +
@@ -2123,7 +2174,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x16report_verified_epochs\x18* \x01(\v2&.korvel.v1.ReportVerifiedEpochsRequestH\x00R\x14reportVerifiedEpochs\x12E\n" +
 	"\rget_evictions\x182 \x01(\v2\x1e.korvel.v1.GetEvictionsRequestH\x00R\fgetEvictions\x12R\n" +
 	"\x12get_commit_history\x183 \x01(\v2\".korvel.v1.GetCommitHistoryRequestH\x00R\x10getCommitHistoryB\x06\n" +
-	"\x04body\"\x82\r\n" +
+	"\x04body\"\xaf\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12B\n" +
@@ -2156,7 +2207,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0ecommit_history\x18G \x01(\v2#.korvel.v1.GetCommitHistoryResponseH\x00R\rcommitHistory\x12Y\n" +
 	"\x12membership_changes\x18\x1b \x01(\v2(.korvel.v1.ListMembershipChangesResponseH\x00R\x11membershipChanges\x12>\n" +
 	"\x04undo\x18\x1c \x01(\v2(.korvel.v1.UndoMembershipChangesResponseH\x00R\x04undo\x12J\n" +
-	"\rsent_messages\x18\x1d \x01(\v2#.korvel.v1.ListSentMessagesResponseH\x00R\fsentMessagesB\x06\n" +
+	"\rsent_messages\x18\x1d \x01(\v2#.korvel.v1.ListSentMessagesResponseH\x00R\fsentMessages\x12+\n" +
+	"\x06review\x188 \x01(\v2\x11.korvel.v1.ReviewH\x00R\x06reviewB\x06\n" +
 	"\x04bodyB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
@@ -2213,42 +2265,45 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*ListMembershipChangesRequest)(nil),  // 37: korvel.v1.ListMembershipChangesRequest
 	(*UndoMembershipChangesRequest)(nil),  // 38: korvel.v1.UndoMembershipChangesRequest
 	(*ListSentMessagesRequest)(nil),       // 39: korvel.v1.ListSentMessagesRequest
-	(*CreateGroupRequest)(nil),            // 40: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),          // 41: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),                  // 42: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),                // 43: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),                // 44: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),           // 45: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),                  // 46: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),           // 47: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),            // 48: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),            // 49: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),          // 50: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),              // 51: korvel.v1.GetEscrowRequest
-	(*ReportVerifiedEpochsRequest)(nil),   // 52: korvel.v1.ReportVerifiedEpochsRequest
-	(*GetEvictionsRequest)(nil),           // 53: korvel.v1.GetEvictionsRequest
-	(*GetCommitHistoryRequest)(nil),       // 54: korvel.v1.GetCommitHistoryRequest
-	(*GenerationRange)(nil),               // 55: korvel.v1.GenerationRange
-	(*SendResponse)(nil),                  // 56: korvel.v1.SendResponse
-	(*CommitResponse)(nil),                // 57: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),               // 58: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),              // 59: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),           // 60: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),       // 61: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),      // 62: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),                 // 63: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),               // 64: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),               // 65: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),          // 66: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),           // 67: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),             // 68: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),           // 69: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),             // 70: korvel.v1.GetEscrowResponse
-	(*GetEvictionsResponse)(nil),          // 71: korvel.v1.GetEvictionsResponse
-	(*GetCommitHistoryResponse)(nil),      // 72: korvel.v1.GetCommitHistoryResponse
-	(*ListMembershipChangesResponse)(nil), // 73: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesResponse)(nil), // 74: korvel.v1.UndoMembershipChangesResponse
-	(*ListSentMessagesResponse)(nil),      // 75: korvel.v1.ListSentMessagesResponse
+	(*GetReviewRequest)(nil),              // 40: korvel.v1.GetReviewRequest
+	(*DecideReviewRequest)(nil),           // 41: korvel.v1.DecideReviewRequest
+	(*CreateGroupRequest)(nil),            // 42: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),          // 43: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),                  // 44: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),                // 45: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),                // 46: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),           // 47: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),                  // 48: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),           // 49: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),            // 50: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),            // 51: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),          // 52: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),              // 53: korvel.v1.GetEscrowRequest
+	(*ReportVerifiedEpochsRequest)(nil),   // 54: korvel.v1.ReportVerifiedEpochsRequest
+	(*GetEvictionsRequest)(nil),           // 55: korvel.v1.GetEvictionsRequest
+	(*GetCommitHistoryRequest)(nil),       // 56: korvel.v1.GetCommitHistoryRequest
+	(*GenerationRange)(nil),               // 57: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 58: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 59: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 60: korvel.v1.GetLinkResponse
+	(*RevocationStatus)(nil),              // 61: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 62: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 63: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 64: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 65: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 66: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 67: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 68: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 69: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 70: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 71: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 72: korvel.v1.GetEscrowResponse
+	(*GetEvictionsResponse)(nil),          // 73: korvel.v1.GetEvictionsResponse
+	(*GetCommitHistoryResponse)(nil),      // 74: korvel.v1.GetCommitHistoryResponse
+	(*ListMembershipChangesResponse)(nil), // 75: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 76: korvel.v1.UndoMembershipChangesResponse
+	(*ListSentMessagesResponse)(nil),      // 77: korvel.v1.ListSentMessagesResponse
+	(*Review)(nil),                        // 78: korvel.v1.Review
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -2290,52 +2345,55 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	37, // 36: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
 	38, // 37: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
 	39, // 38: korvel.v1.Request.list_sent_messages:type_name -> korvel.v1.ListSentMessagesRequest
-	40, // 39: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	41, // 40: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	42, // 41: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	43, // 42: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	44, // 43: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	45, // 44: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	46, // 45: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	47, // 46: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	48, // 47: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	49, // 48: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	50, // 49: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	51, // 50: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	52, // 51: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
-	53, // 52: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
-	54, // 53: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
-	55, // 54: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	16, // 55: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	15, // 56: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	56, // 57: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	57, // 58: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 59: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 60: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	58, // 61: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	59, // 62: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	60, // 63: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	55, // 64: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	61, // 65: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	62, // 66: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	63, // 67: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	64, // 68: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	65, // 69: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	66, // 70: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	67, // 71: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	68, // 72: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	69, // 73: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	70, // 74: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	71, // 75: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
-	72, // 76: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
-	73, // 77: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
-	74, // 78: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
-	75, // 79: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	40, // 39: korvel.v1.Request.get_review:type_name -> korvel.v1.GetReviewRequest
+	41, // 40: korvel.v1.Request.decide_review:type_name -> korvel.v1.DecideReviewRequest
+	42, // 41: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	43, // 42: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	44, // 43: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	45, // 44: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	46, // 45: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	47, // 46: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	48, // 47: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	49, // 48: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	50, // 49: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	51, // 50: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	52, // 51: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	53, // 52: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	54, // 53: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
+	55, // 54: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
+	56, // 55: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
+	57, // 56: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	16, // 57: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	15, // 58: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	58, // 59: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	59, // 60: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 61: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 62: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	60, // 63: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	61, // 64: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	62, // 65: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	57, // 66: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	63, // 67: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	64, // 68: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	65, // 69: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	66, // 70: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	67, // 71: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	68, // 72: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	69, // 73: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	70, // 74: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	71, // 75: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	72, // 76: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	73, // 77: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
+	74, // 78: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
+	75, // 79: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	76, // 80: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	77, // 81: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
+	78, // 82: korvel.v1.Response.review:type_name -> korvel.v1.Review
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -2376,6 +2434,8 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_ListMembershipChanges)(nil),
 		(*Request_UndoMembershipChanges)(nil),
 		(*Request_ListSentMessages)(nil),
+		(*Request_GetReview)(nil),
+		(*Request_DecideReview)(nil),
 		(*Request_CreateGroup)(nil),
 		(*Request_ProposeUpdate)(nil),
 		(*Request_Fetch)(nil),
@@ -2417,6 +2477,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_MembershipChanges)(nil),
 		(*Response_Undo)(nil),
 		(*Response_SentMessages)(nil),
+		(*Response_Review)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

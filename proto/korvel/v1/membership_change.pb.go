@@ -21,222 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type MembershipChange_Kind int32
-
-const (
-	MembershipChange_KIND_UNSPECIFIED MembershipChange_Kind = 0
-	MembershipChange_ADDED            MembershipChange_Kind = 1
-	MembershipChange_REMOVED          MembershipChange_Kind = 2
-	MembershipChange_LEFT             MembershipChange_Kind = 3
-)
-
-// Enum value maps for MembershipChange_Kind.
-var (
-	MembershipChange_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "ADDED",
-		2: "REMOVED",
-		3: "LEFT",
-	}
-	MembershipChange_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED": 0,
-		"ADDED":            1,
-		"REMOVED":          2,
-		"LEFT":             3,
-	}
-)
-
-func (x MembershipChange_Kind) Enum() *MembershipChange_Kind {
-	p := new(MembershipChange_Kind)
-	*p = x
-	return p
-}
-
-func (x MembershipChange_Kind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (MembershipChange_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_korvel_v1_membership_change_proto_enumTypes[0].Descriptor()
-}
-
-func (MembershipChange_Kind) Type() protoreflect.EnumType {
-	return &file_proto_korvel_v1_membership_change_proto_enumTypes[0]
-}
-
-func (x MembershipChange_Kind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use MembershipChange_Kind.Descriptor instead.
-func (MembershipChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{0, 0}
-}
-
-type MembershipChange_State int32
-
-const (
-	MembershipChange_STATE_UNSPECIFIED MembershipChange_State = 0
-	// With ADDED, the user is still in the group or, if since_unix_ms is set, can still download the messages of that
-	// membership. An undo ends both. Otherwise no member is left who could add the user again, and an undo lets the
-	// user rejoin, once it has undone the group's additions.
-	MembershipChange_UNDOABLE MembershipChange_State = 1
-	MembershipChange_UNDONE   MembershipChange_State = 2
-	// The membership has changed since, and nothing is left to undo.
-	MembershipChange_SUPERSEDED MembershipChange_State = 3
-	// The user returns only by a member's Add.
-	MembershipChange_NEEDS_ADD MembershipChange_State = 4
-	// The group has no member. The change is UNDOABLE if since_unix_ms is set and the user was a member at that time.
-	MembershipChange_GROUP_EMPTY MembershipChange_State = 5
-	// As UNDOABLE, but the device's user is out of the group for an unrelated reason.
-	MembershipChange_NEEDS_ADMINISTRATOR MembershipChange_State = 6
-)
-
-// Enum value maps for MembershipChange_State.
-var (
-	MembershipChange_State_name = map[int32]string{
-		0: "STATE_UNSPECIFIED",
-		1: "UNDOABLE",
-		2: "UNDONE",
-		3: "SUPERSEDED",
-		4: "NEEDS_ADD",
-		5: "GROUP_EMPTY",
-		6: "NEEDS_ADMINISTRATOR",
-	}
-	MembershipChange_State_value = map[string]int32{
-		"STATE_UNSPECIFIED":   0,
-		"UNDOABLE":            1,
-		"UNDONE":              2,
-		"SUPERSEDED":          3,
-		"NEEDS_ADD":           4,
-		"GROUP_EMPTY":         5,
-		"NEEDS_ADMINISTRATOR": 6,
-	}
-)
-
-func (x MembershipChange_State) Enum() *MembershipChange_State {
-	p := new(MembershipChange_State)
-	*p = x
-	return p
-}
-
-func (x MembershipChange_State) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (MembershipChange_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_korvel_v1_membership_change_proto_enumTypes[1].Descriptor()
-}
-
-func (MembershipChange_State) Type() protoreflect.EnumType {
-	return &file_proto_korvel_v1_membership_change_proto_enumTypes[1]
-}
-
-func (x MembershipChange_State) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use MembershipChange_State.Descriptor instead.
-func (MembershipChange_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{0, 1}
-}
-
-// MembershipChange was made by a revoked device, or by a user who entered the group through it. A list has
-// one for each group, user and kind.
-type MembershipChange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A digest of group_id, user and kind. If the list has since_unix_ms, a time follows, which an undo uses unless its own is earlier.
-	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	GroupId []byte                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	User    string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	Kind    MembershipChange_Kind  `protobuf:"varint,4,opt,name=kind,proto3,enum=korvel.v1.MembershipChange_Kind" json:"kind,omitempty"`
-	State   MembershipChange_State `protobuf:"varint,5,opt,name=state,proto3,enum=korvel.v1.MembershipChange_State" json:"state,omitempty"`
-	UnixMs  int64                  `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// The added user who made the change. Empty if the device made it.
-	Actor         string `protobuf:"bytes,7,opt,name=actor,proto3" json:"actor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MembershipChange) Reset() {
-	*x = MembershipChange{}
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MembershipChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MembershipChange) ProtoMessage() {}
-
-func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
-func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *MembershipChange) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *MembershipChange) GetGroupId() []byte {
-	if x != nil {
-		return x.GroupId
-	}
-	return nil
-}
-
-func (x *MembershipChange) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *MembershipChange) GetKind() MembershipChange_Kind {
-	if x != nil {
-		return x.Kind
-	}
-	return MembershipChange_KIND_UNSPECIFIED
-}
-
-func (x *MembershipChange) GetState() MembershipChange_State {
-	if x != nil {
-		return x.State
-	}
-	return MembershipChange_STATE_UNSPECIFIED
-}
-
-func (x *MembershipChange) GetUnixMs() int64 {
-	if x != nil {
-		return x.UnixMs
-	}
-	return 0
-}
-
-func (x *MembershipChange) GetActor() string {
-	if x != nil {
-		return x.Actor
-	}
-	return ""
-}
-
 type ListMembershipChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only for the Admin service.
@@ -252,7 +36,7 @@ type ListMembershipChangesRequest struct {
 
 func (x *ListMembershipChangesRequest) Reset() {
 	*x = ListMembershipChangesRequest{}
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +48,7 @@ func (x *ListMembershipChangesRequest) String() string {
 func (*ListMembershipChangesRequest) ProtoMessage() {}
 
 func (x *ListMembershipChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[1]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +61,7 @@ func (x *ListMembershipChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembershipChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListMembershipChangesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{1}
+	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ListMembershipChangesRequest) GetUser() string {
@@ -313,14 +97,16 @@ type ListMembershipChangesResponse struct {
 	// At most 1000, in the order of group_id and id.
 	Changes []*MembershipChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Empty on the last page.
-	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Only between shards: as Review.needs_administrator.
+	NeedsAdministrator bool `protobuf:"varint,3,opt,name=needs_administrator,json=needsAdministrator,proto3" json:"needs_administrator,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListMembershipChangesResponse) Reset() {
 	*x = ListMembershipChangesResponse{}
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +118,7 @@ func (x *ListMembershipChangesResponse) String() string {
 func (*ListMembershipChangesResponse) ProtoMessage() {}
 
 func (x *ListMembershipChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +131,7 @@ func (x *ListMembershipChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembershipChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListMembershipChangesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ListMembershipChangesResponse) GetChanges() []*MembershipChange {
@@ -360,6 +146,13 @@ func (x *ListMembershipChangesResponse) GetNextCursor() []byte {
 		return x.NextCursor
 	}
 	return nil
+}
+
+func (x *ListMembershipChangesResponse) GetNeedsAdministrator() bool {
+	if x != nil {
+		return x.NeedsAdministrator
+	}
+	return false
 }
 
 // UndoMembershipChangesRequest undoes changes, in one step for each group. It skips those that are not UNDOABLE.
@@ -383,7 +176,7 @@ type UndoMembershipChangesRequest struct {
 
 func (x *UndoMembershipChangesRequest) Reset() {
 	*x = UndoMembershipChangesRequest{}
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +188,7 @@ func (x *UndoMembershipChangesRequest) String() string {
 func (*UndoMembershipChangesRequest) ProtoMessage() {}
 
 func (x *UndoMembershipChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +201,7 @@ func (x *UndoMembershipChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoMembershipChangesRequest.ProtoReflect.Descriptor instead.
 func (*UndoMembershipChangesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UndoMembershipChangesRequest) GetUser() string {
@@ -472,7 +265,7 @@ type UndoMembershipChangesResponse struct {
 
 func (x *UndoMembershipChangesResponse) Reset() {
 	*x = UndoMembershipChangesResponse{}
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +277,7 @@ func (x *UndoMembershipChangesResponse) String() string {
 func (*UndoMembershipChangesResponse) ProtoMessage() {}
 
 func (x *UndoMembershipChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +290,7 @@ func (x *UndoMembershipChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoMembershipChangesResponse.ProtoReflect.Descriptor instead.
 func (*UndoMembershipChangesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UndoMembershipChangesResponse) GetRemovedUserCount() uint32 {
@@ -514,44 +307,177 @@ func (x *UndoMembershipChangesResponse) GetReinstatedUserCount() uint32 {
 	return 0
 }
 
+// GetReviewRequest is answered with a Review that has at most 1000 additions. It fails without every group shard.
+type GetReviewRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only for the Admin service.
+	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// A revoked device.
+	DeviceKey []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReviewRequest) Reset() {
+	*x = GetReviewRequest{}
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReviewRequest) ProtoMessage() {}
+
+func (x *GetReviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReviewRequest.ProtoReflect.Descriptor instead.
+func (*GetReviewRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetReviewRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *GetReviewRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *GetReviewRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// DecideReviewRequest performs one step of a decision, and is answered with an UndoMembershipChangesResponse.
+type DecideReviewRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two fields are as in GetReviewRequest.
+	User      string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceKey []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// Required of a device, with the action REVIEW.
+	SignIn *SignIn `protobuf:"bytes,3,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	// Exactly one of the remaining fields is set.
+	// Elements of Review.devices to revoke, in one step. The reply does not wait for the acknowledgement.
+	RevokedKeys [][]byte `protobuf:"bytes,4,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
+	// Its device_key is MembershipChange.device_key. It needs no user and no sign_in.
+	Undo *UndoMembershipChangesRequest `protobuf:"bytes,5,opt,name=undo,proto3" json:"undo,omitempty"`
+	// Closes the review. It is the revocation_count of a complete Review whose remaining entries are all legitimate.
+	ClosingRevocationCount uint64 `protobuf:"varint,6,opt,name=closing_revocation_count,json=closingRevocationCount,proto3" json:"closing_revocation_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *DecideReviewRequest) Reset() {
+	*x = DecideReviewRequest{}
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecideReviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecideReviewRequest) ProtoMessage() {}
+
+func (x *DecideReviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_membership_change_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecideReviewRequest.ProtoReflect.Descriptor instead.
+func (*DecideReviewRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_membership_change_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DecideReviewRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *DecideReviewRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *DecideReviewRequest) GetSignIn() *SignIn {
+	if x != nil {
+		return x.SignIn
+	}
+	return nil
+}
+
+func (x *DecideReviewRequest) GetRevokedKeys() [][]byte {
+	if x != nil {
+		return x.RevokedKeys
+	}
+	return nil
+}
+
+func (x *DecideReviewRequest) GetUndo() *UndoMembershipChangesRequest {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+func (x *DecideReviewRequest) GetClosingRevocationCount() uint64 {
+	if x != nil {
+		return x.ClosingRevocationCount
+	}
+	return 0
+}
+
 var File_proto_korvel_v1_membership_change_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\n" +
-	"'proto/korvel/v1/membership_change.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"\xb3\x03\n" +
-	"\x10MembershipChange\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
-	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\x124\n" +
-	"\x04kind\x18\x04 \x01(\x0e2 .korvel.v1.MembershipChange.KindR\x04kind\x127\n" +
-	"\x05state\x18\x05 \x01(\x0e2!.korvel.v1.MembershipChange.StateR\x05state\x12\x17\n" +
-	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x14\n" +
-	"\x05actor\x18\a \x01(\tR\x05actor\">\n" +
-	"\x04Kind\x12\x14\n" +
-	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
-	"\x05ADDED\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02\x12\b\n" +
-	"\x04LEFT\x10\x03\"\x81\x01\n" +
-	"\x05State\x12\x15\n" +
-	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
-	"\bUNDOABLE\x10\x01\x12\n" +
-	"\n" +
-	"\x06UNDONE\x10\x02\x12\x0e\n" +
-	"\n" +
-	"SUPERSEDED\x10\x03\x12\r\n" +
-	"\tNEEDS_ADD\x10\x04\x12\x0f\n" +
-	"\vGROUP_EMPTY\x10\x05\x12\x17\n" +
-	"\x13NEEDS_ADMINISTRATOR\x10\x06\"\x8d\x01\n" +
+	"'proto/korvel/v1/membership_change.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"\x8d\x01\n" +
 	"\x1cListMembershipChangesRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\"\n" +
 	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"w\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xa8\x01\n" +
 	"\x1dListMembershipChangesResponse\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.korvel.v1.MembershipChangeR\achanges\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"\xef\x01\n" +
+	"nextCursor\x12/\n" +
+	"\x13needs_administrator\x18\x03 \x01(\bR\x12needsAdministrator\"\xef\x01\n" +
 	"\x1cUndoMembershipChangesRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -564,7 +490,20 @@ const file_proto_korvel_v1_membership_change_proto_rawDesc = "" +
 	"\asign_in\x18\a \x01(\v2\x11.korvel.v1.SignInR\x06signIn\"\x81\x01\n" +
 	"\x1dUndoMembershipChangesResponse\x12,\n" +
 	"\x12removed_user_count\x18\x01 \x01(\rR\x10removedUserCount\x122\n" +
-	"\x15reinstated_user_count\x18\x02 \x01(\rR\x13reinstatedUserCountB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x15reinstated_user_count\x18\x02 \x01(\rR\x13reinstatedUserCount\"]\n" +
+	"\x10GetReviewRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x8e\x02\n" +
+	"\x13DecideReviewRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12*\n" +
+	"\asign_in\x18\x03 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12!\n" +
+	"\frevoked_keys\x18\x04 \x03(\fR\vrevokedKeys\x12;\n" +
+	"\x04undo\x18\x05 \x01(\v2'.korvel.v1.UndoMembershipChangesRequestR\x04undo\x128\n" +
+	"\x18closing_revocation_count\x18\x06 \x01(\x04R\x16closingRevocationCountB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_membership_change_proto_rawDescOnce sync.Once
@@ -578,23 +517,22 @@ func file_proto_korvel_v1_membership_change_proto_rawDescGZIP() []byte {
 	return file_proto_korvel_v1_membership_change_proto_rawDescData
 }
 
-var file_proto_korvel_v1_membership_change_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_korvel_v1_membership_change_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_proto_korvel_v1_membership_change_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_proto_korvel_v1_membership_change_proto_goTypes = []any{
-	(MembershipChange_Kind)(0),            // 0: korvel.v1.MembershipChange.Kind
-	(MembershipChange_State)(0),           // 1: korvel.v1.MembershipChange.State
-	(*MembershipChange)(nil),              // 2: korvel.v1.MembershipChange
-	(*ListMembershipChangesRequest)(nil),  // 3: korvel.v1.ListMembershipChangesRequest
-	(*ListMembershipChangesResponse)(nil), // 4: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesRequest)(nil),  // 5: korvel.v1.UndoMembershipChangesRequest
-	(*UndoMembershipChangesResponse)(nil), // 6: korvel.v1.UndoMembershipChangesResponse
+	(*ListMembershipChangesRequest)(nil),  // 0: korvel.v1.ListMembershipChangesRequest
+	(*ListMembershipChangesResponse)(nil), // 1: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesRequest)(nil),  // 2: korvel.v1.UndoMembershipChangesRequest
+	(*UndoMembershipChangesResponse)(nil), // 3: korvel.v1.UndoMembershipChangesResponse
+	(*GetReviewRequest)(nil),              // 4: korvel.v1.GetReviewRequest
+	(*DecideReviewRequest)(nil),           // 5: korvel.v1.DecideReviewRequest
+	(*MembershipChange)(nil),              // 6: korvel.v1.MembershipChange
 	(*SignIn)(nil),                        // 7: korvel.v1.SignIn
 }
 var file_proto_korvel_v1_membership_change_proto_depIdxs = []int32{
-	0, // 0: korvel.v1.MembershipChange.kind:type_name -> korvel.v1.MembershipChange.Kind
-	1, // 1: korvel.v1.MembershipChange.state:type_name -> korvel.v1.MembershipChange.State
-	2, // 2: korvel.v1.ListMembershipChangesResponse.changes:type_name -> korvel.v1.MembershipChange
-	7, // 3: korvel.v1.UndoMembershipChangesRequest.sign_in:type_name -> korvel.v1.SignIn
+	6, // 0: korvel.v1.ListMembershipChangesResponse.changes:type_name -> korvel.v1.MembershipChange
+	7, // 1: korvel.v1.UndoMembershipChangesRequest.sign_in:type_name -> korvel.v1.SignIn
+	7, // 2: korvel.v1.DecideReviewRequest.sign_in:type_name -> korvel.v1.SignIn
+	2, // 3: korvel.v1.DecideReviewRequest.undo:type_name -> korvel.v1.UndoMembershipChangesRequest
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -613,14 +551,13 @@ func file_proto_korvel_v1_membership_change_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_membership_change_proto_rawDesc), len(file_proto_korvel_v1_membership_change_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   5,
+			NumEnums:      0,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_proto_korvel_v1_membership_change_proto_goTypes,
 		DependencyIndexes: file_proto_korvel_v1_membership_change_proto_depIdxs,
-		EnumInfos:         file_proto_korvel_v1_membership_change_proto_enumTypes,
 		MessageInfos:      file_proto_korvel_v1_membership_change_proto_msgTypes,
 	}.Build()
 	File_proto_korvel_v1_membership_change_proto = out.File

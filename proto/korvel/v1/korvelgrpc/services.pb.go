@@ -27,7 +27,7 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\n" +
 	")proto/korvel/v1/korvelgrpc/services.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\"proto/korvel/v1/sent_message.proto2J\n" +
 	"\bDelivery\x12>\n" +
-	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\x89\b\n" +
+	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xa0\t\n" +
 	"\x05Admin\x12F\n" +
 	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
 	"\n" +
@@ -36,7 +36,9 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\rGetRevocation\x12%.korvel.v1.GetDeviceRevocationRequest\x1a\x1b.korvel.v1.RevocationStatus\x12V\n" +
 	"\x0fApproveRecovery\x12(.korvel.v1.ApproveAccountRecoveryRequest\x1a\x19.korvel.v1.AccountSummary\x12j\n" +
 	"\x15ListMembershipChanges\x12'.korvel.v1.ListMembershipChangesRequest\x1a(.korvel.v1.ListMembershipChangesResponse\x12j\n" +
-	"\x15UndoMembershipChanges\x12'.korvel.v1.UndoMembershipChangesRequest\x1a(.korvel.v1.UndoMembershipChangesResponse\x12[\n" +
+	"\x15UndoMembershipChanges\x12'.korvel.v1.UndoMembershipChangesRequest\x1a(.korvel.v1.UndoMembershipChangesResponse\x12;\n" +
+	"\tGetReview\x12\x1b.korvel.v1.GetReviewRequest\x1a\x11.korvel.v1.Review\x12X\n" +
+	"\fDecideReview\x12\x1e.korvel.v1.DecideReviewRequest\x1a(.korvel.v1.UndoMembershipChangesResponse\x12[\n" +
 	"\x10ListSentMessages\x12\".korvel.v1.ListSentMessagesRequest\x1a#.korvel.v1.ListSentMessagesResponse\x12S\n" +
 	"\x11DeactivateAccount\x12#.korvel.v1.DeactivateAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12O\n" +
 	"\fReadAuditLog\x12\x1e.korvel.v1.ReadAuditLogRequest\x1a\x1f.korvel.v1.ReadAuditLogResponse\x12P\n" +
@@ -52,21 +54,24 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_goTypes = []any{
 	(*v1.ApproveAccountRecoveryRequest)(nil), // 5: korvel.v1.ApproveAccountRecoveryRequest
 	(*v1.ListMembershipChangesRequest)(nil),  // 6: korvel.v1.ListMembershipChangesRequest
 	(*v1.UndoMembershipChangesRequest)(nil),  // 7: korvel.v1.UndoMembershipChangesRequest
-	(*v1.ListSentMessagesRequest)(nil),       // 8: korvel.v1.ListSentMessagesRequest
-	(*v1.DeactivateAccountRequest)(nil),      // 9: korvel.v1.DeactivateAccountRequest
-	(*v1.ReadAuditLogRequest)(nil),           // 10: korvel.v1.ReadAuditLogRequest
-	(*v1.GetClusterHealthRequest)(nil),       // 11: korvel.v1.GetClusterHealthRequest
-	(*v1.GetNodeMetricsRequest)(nil),         // 12: korvel.v1.GetNodeMetricsRequest
-	(*v1.ServerFrame)(nil),                   // 13: korvel.v1.ServerFrame
-	(*v1.FindUsersResponse)(nil),             // 14: korvel.v1.FindUsersResponse
-	(*v1.AccountSummary)(nil),                // 15: korvel.v1.AccountSummary
-	(*v1.RevocationStatus)(nil),              // 16: korvel.v1.RevocationStatus
-	(*v1.ListMembershipChangesResponse)(nil), // 17: korvel.v1.ListMembershipChangesResponse
-	(*v1.UndoMembershipChangesResponse)(nil), // 18: korvel.v1.UndoMembershipChangesResponse
-	(*v1.ListSentMessagesResponse)(nil),      // 19: korvel.v1.ListSentMessagesResponse
-	(*v1.ReadAuditLogResponse)(nil),          // 20: korvel.v1.ReadAuditLogResponse
-	(*v1.ClusterHealth)(nil),                 // 21: korvel.v1.ClusterHealth
-	(*v1.NodeMetrics)(nil),                   // 22: korvel.v1.NodeMetrics
+	(*v1.GetReviewRequest)(nil),              // 8: korvel.v1.GetReviewRequest
+	(*v1.DecideReviewRequest)(nil),           // 9: korvel.v1.DecideReviewRequest
+	(*v1.ListSentMessagesRequest)(nil),       // 10: korvel.v1.ListSentMessagesRequest
+	(*v1.DeactivateAccountRequest)(nil),      // 11: korvel.v1.DeactivateAccountRequest
+	(*v1.ReadAuditLogRequest)(nil),           // 12: korvel.v1.ReadAuditLogRequest
+	(*v1.GetClusterHealthRequest)(nil),       // 13: korvel.v1.GetClusterHealthRequest
+	(*v1.GetNodeMetricsRequest)(nil),         // 14: korvel.v1.GetNodeMetricsRequest
+	(*v1.ServerFrame)(nil),                   // 15: korvel.v1.ServerFrame
+	(*v1.FindUsersResponse)(nil),             // 16: korvel.v1.FindUsersResponse
+	(*v1.AccountSummary)(nil),                // 17: korvel.v1.AccountSummary
+	(*v1.RevocationStatus)(nil),              // 18: korvel.v1.RevocationStatus
+	(*v1.ListMembershipChangesResponse)(nil), // 19: korvel.v1.ListMembershipChangesResponse
+	(*v1.UndoMembershipChangesResponse)(nil), // 20: korvel.v1.UndoMembershipChangesResponse
+	(*v1.Review)(nil),                        // 21: korvel.v1.Review
+	(*v1.ListSentMessagesResponse)(nil),      // 22: korvel.v1.ListSentMessagesResponse
+	(*v1.ReadAuditLogResponse)(nil),          // 23: korvel.v1.ReadAuditLogResponse
+	(*v1.ClusterHealth)(nil),                 // 24: korvel.v1.ClusterHealth
+	(*v1.NodeMetrics)(nil),                   // 25: korvel.v1.NodeMetrics
 }
 var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
@@ -77,26 +82,30 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	5,  // 5: korvel.v1.Admin.ApproveRecovery:input_type -> korvel.v1.ApproveAccountRecoveryRequest
 	6,  // 6: korvel.v1.Admin.ListMembershipChanges:input_type -> korvel.v1.ListMembershipChangesRequest
 	7,  // 7: korvel.v1.Admin.UndoMembershipChanges:input_type -> korvel.v1.UndoMembershipChangesRequest
-	8,  // 8: korvel.v1.Admin.ListSentMessages:input_type -> korvel.v1.ListSentMessagesRequest
-	9,  // 9: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
-	10, // 10: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
-	11, // 11: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	12, // 12: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
-	13, // 13: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	14, // 14: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	15, // 15: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	16, // 16: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	16, // 17: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	15, // 18: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
-	17, // 19: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
-	18, // 20: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
-	19, // 21: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
-	15, // 22: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	20, // 23: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	21, // 24: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	22, // 25: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
-	13, // [13:26] is the sub-list for method output_type
-	0,  // [0:13] is the sub-list for method input_type
+	8,  // 8: korvel.v1.Admin.GetReview:input_type -> korvel.v1.GetReviewRequest
+	9,  // 9: korvel.v1.Admin.DecideReview:input_type -> korvel.v1.DecideReviewRequest
+	10, // 10: korvel.v1.Admin.ListSentMessages:input_type -> korvel.v1.ListSentMessagesRequest
+	11, // 11: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
+	12, // 12: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
+	13, // 13: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
+	14, // 14: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
+	15, // 15: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	16, // 16: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
+	17, // 17: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
+	18, // 18: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
+	18, // 19: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
+	17, // 20: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
+	19, // 21: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
+	20, // 22: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
+	21, // 23: korvel.v1.Admin.GetReview:output_type -> korvel.v1.Review
+	20, // 24: korvel.v1.Admin.DecideReview:output_type -> korvel.v1.UndoMembershipChangesResponse
+	22, // 25: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
+	17, // 26: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
+	23, // 27: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
+	24, // 28: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
+	25, // 29: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
+	15, // [15:30] is the sub-list for method output_type
+	0,  // [0:15] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -131,6 +131,8 @@ const (
 	Admin_ApproveRecovery_FullMethodName       = "/korvel.v1.Admin/ApproveRecovery"
 	Admin_ListMembershipChanges_FullMethodName = "/korvel.v1.Admin/ListMembershipChanges"
 	Admin_UndoMembershipChanges_FullMethodName = "/korvel.v1.Admin/UndoMembershipChanges"
+	Admin_GetReview_FullMethodName             = "/korvel.v1.Admin/GetReview"
+	Admin_DecideReview_FullMethodName          = "/korvel.v1.Admin/DecideReview"
 	Admin_ListSentMessages_FullMethodName      = "/korvel.v1.Admin/ListSentMessages"
 	Admin_DeactivateAccount_FullMethodName     = "/korvel.v1.Admin/DeactivateAccount"
 	Admin_ReadAuditLog_FullMethodName          = "/korvel.v1.Admin/ReadAuditLog"
@@ -155,6 +157,8 @@ type AdminClient interface {
 	ApproveRecovery(ctx context.Context, in *v1.ApproveAccountRecoveryRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	ListMembershipChanges(ctx context.Context, in *v1.ListMembershipChangesRequest, opts ...grpc.CallOption) (*v1.ListMembershipChangesResponse, error)
 	UndoMembershipChanges(ctx context.Context, in *v1.UndoMembershipChangesRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error)
+	GetReview(ctx context.Context, in *v1.GetReviewRequest, opts ...grpc.CallOption) (*v1.Review, error)
+	DecideReview(ctx context.Context, in *v1.DecideReviewRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error)
 	ListSentMessages(ctx context.Context, in *v1.ListSentMessagesRequest, opts ...grpc.CallOption) (*v1.ListSentMessagesResponse, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
@@ -242,6 +246,26 @@ func (c *adminClient) UndoMembershipChanges(ctx context.Context, in *v1.UndoMemb
 	return out, nil
 }
 
+func (c *adminClient) GetReview(ctx context.Context, in *v1.GetReviewRequest, opts ...grpc.CallOption) (*v1.Review, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Review)
+	err := c.cc.Invoke(ctx, Admin_GetReview_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) DecideReview(ctx context.Context, in *v1.DecideReviewRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.UndoMembershipChangesResponse)
+	err := c.cc.Invoke(ctx, Admin_DecideReview_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListSentMessages(ctx context.Context, in *v1.ListSentMessagesRequest, opts ...grpc.CallOption) (*v1.ListSentMessagesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.ListSentMessagesResponse)
@@ -309,6 +333,8 @@ type AdminServer interface {
 	ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error)
 	ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error)
 	UndoMembershipChanges(context.Context, *v1.UndoMembershipChangesRequest) (*v1.UndoMembershipChangesResponse, error)
+	GetReview(context.Context, *v1.GetReviewRequest) (*v1.Review, error)
+	DecideReview(context.Context, *v1.DecideReviewRequest) (*v1.UndoMembershipChangesResponse, error)
 	ListSentMessages(context.Context, *v1.ListSentMessagesRequest) (*v1.ListSentMessagesResponse, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error)
@@ -346,6 +372,12 @@ func (UnimplementedAdminServer) ListMembershipChanges(context.Context, *v1.ListM
 }
 func (UnimplementedAdminServer) UndoMembershipChanges(context.Context, *v1.UndoMembershipChangesRequest) (*v1.UndoMembershipChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndoMembershipChanges not implemented")
+}
+func (UnimplementedAdminServer) GetReview(context.Context, *v1.GetReviewRequest) (*v1.Review, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReview not implemented")
+}
+func (UnimplementedAdminServer) DecideReview(context.Context, *v1.DecideReviewRequest) (*v1.UndoMembershipChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DecideReview not implemented")
 }
 func (UnimplementedAdminServer) ListSentMessages(context.Context, *v1.ListSentMessagesRequest) (*v1.ListSentMessagesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSentMessages not implemented")
@@ -509,6 +541,42 @@ func _Admin_UndoMembershipChanges_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetReview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.GetReviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetReview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetReview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetReview(ctx, req.(*v1.GetReviewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_DecideReview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.DecideReviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).DecideReview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_DecideReview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).DecideReview(ctx, req.(*v1.DecideReviewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListSentMessages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.ListSentMessagesRequest)
 	if err := dec(in); err != nil {
@@ -633,6 +701,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UndoMembershipChanges",
 			Handler:    _Admin_UndoMembershipChanges_Handler,
+		},
+		{
+			MethodName: "GetReview",
+			Handler:    _Admin_GetReview_Handler,
+		},
+		{
+			MethodName: "DecideReview",
+			Handler:    _Admin_DecideReview_Handler,
 		},
 		{
 			MethodName: "ListSentMessages",
