@@ -16,9 +16,14 @@ groups:
         annotations: { summary: "A revocation has pending groups after the eviction delay. korvel admin lists the reasons." }
       - alert: KorvelShardWithoutLeader
         expr: korvel_shard_leaderless_replicas > 0
-        for: 1m
+        for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has replicas that know no leader. Run korvel membership status." }
+      - alert: KorvelZoneRedundancyLost
+        expr: max(korvel_shards_without_zone_redundancy) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} shards would stop with the loss of one zone. Restore or add data nodes in the other zones." }
       - alert: KorvelNodeDown
         expr: up{job="korvel"} == 0
         for: 2m

@@ -24,6 +24,8 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(
 		newClusterCreateCommand(),
 		newAddNodeCommand(),
+		newRemoveNodeCommand(),
+		newSetInitialMembersCommand(),
 		newRotateCommand("renew-certificates", "Issue a new certificate for every node", nil),
 		newRotateCommand("rotate-authority", "Issue every node's certificate from the next certificate authority",
 			pki.Directory.RotateAuthority),
@@ -69,6 +71,8 @@ func newClusterCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&template.SignIn.IssuerURL, "issuer-url", "", "`URL` of the OIDC provider (required)")
 	flags.StringVar(&template.SignIn.ClientID, "client-id", "", "OIDC client ID (required)")
+	flags.StringVar(&template.SignIn.UserClaim, "user-claim", "",
+		`claim that holds the user's name: "sub" (default), or "preferred_username" for Keycloak and Entra ID`)
 	flags.StringVar(&template.SignIn.AdministratorValue, "administrator-group",
 		"", "value of the groups claim that makes a user an administrator")
 	flags.StringSliceVar(&template.SignIn.RequiredACR, "required-acr", nil, "accepted authentication levels, which clients request")

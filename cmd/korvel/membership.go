@@ -99,18 +99,26 @@ func printMembershipStatus(output io.Writer, status cluster.Status) error {
 	return table.Flush()
 }
 
+func parseNodeID(text string) (shard.NodeID, error) {
+	id, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("NODE_ID is %q, expected a positive integer", text)
+	}
+	return shard.NodeID(id), nil
+}
+
 func (o *membershipOptions) newEditCommand(
 	name, description string, edit func(*cluster.Node, context.Context, shard.NodeID) error,
 ) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " NODE_ID", Short: description, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			id, err := strconv.ParseUint(arguments[0], 10, 32)
+			id, err := parseNodeID(arguments[0])
 			if err != nil {
-				return fmt.Errorf("NODE_ID is %q, expected a positive integer", arguments[0])
+				return err
 			}
 			return o.runWithClient(command.Context(), func(client *cluster.Node) error {
-				return edit(client, command.Context(), shard.NodeID(id))
+				return edit(client, command.Context(), id)
 			})
 		},
 	}

@@ -49,23 +49,23 @@ func (c *cluster) runAdminAt(id int, arguments ...string) error {
 }
 
 // Each node has the wrong clock in turn, so that it is the leader of the account in some subtest.
+// By a clock that is a day behind, no new KeyPackage is valid yet.
 func TestRevokeDeviceWhileOneClockIsWrong(t *testing.T) {
 	t.Parallel()
 	for id := 1; id <= nodeCount; id++ {
-		for _, offset := range []time.Duration{day, -10 * time.Minute} {
+		for _, offset := range []time.Duration{day, -10 * time.Minute, -day} {
 			t.Run(fmt.Sprintf("node %d by %s", id, offset), func(t *testing.T) {
 				c := startWithWrongClock(t, id, offset)
-				// A device that authenticates before the node's first poll gets the wrong time.
-				harness.RequireSuccess(t, "wait for the comparison", retryCall(callTimeout, func() error {
+				s := c.prepareTheft()
+				harness.RequireSuccess(t, "revoke", s.phone.revokeDevice(s.laptop.ID()))
+				s.expectLockout()
+				harness.RequireSuccess(t, "admin devices", c.runAdminAt(id, "devices", "tavi"))
+				harness.RequireSuccess(t, "wait for the warning", retryCall(callTimeout, func() error {
 					if !bytes.Contains(harness.ReadFile(t, c.buildPath("node-%d.log", id)), []byte("the wall clock differs")) {
 						return errors.New("the node has logged no difference")
 					}
 					return nil
 				}))
-				s := c.prepareTheft()
-				harness.RequireSuccess(t, "revoke", s.phone.revokeDevice(s.laptop.ID()))
-				s.expectLockout()
-				harness.RequireSuccess(t, "admin devices", c.runAdminAt(id, "devices", "tavi"))
 			})
 		}
 	}

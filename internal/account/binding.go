@@ -64,7 +64,8 @@ func IsOwner(entry *servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn, 
 // NewOtherUserError refuses signIn for the account of user.
 func NewOtherUserError(signIn *servicepb.VerifiedSignIn, user string) *korvelv1.Error {
 	return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
-		"sign_in has the token of %q, who does not own the account %q", signIn.Binding.Name, user)
+		"sign_in has the token of %q, who does not own the account %q; "+
+			"the nodes' sign_in.user_claim selects the claim that holds a user's name", signIn.Binding.Name, user)
 }
 
 // SelectOwnAccount returns the user ID that belongs to signIn, or an unused one if none does. entries are

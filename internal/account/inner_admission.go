@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -111,11 +112,13 @@ func parseCreation(request *korvelv1.EnrolRequest) (*mls.PublicGroup, error) {
 }
 
 // AdmitLinkRequest verifies the inner KeyPackage of the device deviceKey.
-func AdmitLinkRequest(deviceKey []byte, request *korvelv1.RequestLinkRequest) (*accountpb.RequestLink, error) {
+func AdmitLinkRequest(deviceKey []byte, request *korvelv1.RequestLinkRequest, now time.Time) (*accountpb.RequestLink, error) {
 	if err := checkName("device_name", request.DeviceName); err != nil {
 		return nil, err
 	}
-	keyPackage, err := parseKeyPackage(innerConfig, request.KeyPackage)
+	config := *innerConfig
+	config.Now = func() time.Time { return now }
+	keyPackage, err := parseKeyPackage(&config, request.KeyPackage)
 	if err != nil {
 		return nil, err
 	}

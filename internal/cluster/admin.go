@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"korvel.example/korvel/internal/peer"
@@ -17,6 +18,9 @@ import (
 const clientNodeID = rafthost.MaxNodeID + 1
 
 const maxConnectAttempts = 3
+
+// stillReportingText identifies a refusal of placementEditNode, whose errors cross the network as text.
+const stillReportingText = "is drained but still reporting; stop it, then repeat the removal"
 
 // Connect returns a Node that only administers the cluster of initialMembers and seeds. It
 // neither listens nor appears in the topology.
@@ -101,7 +105,7 @@ func (l *placementLeader) editNode(edit nodeEdit) (any, error) {
 			return nil
 		}
 		if liveness := observed.liveness[edit.ID]; liveness == LivenessLive || liveness == LivenessDiskFull {
-			return fmt.Errorf("node %d is drained but still reporting; stop it, then repeat the removal", edit.ID)
+			return fmt.Errorf("node %d %s", edit.ID, stillReportingText)
 		}
 		delete(next.Nodes, edit.ID)
 		return nil
@@ -156,7 +160,15 @@ func (n *Node) RemoveNode(ctx context.Context, id shard.NodeID) error {
 	if err := n.DrainNode(ctx, id); err != nil {
 		return err
 	}
-	return n.repeatEditUntilDrained(ctx, nodeEdit{ID: id, Draining: true, Remove: true})
+	// A node that has just stopped counts as live for suspectReportCount intervals.
+	interval := n.config.getReportInterval()
+	for deadline := time.Now().Add(3 * suspectReportCount * interval); ; {
+		err := n.repeatEditUntilDrained(ctx, nodeEdit{ID: id, Draining: true, Remove: true})
+		isReporting := err != nil && strings.Contains(err.Error(), stillReportingText)
+		if !isReporting || time.Now().After(deadline) || !shard.SleepContext(ctx, interval/2) {
+			return err
+		}
+	}
 }
 
 func (n *Node) repeatEditUntilDrained(ctx context.Context, edit nodeEdit) error {

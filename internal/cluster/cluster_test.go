@@ -193,7 +193,9 @@ func TestAddDrainAndRemoveNodes(t *testing.T) {
 		return drained.GetStatistics().ReplicaCount == 0, drained.GetStatistics()
 	})
 	c.killNode(1)
-	waitUntil(t, "the removal", func() (bool, any) { err := client.RemoveNode(t.Context(), 1); return err == nil, err })
+	if err := client.RemoveNode(t.Context(), 1); err != nil {
+		t.Fatalf("removing the node right after its stop failed: %v", err)
+	}
 	c.waitUntilStatus("a topology without node 1", func(s Status) bool { return s.Nodes[0].ID == 2 })
 	w.stopAndVerify()
 }

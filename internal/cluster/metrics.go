@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"korvel.example/korvel/internal/cluster/slowness"
+	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -38,6 +39,10 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 		emit("link_"+queue.String()+"_wait_seconds", "Age of the oldest write of this kind that waits for the network link.",
 			link.WaitDurations[queue].Seconds())
 	}
+	if topology := n.topology.Load(); topology != nil {
+		emit("shards_without_zone_redundancy", "Shards of the cluster with a majority in one zone, although it has enough zones.",
+			float64(len(topology.findMajorityZones())))
+	}
 	if n.host == nil {
 		return
 	}
@@ -65,4 +70,13 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("store_cache_hits_total", "Blocks found in the block cache.", float64(store.CacheHitCount))
 	emit("store_cache_misses_total", "Blocks read from files.", float64(store.CacheMissCount))
 	emit("store_write_stalls_total", "Times that writes waited for a flush or a compaction.", float64(store.WriteStallCount))
+}
+
+// IsLeaderless reports whether the node stores data and knows no established leader of the shard from a replica of its own.
+func (n *Node) IsLeaderless(id shard.ID) bool {
+	if n.host == nil {
+		return false
+	}
+	leader, term := n.host.GetLeader(id)
+	return term == 0 && (leader == 0 || leader == n.config.NodeID)
 }

@@ -53,6 +53,7 @@ func TestPowerLossAfterAReplacementDoesNotNeedTheFormerVoter(t *testing.T) {
 	c := startTestCluster(t, 3, keepStateInMemory, useOneGroupShard)
 	w := c.startWorkload()
 	c.killNode(3)
+	c.machines[4].zone = c.machines[3].zone
 	c.startNode(4)
 	c.setDraining(3, true)
 	c.waitForSyncedVoters(1, 2, 4)

@@ -55,7 +55,7 @@ type ShardStatus struct {
 	Replicas []shard.NodeID `json:"replicas"`
 	Targets  []shard.NodeID `json:"targets"`
 	// WaitReason is empty if the shard has a leader and a live voter on exactly
-	// its target nodes.
+	// its target nodes, and no zone holds an avoidable majority of them.
 	WaitReason string `json:"wait_reason,omitempty"`
 }
 
@@ -83,6 +83,7 @@ func (n *Node) GetStatus(ctx context.Context) Status {
 		})
 	}
 	_ = inspections.Wait() // no inspection fails
+	markMajorityZones(topology, status.Shards)
 	status.Healthy = !slices.ContainsFunc(status.Shards, func(s ShardStatus) bool { return s.WaitReason != "" })
 	status.Nodes = describeNodes(placement, status.Shards)
 	return status

@@ -53,6 +53,18 @@ func (n *Node) ObtainMajorityTime() time.Time {
 	return n.ReadMajorityTime()
 }
 
+// RunAfterClockPoll calls run as soon as ReadMajorityTime is as good as ObtainMajorityTime. It does not block.
+func (n *Node) RunAfterClockPoll(run func()) {
+	if n.clockCorrection.Load() != nil {
+		run()
+		return
+	}
+	go func() {
+		n.ObtainMajorityTime()
+		run()
+	}()
+}
+
 // CompareClocks polls up to maxComparedPeers data nodes in the background, until the node is closed. Without a
 // majority the previous result holds, unless the node's own clock has jumped since.
 func (n *Node) CompareClocks() {

@@ -169,7 +169,14 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 				node.Member{ID: config.NodeID, Address: config.Cluster.AdvertiseAddress})
 		}
 	}
-	return template.NodeID + 1, d.writeNode(template.NodeID+1, host, template)
+	id, err := d.allocateNodeID(template.NodeID)
+	if err == nil && gatewayOnly {
+		err = d.addToProfile(configs, host.formatAddress(host.Name, 0))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return id, d.writeNode(id, host, template)
 }
 
 // RenewSecrets calls rotate, if it is not nil, and then gives every node's subdirectory the current

@@ -36,11 +36,7 @@ type clientSession struct {
 
 // openAndFollow opens s, subscribes it to its account if its device is active, and calls finish.
 func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finish func(*korvelv1.AuthenticateResponse, error)) {
-	s.Open(s.connection.ctx, input, func(state *servicepb.DeviceState, err error) {
-		if err != nil {
-			finish(nil, err)
-			return
-		}
+	follow := func(state *servicepb.DeviceState) {
 		response := &korvelv1.AuthenticateResponse{
 			State: state.State, RevocationCount: state.RevocationCount, UnixMs: s.connection.gateway.readTime().UnixMilli(),
 			HistoryReceipt: state.HistoryReceipt, RetentionClockMs: state.RetentionClockMs,
@@ -55,6 +51,14 @@ func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finis
 		})
 		response.HomeAddresses = s.assignHomes()
 		s.subscriber.FollowAccount(func(err error) { finish(response, err) })
+	}
+	s.Open(s.connection.ctx, input, func(state *servicepb.DeviceState, err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		// The account's shard has answered, so the nodes whose clocks are polled are likely to answer too.
+		s.connection.gateway.runAfterClockPoll(func() { follow(state) })
 	})
 }
 

@@ -49,6 +49,8 @@ type Config struct {
 	Limits     Limits
 	// ReadTime returns the time that devices adopt. The default is time.Now.
 	ReadTime func() time.Time
+	// RunAfterClockPoll calls run once ReadTime is corrected, and must not block. The default calls it at once.
+	RunAfterClockPoll func(run func())
 	// IsIsolated, if set, reports whether the node is cut off from most of its peers.
 	IsIsolated func() bool
 	// IsSlow, if set, reports whether the node is much slower than its peers, and whether it is also too slow for its
@@ -80,16 +82,18 @@ type Gateway struct {
 	layout     shard.Layout
 	buildHello func() *korvelv1.Hello
 	readTime   func() time.Time
-	limits     Limits
-	flow       *flowcontrol.Controller
-	link       *traffic.Link
-	hub        *fanout.Hub
-	directory  *affinity.Directory
-	handshakes *handshakeLimiter
-	flusher    *flusher
-	heartbeats heartbeatTable
-	chunks     *chunkCache
-	metrics    *metrics
+	// runAfterClockPoll is that of the Config.
+	runAfterClockPoll func(run func())
+	limits            Limits
+	flow              *flowcontrol.Controller
+	link              *traffic.Link
+	hub               *fanout.Hub
+	directory         *affinity.Directory
+	handshakes        *handshakeLimiter
+	flusher           *flusher
+	heartbeats        heartbeatTable
+	chunks            *chunkCache
+	metrics           *metrics
 
 	sessions *session.Table
 	meters   *lru.Cache[meterKey, *byteMeter]
@@ -109,6 +113,9 @@ func Start(config Config) *Gateway {
 	g := &Gateway{
 		id: rand.Uint64(), router: config.Router, layout: config.Router.Layout(), buildHello: config.BuildHello,
 		limits: config.Limits.WithDefaults(), link: config.Link, readTime: config.ReadTime,
+	}
+	if g.runAfterClockPoll = config.RunAfterClockPoll; g.runAfterClockPoll == nil {
+		g.runAfterClockPoll = func(run func()) { run() }
 	}
 	if g.readTime == nil {
 		g.readTime = time.Now

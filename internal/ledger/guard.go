@@ -213,8 +213,10 @@ func (g *guard) ExplainWait() string {
 	if g.awaitsCopies.Load() {
 		return "waiting for a majority of the ledger directories"
 	} else if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
-		if nodes := current.listFailedVoters(); len(nodes) > 0 {
+		if nodes, unreachableNodes := current.listFailedVoters(); len(nodes) > 0 {
 			return fmt.Sprintf("the ledger directories of nodes %v cannot be written; revocations need a majority", nodes)
+		} else if len(unreachableNodes) > 0 {
+			return fmt.Sprintf("the leader cannot reach nodes %v", unreachableNodes)
 		}
 	}
 	if g.store != nil && !g.store.isOpeningRecorded(g.replica.ShardID()) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -62,8 +63,8 @@ type sender struct {
 	openingID, openingPosition uint64
 	// reportedOpeningID is the recorded_opening_id of the latest answered request. Writes hold the replicator's mutex.
 	reportedOpeningID uint64
-	// hasFailed describes the latest call to the node.
-	hasFailed atomic.Bool
+	// hasFailed and isUnreachable describe the latest call to the node.
+	hasFailed, isUnreachable atomic.Bool
 	// needsProbe makes the next request an empty one, which only obtains the head.
 	needsProbe bool
 	// expiryTickCount is the shard's tick count at the latest deletion of expired entries.
@@ -155,16 +156,18 @@ func (r *replicator) hasRecordedVoters(voters []shard.Member) bool {
 		r.hasMajority(func(head *ledgerpb.Head) bool { return listsVoters(head, voters) })
 }
 
-// listFailedVoters returns the nodes whose copies cannot be written.
-func (r *replicator) listFailedVoters() (nodes []shard.NodeID) {
+// listFailedVoters returns the nodes whose copies cannot be written, and separately those that cannot be reached.
+func (r *replicator) listFailedVoters() (nodes, unreachableNodes []shard.NodeID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, voter := range r.members.Voters {
-		if r.senders[voter].hasFailed.Load() {
+		if s := r.senders[voter]; s.isUnreachable.Load() {
+			unreachableNodes = append(unreachableNodes, voter.NodeID)
+		} else if s.hasFailed.Load() {
 			nodes = append(nodes, voter.NodeID)
 		}
 	}
-	return nodes
+	return nodes, unreachableNodes
 }
 
 func listsVoters(head *ledgerpb.Head, voters []shard.Member) bool {
@@ -269,6 +272,7 @@ func (r *replicator) runSenders() {
 func (s *sender) sendEntries(ctx context.Context) {
 	for ctx.Err() == nil {
 		isCurrent, err := s.sendBatch(ctx)
+		s.isUnreachable.Store(errors.Is(err, shard.ErrNotLeader) || errors.Is(err, shard.ErrOutcomeUnknown))
 		hadFailed := s.hasFailed.Swap(err != nil)
 		if err != nil && !hadFailed && ctx.Err() == nil {
 			s.guard.logger.Warn("copying the ledger failed and will be retried", "node", s.node.NodeID, "error", err)

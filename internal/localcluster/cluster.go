@@ -40,8 +40,9 @@ type Options struct {
 	Executable string
 	// EnablePartitions passes the traffic of nodes and clients through a network emulator.
 	EnablePartitions bool
-	// ClientPort is the first of the nodes' consecutive client ports. The default is free ports.
-	ClientPort int
+	// FirstPort is the first of the nodes' consecutive client ports. Their peer, console and operations ports are
+	// 100, 200 and 300 higher, and the issuer's is 400 higher. The default is free ports.
+	FirstPort int
 	// Environment holds additional NAME=VALUE variables for the node processes.
 	Environment []string
 	// UseDefaultQuotas replaces node.LoadTestQuotas by the quotas of a production cluster.
@@ -75,6 +76,12 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	options.NodeCount = cmp.Or(options.NodeCount, 3)
 	if counts := []int{options.NodeCount, options.GatewayCount}; slices.Min(counts) < 0 || slices.Max(counts) > maxNodeCount {
 		return nil, fmt.Errorf("the node and gateway counts are %v, expected 0 to %d", counts, maxNodeCount)
+	}
+	const maxFirstPort = 65535 - issuerPortOffset
+	if port := options.FirstPort; port < 0 || port > maxFirstPort {
+		return nil, fmt.Errorf("the first port is %d, expected 1 to %d", port, maxFirstPort)
+	} else if count := options.NodeCount + options.GatewayCount; port != 0 && count > portBlockSize {
+		return nil, fmt.Errorf("the cluster has %d nodes, expected at most %d with fixed ports", count, portBlockSize)
 	}
 	c := &Cluster{options: options}
 	c.failure, c.recordFailure = context.WithCancelCause(context.Background())
@@ -114,7 +121,7 @@ func (c *Cluster) startIssuer() error {
 		return err
 	}
 	// Reusing the port also stops a second cluster from starting in the same directory.
-	address := cmp.Or(strings.TrimPrefix(previous.IssuerURL, "http://"), c.allocateAddress())
+	address := cmp.Or(strings.TrimPrefix(previous.IssuerURL, "http://"), c.selectAddress(issuerPortOffset, ""))
 	c.issuer, err = signin.StartDevelopmentIssuerOn(c.getNetwork().Listen, address)
 	return err
 }

@@ -59,9 +59,7 @@ func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
 	var listen node.ListenConfig
 	switch previous, err := node.LoadConfig(n.ConfigPath); {
 	case errors.Is(err, fs.ErrNotExist):
-		listen = node.ListenConfig{
-			Client: c.allocateAddress(), Peer: c.allocateAddress(), Operations: c.allocateAddress(), Web: c.allocateAddress(),
-		}
+		listen.Peer = c.selectAddress(peerPortOffset+id-1, "")
 	case err != nil:
 		return nil, err
 	case len(previous.Cluster.InitialMembers) != c.options.NodeCount:
@@ -70,9 +68,9 @@ func (c *Cluster) appendNode(gatewayOnly bool) (*Node, error) {
 	default:
 		listen = previous.Listen
 	}
-	if c.options.ClientPort != 0 {
-		listen.Client = fmt.Sprintf("127.0.0.1:%d", c.options.ClientPort+id-1)
-	}
+	// The peer address of an existing node stays, because the topology holds it.
+	listen.Client, listen.Web = c.selectAddress(id-1, listen.Client), c.selectAddress(webPortOffset+id-1, listen.Web)
+	listen.Operations = c.selectAddress(operationsPortOffset+id-1, listen.Operations)
 	if c.options.ZoneCount > 0 {
 		n.Zone = fmt.Sprint("zone-", (id-1)%c.options.ZoneCount+1)
 	}
@@ -126,4 +124,23 @@ func (n *Node) buildConfig() (*node.Config, error) {
 		c.options.Configure(config)
 	}
 	return config, nil
+}
+
+// The distances of the other ports from Options.FirstPort.
+const (
+	portBlockSize        = 100
+	peerPortOffset       = portBlockSize
+	webPortOffset        = 2 * portBlockSize
+	operationsPortOffset = 3 * portBlockSize
+	issuerPortOffset     = 4 * portBlockSize
+)
+
+// selectAddress returns the address at portOffset from Options.FirstPort, or else previous, or else a free one.
+func (c *Cluster) selectAddress(portOffset int, previous string) string {
+	if c.options.FirstPort != 0 {
+		return fmt.Sprintf("127.0.0.1:%d", c.options.FirstPort+portOffset)
+	} else if previous != "" {
+		return previous
+	}
+	return c.allocateAddress()
 }

@@ -95,8 +95,8 @@ func findNegativeValues(value reflect.Value, key string) (problems []error) {
 	return problems
 }
 
-// getClientAddress defaults to the host by which peers reach the node, with the port of listen.client.
-func (c *Config) getClientAddress() string {
+// GetClientAddress defaults to the host by which peers reach the node, with the port of listen.client.
+func (c *Config) GetClientAddress() string {
 	peerAddress := c.Listen.Peer
 	for _, member := range c.Cluster.InitialMembers {
 		if member.ID == c.NodeID {

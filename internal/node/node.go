@@ -50,6 +50,7 @@ type node struct {
 	signIn         signin.Providers
 	accountMetrics *accountservice.Metrics
 	webhook        *wake.Webhook
+	clock          majorityClock
 	member         *cluster.Node
 	gateway        *gateway.Gateway
 	server         *gateway.Server
@@ -119,6 +120,8 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	}
 	n.signIn.SetStore(accountservice.ProviderStore{Router: n.member.Router()})
 	n.member.CompareClocks()
+	n.clock.Store(n.member)
+	n.accountMetrics.SetLeaderlessCheck(n.member.IsLeaderless)
 	n.signIn.SetClock(n.member.ObtainMajorityTime)
 	if err := n.startServers(listener); err != nil {
 		return err
@@ -241,6 +244,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		PublishUpdate: publisher.PublishAccountUpdate, IsOnline: publisher.IsOnline,
 		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
+		ReadTime: n.clock.readTime, ObtainTime: n.clock.obtainTime,
 	}
 	groups := groupservice.Config{
 		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
@@ -291,10 +295,10 @@ func (n *node) computeLimits() gateway.Limits {
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), Link: n.member.GetLink(), ReadTime: n.member.ReadMajorityTime,
-		GetProcessorDelay: n.member.GetProcessorDelay,
-		IsIsolated:        n.member.IsIsolated, IsSlow: n.member.IsSlowForClients, ExchangePushLag: n.member.ExchangePushLag,
+		GetProcessorDelay: n.member.GetProcessorDelay, RunAfterClockPoll: n.member.RunAfterClockPoll,
+		IsIsolated: n.member.IsIsolated, IsSlow: n.member.IsSlowForClients, ExchangePushLag: n.member.ExchangePushLag,
 		BuildHello: n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: n.environment.CountCores(),
-		Zone: n.member.GetZone(), ClientAddress: n.config.getClientAddress(), IsGatewayOnly: n.config.GatewayOnly,
+		Zone: n.member.GetZone(), ClientAddress: n.config.GetClientAddress(), IsGatewayOnly: n.config.GatewayOnly,
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())

@@ -42,7 +42,16 @@ type Profile struct {
 }
 
 // Load reads a profile, and resolves a relative CAFile against the directory of path.
-func Load(path string) (p Profile, err error) {
+func Load(path string) (Profile, error) {
+	p, err := Read(path)
+	if p.CAFile != "" && !filepath.IsAbs(p.CAFile) {
+		p.CAFile = filepath.Join(filepath.Dir(path), p.CAFile)
+	}
+	return p, err
+}
+
+// Read reads a profile. Its CAFile stays as it is written.
+func Read(path string) (p Profile, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return p, err
@@ -67,9 +76,6 @@ func Load(path string) (p Profile, err error) {
 		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 			return p, fmt.Errorf("profile %s has the address %q, expected HOST:PORT", path, address)
 		}
-	}
-	if p.CAFile != "" && !filepath.IsAbs(p.CAFile) {
-		p.CAFile = filepath.Join(filepath.Dir(path), p.CAFile)
 	}
 	return p, nil
 }

@@ -2,7 +2,6 @@ package accountservice
 
 import (
 	"context"
-	"time"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -31,7 +30,7 @@ func (s *service) findUsers(ctx context.Context, query *servicepb.UserQuery) (*k
 }
 
 func (s *service) getAccount(ctx context.Context, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
-	summary, err := newSnapshotHandler(s, readAccount)(ctx, request)
+	summary, err := newSnapshotHandler(s, s.readAccount)(ctx, request)
 	if summary.GetDeactivated() {
 		summary.RecoveryHoldEndUnixMs = 0
 	}
@@ -41,8 +40,8 @@ func (s *service) getAccount(ctx context.Context, request *korvelv1.GetAccountRe
 	return summary, err
 }
 
-func readAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
-	summary, err := account.SummarizeAccount(reader, request.User, time.Now().UnixMilli())
+func (s *service) readAccount(reader shard.Reader, request *korvelv1.GetAccountRequest) (*korvelv1.AccountSummary, error) {
+	summary, err := account.SummarizeAccount(reader, request.User, s.readUnixMs())
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND {
 		return &korvelv1.AccountSummary{}, nil
 	}

@@ -18,7 +18,7 @@ const expiryInterval = time.Minute
 func (s *service) runExpiry(ctx context.Context) {
 	var startMs int64
 	err := s.replica.View(func(reader shard.Reader) error {
-		startMs = cmp.Or(account.GetShardState(reader).RetentionClockMs, time.Now().UnixMilli())
+		startMs = cmp.Or(account.GetShardState(reader).RetentionClockMs, s.readUnixMs())
 		return nil
 	})
 	s.logFailure(ctx, "read the retention clock", err)

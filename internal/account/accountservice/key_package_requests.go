@@ -122,7 +122,7 @@ func (c deviceCall) forwardClaim(user string, claimID []byte) (*korvelv1.Respons
 func (c deviceCall) uploadKeyPackages(request *korvelv1.UploadKeyPackagesRequest) (*korvelv1.Response, error) {
 	var upload *accountpb.Upload
 	err := c.runInSlot(c.uploadSlots, func() (err error) {
-		upload, err = c.admitter.AdmitUpload(c.caller.User, request, time.Now())
+		upload, err = c.admitter.AdmitUpload(c.caller.User, request, c.config.ObtainTime())
 		return err
 	})
 	if err == nil && len(request.Upload) > 0 {
@@ -150,7 +150,7 @@ func (c deviceCall) checkUploadOrigin(upload []byte) error {
 
 func (c deviceCall) countKeyPackages() (*korvelv1.Response, error) {
 	return readAuthorized(c, func(_ shard.Reader, state *accountpb.Account) (*korvelv1.Response, error) {
-		head := account.BuildHead(state, time.Now().UnixMilli())
+		head := account.BuildHead(state, c.readUnixMs())
 		count := &korvelv1.CountKeyPackagesResponse{
 			AvailableCount: head.KeyPackageCount, HasLastResort: head.HasLastResort,
 			IsLastResortShortLived: head.IsLastResortShortLived,

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
@@ -23,12 +22,12 @@ type authenticationBuffer struct {
 	entries []*accountpb.Authentication
 }
 
-func (b *authenticationBuffer) addCaller(caller *servicepb.Caller) {
+func (b *authenticationBuffer) addCaller(caller *servicepb.Caller, unixMs int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.entries) < maxBufferedAuthentications {
 		b.entries = append(b.entries, &accountpb.Authentication{
-			User: caller.User, DeviceKey: caller.DeviceKey, UnixMs: time.Now().UnixMilli(), HandlesDeposits: caller.HandlesDeposits,
+			User: caller.User, DeviceKey: caller.DeviceKey, UnixMs: unixMs, HandlesDeposits: caller.HandlesDeposits,
 			ClientVersion: caller.ClientVersion,
 		})
 	}

@@ -1,11 +1,15 @@
 package accountservice
 
 import (
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
+	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/shard"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -23,15 +27,70 @@ var (
 		"Age of the oldest revocation that is not acknowledged.", nil, nil)
 )
 
-// Metrics is a prometheus.Collector for the revocations of the account shards that a node leads.
+// stateReadTimeout keeps a stalled disk from blocking a scrape.
+const stateReadTimeout = time.Second
+
+// Metrics is a prometheus.Collector for the revocations of the account shards that a node leads, and of its replicas
+// that know no leader. A node without account replicas, or that cannot read them, has no gauges.
 type Metrics struct {
-	mutex       sync.Mutex
-	revocations map[*revocationWorker][]*korvelv1.RevocationStatus
+	stateReads singleflight.Group
+
+	mutex        sync.Mutex
+	revocations  map[*revocationWorker][]*korvelv1.RevocationStatus
+	replicas     map[shard.ID]shard.Replica
+	isLeaderless func(shard.ID) bool
+	readTime     func() time.Time
 }
 
 // NewMetrics returns a Metrics for Config.
 func NewMetrics() *Metrics {
-	return &Metrics{revocations: map[*revocationWorker][]*korvelv1.RevocationStatus{}}
+	return &Metrics{revocations: map[*revocationWorker][]*korvelv1.RevocationStatus{}, replicas: map[shard.ID]shard.Replica{}}
+}
+
+// SetLeaderlessCheck sets the function that reports whether the node's replica of a shard knows no leader.
+func (m *Metrics) SetLeaderlessCheck(isLeaderless func(shard.ID) bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isLeaderless = isLeaderless
+}
+
+func (m *Metrics) addReplica(replica shard.Replica, readTime func() time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.replicas[replica.ShardID()], m.readTime = replica, readTime
+}
+
+// readGauges may block on the disk.
+func (m *Metrics) readGauges() map[*prometheus.Desc]float64 {
+	m.mutex.Lock()
+	workers, replicas, isLeaderless, readTime := maps.Clone(m.revocations), maps.Clone(m.replicas), m.isLeaderless, m.readTime
+	m.mutex.Unlock()
+	if len(replicas) == 0 {
+		return nil
+	}
+	var lists [][]*korvelv1.RevocationStatus
+	storedShards := map[shard.ID]bool{}
+	for id, replica := range replicas {
+		if isLeaderless == nil || !isLeaderless(id) {
+			continue
+		}
+		// The read fails if the replica has moved away or awaits a snapshot.
+		stored, err := readThrough(replica.ViewSnapshot, func(reader shard.Reader) (stored [][]*korvelv1.RevocationStatus, _ error) {
+			for _, user := range account.ListPendingUsers(reader) {
+				stored = append(stored, account.GetAccount(reader, user).GetRevocations())
+			}
+			return stored, nil
+		})
+		if err == nil {
+			lists, storedShards[id] = append(lists, stored...), true
+		}
+	}
+	for worker, revocations := range workers {
+		if !storedShards[worker.replica.ShardID()] {
+			lists = append(lists, revocations)
+		}
+	}
+	return summarizeRevocations(lists, readTime())
 }
 
 func (m *Metrics) observeWorker(worker *revocationWorker, revocations []*korvelv1.RevocationStatus) {
@@ -48,7 +107,9 @@ func (m *Metrics) removeWorker(worker *revocationWorker) {
 
 // Describe implements prometheus.Collector.
 func (m *Metrics) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(m, descriptions)
+	for description := range summarizeRevocations(nil, time.Time{}) {
+		descriptions <- description
+	}
 }
 
 // Collect implements prometheus.Collector.
@@ -59,15 +120,22 @@ func (m *Metrics) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func (m *Metrics) computeGauges() map[*prometheus.Desc]float64 {
+	select {
+	case result := <-m.stateReads.DoChan("", func() (any, error) { return m.readGauges(), nil }):
+		return result.Val.(map[*prometheus.Desc]float64)
+	case <-time.After(stateReadTimeout):
+		return nil
+	}
+}
+
+func summarizeRevocations(lists [][]*korvelv1.RevocationStatus, now time.Time) map[*prometheus.Desc]float64 {
 	gauges := map[*prometheus.Desc]float64{
 		pendingRevocationsMetric: 0, pendingGroupsMetric: 0, oldestPendingMetric: 0, oldestUnacknowledgedMetric: 0,
 		unsealedGroupsMetric: 0, oldestUnsealedMetric: 0,
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, revocations := range m.revocations {
+	for _, revocations := range lists {
 		for _, status := range revocations {
-			ageSeconds := time.Since(time.UnixMilli(status.ReportedUnixMs)).Seconds()
+			ageSeconds := now.Sub(time.UnixMilli(status.ReportedUnixMs)).Seconds()
 			if !status.Done {
 				gauges[pendingRevocationsMetric]++
 				gauges[pendingGroupsMetric] += float64(status.PendingCount)

@@ -101,14 +101,14 @@ func (p *publisher) publishChange(change mergedChange) error {
 }
 
 func (p *publisher) buildUpdate(change account.Change) (*korvelv1.AccountUpdate, error) {
-	if update := change.BuildUpdate(time.Now().UnixMilli()); update != nil && len(update.Memberships) <= maxMergedMemberships {
+	if update := change.BuildUpdate(p.readUnixMs()); update != nil && len(update.Memberships) <= maxMergedMemberships {
 		return update, nil
 	}
 	cursors := &korvelv1.SyncAccountRequest{
 		AfterSequence: change.PreviousSequence, AfterMembershipVersion: change.PreviousMembershipVersion,
 	}
 	update, err := readThrough(p.replica.View, func(reader shard.Reader) (*korvelv1.AccountUpdate, error) {
-		return account.BuildUpdate(reader, change.User, cursors, maxPushBytes, time.Now().UnixMilli()), nil
+		return account.BuildUpdate(reader, change.User, cursors, maxPushBytes, p.readUnixMs()), nil
 	})
 	// Only the last record can exceed the limit. Devices fetch it.
 	if last := len(update.GetRecords()) - 1; last >= 0 && len(update.Records[last].Body) > maxPushBytes {

@@ -171,7 +171,7 @@ func (w *revocationWorker) findDueEviction(state *accountpb.Account) (dueCount u
 		evictionTime, found := w.evictionTimes[status.RevocationCount]
 		if !found {
 			startTime := time.UnixMilli(max(status.ReportedUnixMs, state.ReopenedUnixMs))
-			evictionTime = now.Add(w.config.EvictionDelay - max(0, now.Sub(startTime)))
+			evictionTime = now.Add(w.config.EvictionDelay - max(0, w.config.ReadTime().Sub(startTime)))
 			w.evictionTimes[status.RevocationCount] = evictionTime
 		}
 		if status.PendingCount == 0 {

@@ -123,7 +123,7 @@ func (c deviceCall) syncAccount(cursors *korvelv1.SyncAccountRequest) (*korvelv1
 		if err != nil {
 			return nil, err
 		}
-		head := account.BuildHead(state, time.Now().UnixMilli())
+		head := account.BuildHead(state, c.readUnixMs())
 		if cursors.GetAfterSequence() < head.HeadSequence || cursors.GetAfterMembershipVersion() < head.MembershipVersion {
 			return nil, nil
 		}
@@ -155,7 +155,7 @@ func (c deviceCall) readUpdate(cursors *korvelv1.SyncAccountRequest) (*korvelv1.
 		if err != nil {
 			return nil, err
 		}
-		update := account.BuildUpdate(reader, c.caller.User, cursors, maxSyncBytes, time.Now().UnixMilli())
+		update := account.BuildUpdate(reader, c.caller.User, cursors, maxSyncBytes, c.readUnixMs())
 		return c.buildUpdateResponse(update, state), nil
 	})
 }
@@ -168,7 +168,7 @@ func (c deviceCall) getLink() (*korvelv1.Response, error) {
 	read := func(reader shard.Reader) (*korvelv1.GetLinkResponse, error) {
 		link, err := account.GetLink(reader, c.caller)
 		isUnknown := korvelv1.GetErrorCode(err) == korvelv1.Error_EXPIRED
-		if isUnknown && account.IsRecoveryApproved(reader, c.caller, time.Now().UnixMilli()) {
+		if isUnknown && account.IsRecoveryApproved(reader, c.caller, c.readUnixMs()) {
 			return &korvelv1.GetLinkResponse{IsRecoveryApproved: true}, nil
 		}
 		return link, err
