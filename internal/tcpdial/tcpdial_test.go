@@ -5,8 +5,9 @@ import (
 	"errors"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"korvel.example/korvel/internal/bubble"
 )
 
 // The tests use no socket or name server.
@@ -33,7 +34,7 @@ func dialAsPeer(d *dialer) (net.Conn, error) {
 }
 
 func TestSlowLookupServesALaterDial(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		d := &dialer{connect: connectToLiveAddress, lookUpHost: func(ctx context.Context, _ string) ([]net.IPAddr, error) {
 			select {
 			case <-time.After(5500 * time.Millisecond): // The first name server is silent.
@@ -52,7 +53,7 @@ func TestSlowLookupServesALaterDial(t *testing.T) {
 }
 
 func TestPreviousResultServesUntilTheNameIsDeleted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		var addresses []net.IPAddr
 		var lookupError error
 		d := &dialer{connect: connectToLiveAddress}
@@ -76,7 +77,7 @@ func TestPreviousResultServesUntilTheNameIsDeleted(t *testing.T) {
 }
 
 func TestSilentAddressIsPassed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		d := &dialer{connect: connectToLiveAddress, lookUpHost: func(context.Context, string) ([]net.IPAddr, error) {
 			return []net.IPAddr{silentAddress, silentAddress, liveAddress}, nil
 		}}
