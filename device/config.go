@@ -34,8 +34,10 @@ type Config struct {
 	ShowRecoveryCode func(code string)
 	// Shared lets the devices of one process share public data. With nil, nothing is shared.
 	Shared *Shared
-	// IssuerKeys pins the keys that sign credentials. With nil, the device trusts the keys that the
-	// service announces over TLS.
+	// RootKey pins the key that signs the service's list of issuer keys. It is root_key in the cluster's profile.
+	// With nil, the device pins the root key of the first node that it reaches.
+	RootKey ed25519.PublicKey
+	// IssuerKeys, unless it is nil, replaces that list. Each key must then be added before it signs credentials.
 	IssuerKeys []ed25519.PublicKey
 
 	// KeyPackageCount is the size of the KeyPackage pool. Zero means 32. With a negative value the
@@ -95,6 +97,7 @@ func (c Config) buildEngineConfig() deviceengine.Config {
 		Store:                c.Store,
 		SignIn:               c.SignIn,
 		ShowRecoveryCode:     c.ShowRecoveryCode,
+		RootKey:              c.RootKey,
 		IssuerKeys:           c.IssuerKeys,
 		KeyPackageCount:      c.KeyPackageCount,
 		SelfUpdateInterval:   c.SelfUpdateInterval,
@@ -115,7 +118,7 @@ func (c Config) buildEngineConfig() deviceengine.Config {
 
 // Shared holds what the devices of one process and one service may share: trusted issuer keys,
 // validated public trees, signature results and the CPU limiter. It holds no secret. Devices share
-// keys and cached results only if their Config.IssuerKeys are equal.
+// keys and cached results only if their Config.RootKey and Config.IssuerKeys are equal.
 type Shared struct{ engine *deviceengine.Shared }
 
 // NewShared returns a Shared whose cache holds cacheEntries results. Only devices with Config.DisableStore

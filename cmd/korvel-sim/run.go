@@ -62,7 +62,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.SavePopulation, "save-population", "", "only build the population, and save it in this directory")
 	flags.StringVar(&f.LoadPopulation, "load-population", "", "start from the population saved in this directory")
 	flags.BoolVar(&f.DerivesPopulation, "derive-population", false, "compute the population from the seed instead of building it through the API")
-	flags.StringVar(&f.SecretsDirectory, "secrets", "", "with --derive-population and --profile: the secrets directory of the cluster or of a node")
+	flags.StringVar(&f.SecretsDirectory, "secrets", "", "with --derive-population and --profile: the secrets directory of the cluster or of a data node")
 	flags.IntVar(&f.WorkerIndex, "worker-index", 0, "this worker's index, from 0")
 	flags.IntVar(&f.Workers.Count, "worker-count", 1, "number of workers")
 	flags.IntVar(&f.workersPerMachine, "workers-per-machine", 1, "number of workers that share this machine's cores and memory")

@@ -22,7 +22,7 @@ import (
 func newBackupCommand() *cobra.Command {
 	options := &membershipOptions{}
 	command := &cobra.Command{Use: "backup", Short: "Back up and restore a cluster", Args: cobra.NoArgs, RunE: printHelp}
-	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of a node")
+	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of the operator or of a data node")
 	command.AddCommand(options.newBackupCreateCommand(), newBackupVerifyCommand(), options.newBackupRestoreCommand())
 	command.AddCommand(options.newBackupResumeCommand(), options.newBackupLedgerCommand())
 	return command

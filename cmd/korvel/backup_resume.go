@@ -92,7 +92,7 @@ func (o *membershipOptions) newBackupLedgerCommand() *cobra.Command {
 
 // followLedgers prints a line whenever the copy becomes current or stops being so.
 func (o *membershipOptions) followLedgers(ctx context.Context, output io.Writer, store *ledger.Store) error {
-	if _, err := node.LoadConfig(o.configPath); err != nil {
+	if _, err := node.LoadOperatorConfig(o.configPath); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -26,6 +26,7 @@ func newClusterCommand() *cobra.Command {
 		newAddNodeCommand(),
 		newRemoveNodeCommand(),
 		newSetInitialMembersCommand(),
+		newClusterUpgradeCommand(),
 		newRotateCommand("renew-certificates", "Issue a new certificate for every node", nil),
 		newRotateCommand("rotate-authority", "Issue every node's certificate from the next certificate authority",
 			pki.Directory.RotateAuthority),

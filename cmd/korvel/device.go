@@ -73,6 +73,7 @@ func (s *deviceSession) newCommand(use, short string, check cobra.PositionalArgs
 		}
 		s.config.Client = transport.Dial(transport.Config{Addresses: s.cluster.Addresses, TLS: tlsConfig})
 		defer s.config.Client.Close()
+		s.config.RootKey = s.cluster.RootKey
 		s.config.SignIn = func(ctx context.Context, nonce string) (string, error) {
 			return newProfileSignIn(s.cluster, s.config.User, s.errorOutput)(ctx, nonce)
 		}

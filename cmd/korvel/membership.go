@@ -30,11 +30,11 @@ func newMembershipCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "membership",
 		Short: "Inspect, drain, remove and recover delivery nodes",
-		Long:  "Inspect, drain, remove and recover delivery nodes, with a node's certificate. To add a node, start it.",
+		Long:  "Inspect, drain, remove and recover delivery nodes, with the operator's or a data node's certificate. To add a node, start it.",
 		Args:  cobra.NoArgs,
 		RunE:  printHelp,
 	}
-	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of any node")
+	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of the operator or of a data node")
 	command.AddCommand(
 		options.newStatusCommand(),
 		options.newEditCommand("drain", "Move all replicas off a node", (*cluster.Node).DrainNode),

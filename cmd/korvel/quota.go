@@ -14,11 +14,11 @@ import (
 
 func newQuotaCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "quota USER", Short: "Show or change a user's daily quotas, with a node's certificate", Args: cobra.ExactArgs(1),
+		Use: "quota USER", Short: "Show or change a user's daily quotas, with the operator's certificate", Args: cobra.ExactArgs(1),
 		Example: "  korvel quota provisioning@example.com --memberships-per-day 5000000",
 	}
 	flags := command.Flags()
-	configPath := flags.String("config", "/etc/korvel/node.toml", "configuration `file` of any node")
+	configPath := flags.String("config", "/etc/korvel/node.toml", "configuration `file` of the operator or of a data node")
 	bytesPerDay := flags.Uint64("bytes-per-day", 0, "new quota of bytes sent; 0 selects the cluster's default")
 	membershipsPerDay := flags.Uint64("memberships-per-day", 0, "new quota of memberships created; 0 selects the cluster's default")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

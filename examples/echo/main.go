@@ -32,6 +32,7 @@ const user = "echo"
 type profile struct {
 	Addresses []string `json:"addresses"`
 	CAFile    string   `json:"ca_file"`
+	RootKey   []byte   `json:"root_key"`
 	IssuerURL string   `json:"issuer_url"`
 	ClientID  string   `json:"client_id"`
 }
@@ -60,7 +61,7 @@ func runDevice(ctx context.Context, profilePath, stateDirectory string) error {
 	client := transport.Dial(transport.Config{Addresses: cluster.Addresses, TLS: tlsConfig})
 	defer client.Close()
 
-	config := device.Config{User: user, Name: "server", Client: client, Store: disk, SignIn: cluster.fetchToken}
+	config := device.Config{User: user, Name: "server", Client: client, Store: disk, SignIn: cluster.fetchToken, RootKey: cluster.RootKey}
 	d, err := device.Open(config)
 	if errors.Is(err, device.ErrNotEnrolled) {
 		d, err = device.Enrol(ctx, config)

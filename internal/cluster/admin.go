@@ -194,7 +194,7 @@ func (n *Node) SelectRecoverySource(ctx context.Context, id shard.ID) (rafthost.
 	if topology == nil {
 		return rafthost.ReplicaStatus{}, errors.New("this node has not joined a cluster")
 	}
-	replicas := rafthost.InspectReplicas(ctx, n.transport, id, topology.listNodeIDs(), recoveryInspectionTimeout)
+	replicas := rafthost.InspectReplicas(ctx, n.transport, id, n.ListDataNodes(), recoveryInspectionTimeout)
 	replicas = slices.DeleteFunc(replicas, func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version == 0 })
 	if len(replicas) == 0 {
 		return rafthost.ReplicaStatus{}, fmt.Errorf("no reachable node has a replica of shard %s", id)

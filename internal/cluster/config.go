@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/env"
+	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	AddressOverrides map[shard.NodeID]string
 	// TLS serves both directions of the peer transport.
 	TLS *tls.Config
+	// Permissions has the roles other than pki.RoleDataNode, which may call every method.
+	Permissions map[pki.Role]Permissions
 
 	// Environment defaults to env.System.
 	Environment *env.Environment

@@ -297,10 +297,14 @@ func (n *Node) listInterruptedVoters(topology *Topology) map[shard.ID][]rafthost
 	return topology.listInitialVoters(topology.Founders[index].ReplicaID)
 }
 
-// sampleNewerTopology asks one known node and one seed, at random. It may return nil.
+// sampleNewerTopology asks one known data node and one seed, at random. It may return nil. A gateway is not asked,
+// because its topology could assign replicas to itself.
 func (n *Node) sampleNewerTopology() *Topology {
 	current := n.topology.Load()
-	nodes, seeds := current.listNodeIDs(), n.listSeedNodes()
+	nodes, seeds := n.ListDataNodes(), n.listSeedNodes()
+	if len(nodes) == 0 {
+		nodes = seeds
+	}
 	newer, _ := n.discoverNodes(n.ctx, []shard.NodeID{nodes[rand.IntN(len(nodes))], seeds[rand.IntN(len(seeds))]}, current.Version)
 	return newer
 }

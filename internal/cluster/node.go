@@ -99,6 +99,7 @@ func newNode(config Config) *Node {
 		NodeID: config.NodeID, AdvertiseAddress: config.AdvertiseAddress, TLS: config.TLS,
 		ListAddresses: n.listAddresses, Logger: config.Logger, Environment: config.Environment,
 		HandleSuccessor: n.handleSuccessor, GetRegisteredAddress: n.getRegisteredAddress,
+		IsPermitted: n.isPermitted, ClientNodeID: clientNodeID,
 	})
 	n.router, n.speed = newRouter(n), newSpeedMonitor(n)
 	n.goroutines.Go(n.router.monitorCalls)

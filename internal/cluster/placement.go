@@ -120,7 +120,12 @@ func (s *placementService) HandleRequest(request shard.Request) {
 	case leader == nil || leader.ctx.Done() != request.Context.Done():
 		request.Reply(nil, shard.ErrNotLeader)
 	case request.Method == placementReport:
-		serveJSON(request, leader.receiveReport)
+		serveJSON(request, func(report nodeReport) (any, error) {
+			if err := leader.checkReport(&report, request.Sender); err != nil {
+				return nil, err
+			}
+			return leader.receiveReport(report)
+		})
 	case request.Method == placementEditNode:
 		serveJSON(request, leader.editNode)
 	case request.Method == placementGetStatus:

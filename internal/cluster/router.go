@@ -76,7 +76,7 @@ func (r *router) handleShardRequest(from shard.NodeID, message peer.Message, rep
 
 func (r *router) buildRequest(from shard.NodeID, method shard.Method, message peer.Message, reply peer.ReplyFunc) shard.Request {
 	request := shard.Request{
-		Context: r.node.ctx, From: from, Method: method, Payload: message.Payload, Reply: reply,
+		Context: r.node.ctx, From: from, Sender: message.Sender, Method: method, Payload: message.Payload, Reply: reply,
 		Class: message.Lane.GetClass(), Deadline: message.Deadline,
 	}
 	if from != r.NodeID() {

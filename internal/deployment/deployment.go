@@ -126,26 +126,28 @@ func (d Directory) Create(hosts []Host, template node.Config) (err error) {
 			return err
 		}
 	}
-	return errors.Join(d.GetSecrets().ExportTrust(string(d)), client.Save(d.GetProfilePath()))
+	return errors.Join(d.GetSecrets().ExportTrust(string(d)), d.saveProfile(client), d.writeOperator())
 }
 
 func (d Directory) writeNode(id shard.NodeID, host Host, config node.Config) error {
 	config.NodeID, config.Zone, config.Listen = id, host.Zone, host.buildListenConfig()
 	config.SecretsDirectory, config.Cluster.AdvertiseAddress = "", host.formatAddress(host.Name, 1)
-	if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(id)), []string{host.Name}); err != nil {
+	if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(id)), config.GetPrincipal(), []string{host.Name}); err != nil {
 		return err
 	}
 	return config.Save(d.GetConfigPath(id))
 }
 
 // loadConfigs returns the configurations of all nodes, in order of ID.
-func (d Directory) loadConfigs() (configs []*node.Config, err error) {
+func (d Directory) loadConfigs() ([]*node.Config, error) { return d.readConfigs(node.ReadConfig) }
+
+func (d Directory) readConfigs(readConfig func(path string) (*node.Config, error)) (configs []*node.Config, err error) {
 	paths, _ := fs.Glob(os.DirFS(string(d)), "node-*/"+configFileName) // the pattern is valid
 	if len(paths) == 0 {
 		return nil, fmt.Errorf("%s is not a cluster directory: it has no node-*/%s", d, configFileName)
 	}
 	for _, path := range paths {
-		config, err := node.ReadConfig(d.joinPath(path))
+		config, err := readConfig(d.joinPath(path))
 		if err != nil {
 			return nil, err
 		}
@@ -176,7 +178,10 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 	if err != nil {
 		return 0, err
 	}
-	return id, d.writeNode(id, host, template)
+	if err := d.writeNode(id, host, template); err != nil {
+		return 0, err
+	}
+	return id, d.writeOperatorConfig()
 }
 
 // RenewSecrets calls rotate, if it is not nil, and then gives every node's subdirectory the current
@@ -191,25 +196,25 @@ func (d Directory) RenewSecrets(rotate func(pki.Directory) error) error {
 		nodeDirectories = append(nodeDirectories, filepath.Dir(d.GetConfigPath(config.NodeID)))
 	}
 	if rotate == nil {
-		return d.exportSecrets(nodeDirectories)
+		return d.exportSecrets(configs)
 	} else if slices.ContainsFunc(append(nodeDirectories, string(d)), d.GetSecrets().HasOutdatedExport) {
 		return fmt.Errorf("an earlier rotation of %s is unfinished: run \"korvel cluster renew-certificates\", and install its files", d)
 	}
-	err = d.exportSecrets(nodeDirectories) // A missing or read-only file fails before the rotation.
+	err = d.exportSecrets(configs) // A missing or read-only file fails before the rotation.
 	if err == nil {
 		err = rotate(d.GetSecrets())
 	}
 	if err != nil {
 		return err
 	}
-	return d.exportSecrets(nodeDirectories)
+	return d.exportSecrets(configs)
 }
 
-func (d Directory) exportSecrets(nodeDirectories []string) error {
-	for _, directory := range nodeDirectories {
-		if err := d.GetSecrets().ExportNodeSecrets(directory, nil); err != nil {
+func (d Directory) exportSecrets(configs []*node.Config) error {
+	for _, config := range configs {
+		if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(config.NodeID)), config.GetPrincipal(), nil); err != nil {
 			return err
 		}
 	}
-	return d.GetSecrets().ExportTrust(string(d))
+	return errors.Join(d.GetSecrets().ExportTrust(string(d)), d.writeOperator())
 }

@@ -50,7 +50,7 @@ func (s nodeSecrets) acceptsCertificate(other nodeSecrets) bool {
 }
 
 func (s nodeSecrets) acceptsIssuer(other nodeSecrets) bool {
-	return slices.ContainsFunc(s.keys.ListTrustedIssuers(), func(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(s.keys.List.ListTrustedKeys(), func(key ed25519.PublicKey) bool {
 		return key.Equal(other.keys.Issuer.Public())
 	})
 }
@@ -102,7 +102,7 @@ func TestRepeatOfAFailedRotationDoesNotRotateAgain(t *testing.T) {
 			t.Errorf("%s: the next rotation returned %v", name, err)
 		}
 		// This one is interrupted between the exports of two nodes.
-		err = errors.Join(rotate(directory.GetSecrets()), directory.GetSecrets().ExportNodeSecrets(directory.joinPath("node-1"), nil))
+		err = errors.Join(rotate(directory.GetSecrets()), directory.GetSecrets().ExportNodeSecrets(directory.joinPath("node-1"), pki.NewNodePrincipal(1, false), nil))
 		if err != nil || directory.RenewSecrets(rotate) == nil {
 			t.Errorf("%s: the partly exported rotation returned %v, and its repeat had to be refused", name, err)
 		}

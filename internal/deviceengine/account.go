@@ -2,7 +2,6 @@ package deviceengine
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
 	"sync"
@@ -108,28 +107,6 @@ func (d *Device) saveKeyring() {
 		d.writer.Enqueue(changes)
 		return nil
 	})
-}
-
-func (a *account) applyHello(hello *korvelv1.Hello) error {
-	return a.update(func() error {
-		a.stored.IssuerKeys, a.stored.ExternalSenders = hello.IssuerKeys, hello.ExternalSenders
-		return a.trustIssuers()
-	})
-}
-
-func (a *account) trustIssuers() error {
-	keys := a.device.config.IssuerKeys
-	if keys == nil {
-		for _, key := range a.stored.IssuerKeys {
-			keys = append(keys, ed25519.PublicKey(key))
-		}
-	}
-	for _, key := range keys {
-		if err := a.device.trust.trustIssuer(key); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (a *account) getExternalSenders() []byte {

@@ -42,6 +42,7 @@ type Config struct {
 	SignIn           SignInFunc
 	ShowRecoveryCode func(code string)
 	Shared           *Shared
+	RootKey          ed25519.PublicKey
 	IssuerKeys       []ed25519.PublicKey
 
 	KeyPackageCount      int

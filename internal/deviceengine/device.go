@@ -72,7 +72,7 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 	d := &Device{config: config, key: ed25519.NewKeyFromSeed(stored.DeviceKeySeed), groups: map[GroupID]*group{}}
 	d.senderTag = rand.Uint32()
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
-	d.trust, d.clock = config.Shared.getTrustDomain(config.IssuerKeys), &serviceClock{}
+	d.trust, d.clock = config.Shared.getTrustDomain(config.RootKey, config.IssuerKeys), &serviceClock{}
 	d.mlsConfig = d.trust.buildMLSConfig(d.clock, config.Store != nil)
 	if config.Store != nil {
 		d.writer = persist.NewWriter(config.Store, d.stop)

@@ -16,20 +16,22 @@ import (
 const signatureCacheEntries = 4096
 
 // trustDomain is a set of issuer keys, and the results that were validated against them. The devices
-// of a Shared are in one domain if their Config.IssuerKeys are equal.
+// of a Shared are in one domain if their Config.RootKey and Config.IssuerKeys are equal.
 type trustDomain struct {
 	cache *mls.Cache
 
 	mutex      sync.Mutex
 	issuerKeys []ed25519.PublicKey
-	keySet     atomic.Pointer[credential.KeySet]
+	// list is the highest version that a device of the domain has accepted.
+	list   *signedIssuerList
+	keySet atomic.Pointer[credential.KeySet]
 }
 
-// getTrustDomain returns the domain of pinnedKeys, or with nil that of the announced keys.
-func (s *Shared) getTrustDomain(pinnedKeys []ed25519.PublicKey) *trustDomain {
-	var name string
+// getTrustDomain returns the domain of rootKey and pinnedKeys, each of which may be nil.
+func (s *Shared) getTrustDomain(rootKey ed25519.PublicKey, pinnedKeys []ed25519.PublicKey) *trustDomain {
+	name := string(rootKey)
 	if pinnedKeys != nil {
-		name = fmt.Sprintf("%x", pinnedKeys)
+		name += fmt.Sprintf("%x", pinnedKeys)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -58,14 +60,17 @@ func (t *trustDomain) buildMLSConfig(clock *serviceClock, hasStore bool) *mls.Co
 	return config
 }
 
-// trustIssuer adds key to the keys that may sign credentials.
-func (t *trustDomain) trustIssuer(key ed25519.PublicKey) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if slices.ContainsFunc(t.issuerKeys, func(known ed25519.PublicKey) bool { return known.Equal(key) }) {
+// trustIssuersLocked adds addedKeys to the keys that may sign credentials.
+func (t *trustDomain) trustIssuersLocked(addedKeys []ed25519.PublicKey) error {
+	keys := slices.Clip(t.issuerKeys)
+	for _, key := range addedKeys {
+		if !slices.ContainsFunc(keys, func(known ed25519.PublicKey) bool { return known.Equal(key) }) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == len(t.issuerKeys) {
 		return nil
 	}
-	keys := append(slices.Clip(t.issuerKeys), key)
 	keySet, err := credential.NewKeySet(keys...)
 	if err != nil {
 		return err

@@ -7,9 +7,9 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func (h *harness) certifyLeaf(issuer *credential.Issuer, user string) mls.LeafOptions {
@@ -23,16 +23,14 @@ func TestSharedDoesNotWidenPinnedIssuerKeys(t *testing.T) {
 	h := newHarness(t)
 	otherIssuer, err := credential.NewIssuer(ed25519.NewKeyFromSeed(generateSecret()))
 	h.requireNoError(err)
-	p, shared := h.startProxy(), deviceengine.NewShared(1024)
-	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
-		if frame.Hello != nil {
-			frame.Hello.IssuerKeys = append(frame.Hello.IssuerKeys, otherIssuer.PublicKey())
-		}
-	})
+	shared := deviceengine.NewShared(1024)
 	withShared := func(config *deviceengine.Config) { config.Shared, config.Store = shared, nil }
+	p, list := h.startProxy(), *h.loadServiceKeys().List
+	list.Keys = append(list.Keys, credential.ListedKey{Key: otherIssuer.PublicKey(), State: credential.KeyActive})
+	p.announceIssuerList(grouptest.Must(list.Sign(ed25519.NewKeyFromSeed(generateSecret()))))
 	unpinned := h.enrolUser(withShared, p.configureDevice)
 	pinned := h.enrolUser(withShared, func(config *deviceengine.Config) {
-		config.IssuerKeys = h.loadServiceKeys().ListTrustedIssuers()
+		config.IssuerKeys = h.loadServiceKeys().List.ListTrustedKeys()
 	})
 	group := h.createGroup(unpinned, pinned)
 

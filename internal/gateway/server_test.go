@@ -36,7 +36,7 @@ func startServer(t testing.TB, g *Gateway, transport string) endpoint {
 
 func serveListener(t testing.TB, g *Gateway, listener net.Listener) (caFile string) {
 	directory := t.TempDir()
-	secretsErr := errors.Join(pki.Directory(directory).Create(), pki.Directory(directory).ExportNodeSecrets(directory, []string{"127.0.0.1"}))
+	secretsErr := errors.Join(pki.Directory(directory).Create(), pki.Directory(directory).ExportNodeSecrets(directory, pki.NewNodePrincipal(1, true), []string{"127.0.0.1"}))
 	identity, identityErr := pki.LoadIdentity(directory)
 	if err := errors.Join(secretsErr, identityErr); err != nil {
 		t.Fatal(err)

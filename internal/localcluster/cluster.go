@@ -5,6 +5,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -61,6 +62,7 @@ type Cluster struct {
 	isTemporary bool
 	issuer      *signin.DevelopmentIssuer
 	tlsConfig   *tls.Config
+	rootKey     ed25519.PublicKey
 	emulator    *emulatorProcess // nil without Options.EnablePartitions
 	// failure is cancelled when a node exits by itself.
 	failure            context.Context
@@ -111,6 +113,14 @@ func (c *Cluster) prepareDirectory() (err error) {
 	if err := c.SecretsDirectory().Create(); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	if err := c.SecretsDirectory().Upgrade(); err != nil {
+		return err
+	}
+	keys, err := c.SecretsDirectory().LoadServiceKeys()
+	if err != nil {
+		return err
+	}
+	c.rootKey = keys.List.RootKey
 	c.tlsConfig, err = profile.Profile{CAFile: c.CACertificatePath()}.LoadTLSConfig()
 	return err
 }
@@ -222,7 +232,7 @@ func (c *Cluster) IssuerURL() string { return c.issuer.URL() }
 // Profile returns what a client in another process needs.
 func (c *Cluster) Profile() profile.Profile {
 	return profile.Profile{
-		Addresses: c.ClientAddresses(), CAFile: c.CACertificatePath(),
+		Addresses: c.ClientAddresses(), CAFile: c.CACertificatePath(), RootKey: c.rootKey,
 		IssuerURL: c.IssuerURL(), ClientID: signin.DevelopmentClientID, IsDevelopment: true,
 	}
 }

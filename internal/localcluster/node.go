@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/localcluster/network"
 	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -90,7 +91,8 @@ func (n *Node) writeConfig() error {
 }
 
 func (n *Node) exportSecrets() error {
-	return n.cluster.SecretsDirectory().ExportNodeSecrets(n.Directory, []string{"127.0.0.1", "localhost"})
+	holder := pki.NewNodePrincipal(uint32(n.ID), n.gatewayOnly)
+	return n.cluster.SecretsDirectory().ExportNodeSecrets(n.Directory, holder, []string{"127.0.0.1", "localhost"})
 }
 
 func (n *Node) buildConfig() (*node.Config, error) {

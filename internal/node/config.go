@@ -146,6 +146,18 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // ReadConfig reads and validates a configuration file. Its paths stay as they are written.
 func ReadConfig(path string) (*Config, error) {
+	config, err := ParseConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := config.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// ParseConfig is ReadConfig without Validate.
+func ParseConfig(path string) (*Config, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -197,7 +209,7 @@ func decodeConfig(input io.Reader) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return config, config.Validate()
+	return config, nil
 }
 
 // Save validates the configuration and writes it to path.

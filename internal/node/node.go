@@ -100,7 +100,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 		return fmt.Errorf("listen.client: %w", err)
 	}
 	defer listener.Close()
-	n.guards = ledger.NewGuards(n.secrets.Load().keys.Sender.Seed())
+	n.guards = ledger.NewGuards(n.secrets.Load().getReceiptSecret())
 	if err := n.checkBeforeConversion(); err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	if n.ledgers != nil {
 		n.ledgers.Serve(n.member.Router())
 	}
-	n.signIn.SetStore(accountservice.ProviderStore{Router: n.member.Router()})
+	n.signIn.SetStore(accountservice.ProviderStore{Router: n.member.Router(), IsReadOnly: config.GatewayOnly})
 	n.member.CompareClocks()
 	n.clock.Store(n.member)
 	n.accountMetrics.SetLeaderlessCheck(n.member.IsLeaderless)
@@ -127,6 +127,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 		return err
 	}
 	go n.heapTuner.run(ctx)
+	n.startIssuerListExchange(ctx)
 	n.logger.Info("node started", "node_id", config.NodeID, "client_address", config.Listen.Client, "peer_address", config.Listen.Peer)
 	return n.waitForExit(ctx, reloads)
 }
@@ -171,13 +172,13 @@ func (n *node) waitForExit(ctx context.Context, reloads <-chan os.Signal) error 
 }
 
 func (n *node) reloadSecrets() {
-	previousIssuer := n.secrets.Load().keys.Issuer
+	previousVersion := n.secrets.Load().keys.List.Version
 	if err := n.secrets.reload(n.config); err != nil {
 		n.logger.Error("reloading secrets failed, the previous ones stay in use", "error", err)
 		return
 	}
-	if !previousIssuer.Equal(n.secrets.Load().keys.Issuer) {
-		// Devices learn the key of the next rotation from the Hello of a new connection.
+	if n.secrets.Load().keys.List.Version > previousVersion {
+		// Devices learn the keys of later rotations from the Hello of a new connection.
 		n.gateway.ExpireConnections()
 	}
 	n.logger.Info("secrets reloaded")
@@ -213,6 +214,7 @@ func (n *node) buildClusterConfig() cluster.Config {
 	config := n.config.BuildClusterConfig()
 	config.TLS, config.Services, config.Logger = n.secrets.newPeerTLSConfig(), n.buildServices(), n.logger
 	config.Environment, config.LedgerDirectory = n.environment, n.config.GetLedgerDirectory()
+	config.Permissions = rolePermissions
 	return config
 }
 
@@ -238,6 +240,9 @@ func (c *Config) BuildClusterConfig() cluster.Config {
 }
 
 func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
+	if n.config.GatewayOnly {
+		return nil
+	}
 	publisher, policy := &push.Publisher{}, n.config.Service
 	accounts := accountservice.Config{
 		Issuer: &n.secrets, KeySet: &n.secrets, SignIn: n.signIn, DefaultQuota: n.config.buildDefaultQuota(), Partners: n.config.Partners,

@@ -141,28 +141,14 @@ func TestReloadRefusesKeysOfAnotherCluster(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
 	exchangeMessagesDuring(ctx, t, f, func(sender *fixture.Device, group deviceengine.GroupID) {
 		n := f.Cluster.Nodes()[0]
-		requireNoError(t, pki.GenerateServiceKeys().Save(filepath.Join(string(f.Cluster.SecretsDirectory()), pki.ServiceKeysFile)))
+		otherKeys, err := pki.GenerateServiceKeys()
+		requireNoError(t, err)
+		requireNoError(t, otherKeys.Save(filepath.Join(string(f.Cluster.SecretsDirectory()), pki.ServiceKeysFile)))
 		requireNoError(t, n.ReloadSecrets())
 		waitForLogCount(ctx, t, n, "belongs to another cluster", 1)
-		_, err := sender.AddMembers(ctx, group, enrolUser(ctx, t, f, "newcomer").User())
+		_, err = sender.AddMembers(ctx, group, enrolUser(ctx, t, f, "newcomer").User())
 		requireNoError(t, err)
 	})
-}
-
-func TestReloadRefusesKeysWithoutARetiredIssuer(t *testing.T) {
-	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
-	n, secrets := f.Cluster.Nodes()[0], f.Cluster.SecretsDirectory()
-	requireNoError(t, secrets.RotateIssuer())
-	path := filepath.Join(string(secrets), pki.ServiceKeysFile)
-	keys, err := pki.LoadServiceKeys(path)
-	requireNoError(t, err)
-	keys.RetiredIssuers = nil
-	requireNoError(t, keys.Save(path))
-	requireNoError(t, n.ReloadSecrets())
-	waitForLogCount(ctx, t, n, "reload", 1)
-	if log, _ := os.ReadFile(n.LogPath); !strings.Contains(string(log), "lacks the issuer key") {
-		t.Errorf("the node did not refuse the keys:\n%s", log)
-	}
 }
 
 func TestHealthAndReflection(t *testing.T) {

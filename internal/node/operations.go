@@ -73,7 +73,7 @@ func (n *node) buildRegistry() *prometheus.Registry {
 		}, func() float64 { return 1 }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "korvel_issuer_key_rotations", Help: "Rotations of the credential issuer key that the node has loaded.",
-		}, func() float64 { return float64(len(n.secrets.Load().keys.RetiredIssuers)) }),
+		}, func() float64 { return float64(n.secrets.Load().countRotations()) }),
 	)
 	return registry
 }

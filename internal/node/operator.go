@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/pki"
@@ -12,10 +16,34 @@ import (
 
 const operatorConnectTimeout = 10 * time.Second
 
-// RunAsOperator calls run with a connection to the cluster of the node whose configuration is at configPath.
-// It authenticates with that node's certificate.
+// SaveOperatorConfig writes the file that RunAsOperator needs beside an operator's certificate.
+func SaveOperatorConfig(path string, initialMembers, seedMembers []Member) error {
+	text, err := toml.Marshal(map[string]ClusterConfig{"cluster": {InitialMembers: initialMembers, SeedMembers: seedMembers}})
+	if err != nil {
+		return err
+	}
+	return pki.WriteSecretFile(path, text)
+}
+
+// LoadOperatorConfig reads the configuration of a node or the file of SaveOperatorConfig. It resolves only SecretsDirectory.
+func LoadOperatorConfig(path string) (*Config, error) {
+	config, err := ParseConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(config.Cluster.InitialMembers) == 0 {
+		return nil, fmt.Errorf("%s: cluster.initial_members is required", path)
+	}
+	if !filepath.IsAbs(config.SecretsDirectory) {
+		config.SecretsDirectory = filepath.Join(filepath.Dir(path), config.SecretsDirectory)
+	}
+	return config, nil
+}
+
+// RunAsOperator calls run with a connection to the cluster. It authenticates with the certificate that belongs to
+// the configuration at configPath, whose role decides which calls succeed.
 func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Node) error) error {
-	config, err := LoadConfig(configPath)
+	config, err := LoadOperatorConfig(configPath)
 	if err != nil {
 		return err
 	}
@@ -28,7 +56,9 @@ func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Nod
 		seeds = convertMembers(config.Cluster.InitialMembers)
 	}
 	// The node's own address is current even if all nodes have moved since the cluster was created.
-	seeds = append(seeds, cluster.Member{ID: config.NodeID, Address: cmp.Or(config.Cluster.AdvertiseAddress, config.Listen.Peer)})
+	if config.NodeID != 0 {
+		seeds = append(seeds, cluster.Member{ID: config.NodeID, Address: cmp.Or(config.Cluster.AdvertiseAddress, config.Listen.Peer)})
+	}
 	ctx, cancel := context.WithTimeout(ctx, operatorConnectTimeout)
 	defer cancel()
 	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), initialMembers, seeds...)

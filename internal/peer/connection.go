@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/pacing"
+	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -47,8 +48,9 @@ type connection struct {
 	node      NodeID
 	path      *path
 	lane      Lane
-	// machine is set before the connection is listed in Transport.connections.
-	machine machine
+	// machine and principal are set before the connection is listed in Transport.connections.
+	machine   machine
+	principal pki.Principal
 	// relay is the node through which an outbound connection is dialled, or 0.
 	relay NodeID
 	// isRetired means that the path has selected another route.
@@ -277,7 +279,7 @@ func (c *connection) readFrames(socket io.Reader) error {
 		}
 		switch f.frameType {
 		case frameMessage:
-			f.Lane = c.lane
+			f.Lane, f.Sender = c.lane, &c.principal
 			c.dispatchMessage(f.Message, f.callID)
 		case frameReply:
 			if c.path.processorDelay.Load() != f.Tag {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/rawsocket"
 	"korvel.example/korvel/internal/traffic"
 )
@@ -161,15 +162,18 @@ func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpos
 	local.Generation = t.generation.Load()
 	copy(local.Address[:], t.config.AdvertiseAddress)
 	remote, err := socket.exchangeVersionedHello(local)
+	if err != nil {
+		return remote, fmt.Errorf("handshake: %w", errors.Join(ctx.Err(), err))
+	}
+	socket.principal, err = t.identifyPeer(socket.ConnectionState(), remote.NodeID)
 	switch {
 	case err != nil:
-		return remote, fmt.Errorf("handshake: %w", errors.Join(ctx.Err(), err))
-	case len(socket.ConnectionState().PeerCertificates) == 0:
-		return remote, errors.New("peer presented no certificate")
+		return remote, err
 	case remote.Purpose.Lane >= laneCount:
 		return remote, fmt.Errorf("peer chose the unknown lane %d", remote.Purpose.Lane)
 	case local.ClusterID != 0 && remote.ClusterID != 0 && local.ClusterID != remote.ClusterID:
-		if remote.RestoreUnixMs > local.RestoreUnixMs {
+		// A successor stops this node, so only a data node is believed.
+		if remote.RestoreUnixMs > local.RestoreUnixMs && socket.principal.Role == pki.RoleDataNode {
 			return remote, errSuccessorCluster
 		}
 		return remote, fmt.Errorf("%w: it belongs to cluster %x, expected %x",
@@ -216,8 +220,9 @@ func (s *secureSocket) exchangeVersionedHello(local hello) (remote hello, err er
 // secureSocket is a TLS connection that writes many records in one system call.
 type secureSocket struct {
 	*tls.Conn
-	raw     *batchingConn
-	machine machine
+	raw       *batchingConn
+	machine   machine
+	principal pki.Principal
 	// clockOffset is the peer's clock minus the local one, as of the handshake.
 	clockOffset time.Duration
 }

@@ -27,6 +27,7 @@ import (
 
 	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/pacing"
+	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -67,6 +68,8 @@ type Message struct {
 	Trace []byte
 	// Lane is set for the handler.
 	Lane Lane
+	// Sender is set for the handler, unless the message is from the local node.
+	Sender *pki.Principal
 }
 
 // ReplyFunc receives the outcome of a call.
@@ -83,6 +86,10 @@ type Config struct {
 	AdvertiseAddress string
 	// TLS serves both directions. Client certificates are always required.
 	TLS *tls.Config
+	// IsPermitted decides on each message whose Sender is not a data node. With nil, all of those are refused.
+	IsPermitted func(Message) bool
+	// ClientNodeID is the ID of every peer that is not a member. Any role may claim it.
+	ClientNodeID NodeID
 	// ListAddresses returns the addresses at which this node dials a peer. Each failure moves on to the next.
 	// announced is the peer's AdvertiseAddress if it is known and has not failed.
 	ListAddresses func(node NodeID, announced string) []string
@@ -217,6 +224,7 @@ func (t *Transport) submit(node NodeID, lane Lane, message Message, callback Rep
 		t.pacer.RecordRequest()
 	}
 	if node == t.config.NodeID {
+		message.Sender = nil
 		return t.dispatch(node, message, callback)
 	}
 	c, err := t.getOutbound(destination{node, lane})
@@ -229,12 +237,16 @@ func (t *Transport) submit(node NodeID, lane Lane, message Message, callback Rep
 var errNoHandler = fmt.Errorf("%w: the node has no handler for the method", ErrNotSent)
 
 func (t *Transport) dispatch(from NodeID, message Message, reply ReplyFunc) error {
+	if reply == nil {
+		reply = func([]byte, error) {}
+	}
+	if err := t.authorizeMessage(message); err != nil {
+		reply(nil, err)
+		return nil
+	}
 	handler, found := t.handlers.Load(message.Method)
 	if !found {
 		return errNoHandler
-	}
-	if reply == nil {
-		reply = func([]byte, error) {}
 	}
 	handler.(Handler)(from, message, reply)
 	return nil
@@ -315,7 +327,7 @@ func (t *Transport) serveInbound(raw net.Conn) {
 }
 
 func (t *Transport) serveConnection(c *connection, socket *secureSocket) {
-	c.machine = socket.machine
+	c.machine, c.principal = socket.machine, socket.principal
 	t.mutex.Lock()
 	t.connections[c] = struct{}{}
 	t.mutex.Unlock()

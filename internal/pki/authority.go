@@ -25,7 +25,7 @@ const (
 	AuthorityFile = "authority.pem"
 	// TrustFile holds the certificates of the trusted authorities. It is public.
 	TrustFile = "ca.pem"
-	// NodeFile holds one node's certificate and private key.
+	// NodeFile holds the certificate and private key of one node, or of the operator.
 	NodeFile = "node.pem"
 	// ServiceKeysFile holds the ServiceKeys.
 	ServiceKeysFile = "service-keys.pem"
@@ -65,11 +65,11 @@ func (a *Authority) Save(path string) error { return saveKeyPair(path, a.pair) }
 // EncodeCertificate returns the authority's certificate as PEM.
 func (a *Authority) EncodeCertificate() []byte { return encodeCertificate(a.pair) }
 
-// IssueNodeCertificate writes to path a new key and a certificate for hosts, which are DNS names
+// IssueNodeCertificate writes to path a new key and a certificate for holder and hosts, which are DNS names
 // or IP addresses.
-func (a *Authority) IssueNodeCertificate(path string, hosts []string) error {
+func (a *Authority) IssueNodeCertificate(path string, holder Principal, hosts []string) error {
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "Korvel node"},
+		Subject:  holder.BuildSubject(),
 		NotAfter: time.Now().Add(nodeLifetime), DNSNames: []string{peerName},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

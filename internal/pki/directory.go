@@ -3,12 +3,14 @@ package pki
 import (
 	"bytes"
 	"cmp"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // nextAuthorityFile holds the authority that is trusted already and signs after the next rotation.
@@ -31,7 +33,34 @@ func (d Directory) Create() error {
 	if err := d.installAuthority(current, nil); err != nil {
 		return err
 	}
-	return GenerateServiceKeys().Save(d.joinPath(ServiceKeysFile))
+	keys, err := GenerateServiceKeys()
+	if err != nil {
+		return err
+	}
+	return keys.Save(d.joinPath(ServiceKeysFile))
+}
+
+// Upgrade converts the service keys of a release before 0.4.0. It leaves converted ones as they are.
+func (d Directory) Upgrade() error {
+	_, err := d.LoadServiceKeys()
+	if !errors.Is(err, ErrNeedsUpgrade) {
+		return err
+	}
+	keys, err := convertLegacyKeys(d.joinPath(ServiceKeysFile))
+	if err != nil {
+		return err
+	}
+	return keys.Save(d.joinPath(ServiceKeysFile))
+}
+
+// LoadServiceKeys returns all keys of the cluster.
+func (d Directory) LoadServiceKeys() (*ServiceKeys, error) {
+	path := d.joinPath(ServiceKeysFile)
+	keys, err := LoadServiceKeys(path)
+	if err == nil && slices.ContainsFunc(keys.listSecretBlocks(), func(block *pem.Block) bool { return block.Bytes == nil }) {
+		return nil, fmt.Errorf("%s lacks a private key, as the file of a node does: restore it from the copy of %s", path, d)
+	}
+	return keys, err
 }
 
 // installAuthority makes current the signer, generates its successor, and trusts both and previous.
@@ -63,23 +92,26 @@ func (d Directory) RotateAuthority() error {
 
 // RotateIssuer applies ServiceKeys.RotateIssuer to the stored keys.
 func (d Directory) RotateIssuer() error {
-	keys, err := LoadServiceKeys(d.joinPath(ServiceKeysFile))
+	keys, err := d.LoadServiceKeys()
+	if err == nil {
+		err = keys.RotateIssuer(time.Now())
+	}
 	if err != nil {
 		return err
 	}
-	keys.RotateIssuer()
 	return keys.Save(d.joinPath(ServiceKeysFile))
 }
 
-// ExportNodeSecrets writes to outputDirectory the current TrustFile and ServiceKeysFile, and a new
-// NodeFile for hosts. With no hosts, it keeps those of the existing NodeFile.
-func (d Directory) ExportNodeSecrets(outputDirectory string, hosts []string) error {
-	authority, err := LoadAuthority(d.joinPath(AuthorityFile))
-	if err != nil {
+// ExportNodeSecrets writes to outputDirectory the current TrustFile, the service keys of holder's role, and a new
+// NodeFile for holder and hosts. With no hosts, a node keeps those of the existing NodeFile.
+func (d Directory) ExportNodeSecrets(outputDirectory string, holder Principal, hosts []string) error {
+	authority, authorityErr := LoadAuthority(d.joinPath(AuthorityFile))
+	keys, keysErr := d.LoadServiceKeys()
+	if err := errors.Join(authorityErr, keysErr); err != nil {
 		return err
 	}
 	nodePath := filepath.Join(outputDirectory, NodeFile)
-	if len(hosts) == 0 {
+	if len(hosts) == 0 && holder.Role != RoleOperator {
 		existing, err := LoadKeyPair(nodePath, nodePath)
 		if err != nil {
 			return err
@@ -89,30 +121,28 @@ func (d Directory) ExportNodeSecrets(outputDirectory string, hosts []string) err
 			hosts = append(hosts, address.String())
 		}
 	}
-	if err := errors.Join(d.ExportTrust(outputDirectory), d.exportFile(ServiceKeysFile, outputDirectory)); err != nil {
+	keysErr = keys.SelectForRole(holder.Role).Save(filepath.Join(outputDirectory, ServiceKeysFile))
+	if err := errors.Join(d.ExportTrust(outputDirectory), keysErr); err != nil {
 		return err
 	}
-	return authority.IssueNodeCertificate(nodePath, hosts)
+	return authority.IssueNodeCertificate(nodePath, holder, hosts)
 }
 
-// HasOutdatedExport reports that outputDirectory has a TrustFile or ServiceKeysFile other than the current one.
+// HasOutdatedExport reports that outputDirectory has a TrustFile or an issuer list other than the current one.
 func (d Directory) HasOutdatedExport(outputDirectory string) bool {
-	return slices.ContainsFunc([]string{TrustFile, ServiceKeysFile}, func(name string) bool {
-		current, currentErr := os.ReadFile(d.joinPath(name))
-		exported, exportedErr := os.ReadFile(filepath.Join(outputDirectory, name))
-		return currentErr == nil && exportedErr == nil && !bytes.Equal(current, exported)
-	})
+	trust, trustErr := os.ReadFile(d.joinPath(TrustFile))
+	exportedTrust, exportedTrustErr := os.ReadFile(filepath.Join(outputDirectory, TrustFile))
+	keys, keysErr := d.LoadServiceKeys()
+	exportedKeys, exportedKeysErr := LoadServiceKeys(filepath.Join(outputDirectory, ServiceKeysFile))
+	return trustErr == nil && exportedTrustErr == nil && !bytes.Equal(trust, exportedTrust) ||
+		keysErr == nil && exportedKeysErr == nil && !bytes.Equal(keys.SignedList, exportedKeys.SignedList)
 }
 
 // ExportTrust writes the current TrustFile to outputDirectory.
 func (d Directory) ExportTrust(outputDirectory string) error {
-	return d.exportFile(TrustFile, outputDirectory)
-}
-
-func (d Directory) exportFile(name, outputDirectory string) error {
-	data, err := os.ReadFile(d.joinPath(name))
+	data, err := os.ReadFile(d.joinPath(TrustFile))
 	if err != nil {
 		return err
 	}
-	return WriteSecretFile(filepath.Join(outputDirectory, name), data)
+	return WriteSecretFile(filepath.Join(outputDirectory, TrustFile), data)
 }

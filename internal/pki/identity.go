@@ -11,6 +11,7 @@ import (
 // Identity is a node's certificate and the authorities that it trusts.
 type Identity struct {
 	Certificate tls.Certificate
+	Principal   Principal
 	roots       *x509.CertPool
 }
 
@@ -35,7 +36,11 @@ func LoadIdentity(directory string) (*Identity, error) {
 	if err := errors.Join(certificateErr, trustErr); err != nil {
 		return nil, err
 	}
-	identity := &Identity{certificate, roots}
+	principal, err := ReadPrincipal(certificate.Leaf)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", nodePath, err)
+	}
+	identity := &Identity{certificate, principal, roots}
 	if err := identity.verifyPeer(certificate.Leaf); err != nil {
 		return nil, fmt.Errorf("%s is not valid under %s: %w", nodePath, TrustFile, err)
 	}

@@ -3,6 +3,7 @@ package profile
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -31,9 +32,11 @@ type Profile struct {
 	// Addresses are the nodes' client addresses.
 	Addresses []string `json:"addresses"`
 	// CAFile holds the authorities of the nodes' certificates. Empty selects the system's.
-	CAFile    string `json:"ca_file,omitempty"`
-	IssuerURL string `json:"issuer_url"`
-	ClientID  string `json:"client_id"`
+	CAFile string `json:"ca_file,omitempty"`
+	// RootKey, in base64, is device.Config.RootKey.
+	RootKey   ed25519.PublicKey `json:"root_key,omitempty"`
+	IssuerURL string            `json:"issuer_url"`
+	ClientID  string            `json:"client_id"`
 	// RequiredACR and ACRClaim repeat the nodes' settings.
 	RequiredACR []string `json:"required_acr,omitempty"`
 	ACRClaim    string   `json:"acr_claim,omitempty"`
@@ -76,6 +79,9 @@ func Read(path string) (p Profile, err error) {
 		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 			return p, fmt.Errorf("profile %s has the address %q, expected HOST:PORT", path, address)
 		}
+	}
+	if len(p.RootKey) != 0 && len(p.RootKey) != ed25519.PublicKeySize {
+		return p, fmt.Errorf("profile %s: root_key has %d bytes, expected %d", path, len(p.RootKey), ed25519.PublicKeySize)
 	}
 	return p, nil
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 
+	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/traffic"
 )
 
@@ -134,7 +135,9 @@ type Request struct {
 	// terms by the Done channel.
 	Context context.Context
 	From    NodeID
-	Method  Method
+	// Sender holds the certificate of From. It is nil for the local node.
+	Sender *pki.Principal
+	Method Method
 	// Class is that of the caller's context (traffic.WithClass). The reply has the same.
 	Class traffic.Class
 	// Deadline is that of the caller's context (traffic.WithDeadline). A service that queues the request

@@ -106,7 +106,7 @@ func (c *Cluster) createCertificates() error {
 	if err := secrets.Create(); err != nil {
 		return err
 	}
-	if err := secrets.ExportNodeSecrets(c.directory, []string{"127.0.0.1"}); err != nil {
+	if err := secrets.ExportNodeSecrets(c.directory, pki.Principal{Role: pki.RoleDataNode}, []string{"127.0.0.1"}); err != nil {
 		return err
 	}
 	authorities, err := pki.LoadTrust(filepath.Join(c.directory, pki.TrustFile))

@@ -21,7 +21,8 @@ const (
 	minDeactivationScanInterval = 10 * time.Second
 )
 
-var saveDeactivations = servicepb.NewStub[servicepb.LookupResponse, servicepb.Empty](servicepb.FirstServiceMethod + 4)
+// SaveDeactivations is the method behind CopyDeactivation.
+var SaveDeactivations = servicepb.NewStub[servicepb.LookupResponse, servicepb.Empty](servicepb.FirstServiceMethod + 4)
 
 // CopyDeactivation returns once every account shard has stored the deactivation of user.
 func CopyDeactivation(ctx context.Context, router shard.Router, user string) error {
@@ -41,7 +42,7 @@ func sendDeactivations(ctx context.Context, router shard.Router, source shard.ID
 		}
 		calls.Go(func() error {
 			for batch := range slices.Chunk(entries, maxDeactivationsPerCall) {
-				_, err := saveDeactivations.Call(ctx, router, id, &servicepb.LookupResponse{Entries: batch})
+				_, err := SaveDeactivations.Call(ctx, router, id, &servicepb.LookupResponse{Entries: batch})
 				if err != nil {
 					return newShardError(id, err)
 				}

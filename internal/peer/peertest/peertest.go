@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"korvel.example/korvel/internal/pki"
 )
 
 // NewTLSConfig returns a configuration with one self-signed certificate, which
@@ -23,6 +25,7 @@ func NewTLSConfig(secret string) *tls.Config {
 	seed := sha256.Sum256([]byte(secret))
 	private := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{serverName}, NotAfter: time.Unix(1<<33, 0)}
+	template.Subject = pki.Principal{Role: pki.RoleDataNode}.BuildSubject()
 	encoded, createErr := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	certificate, parseErr := x509.ParseCertificate(encoded)
 	if err := errors.Join(createErr, parseErr); err != nil {

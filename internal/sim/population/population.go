@@ -4,7 +4,6 @@
 package population
 
 import (
-	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/binary"
 	"encoding/json"
@@ -50,17 +49,20 @@ type Population struct {
 	getGenerations map[*plan.Organization]func() map[int][]uint32
 }
 
-// New returns the population of p. secretsDirectory is that of the cluster or of any of its nodes. The
+// New returns the population of p. secretsDirectory is that of the cluster or of one of its data nodes. The
 // caller builds the groups of each organization before it derives anything of it.
 func New(p *plan.Plan, secretsDirectory string) (*Population, error) {
 	keys, err := pki.LoadServiceKeys(filepath.Join(secretsDirectory, pki.ServiceKeysFile))
 	if err != nil {
 		return nil, err
 	}
+	if keys.Issuer == nil {
+		return nil, fmt.Errorf("%s has no issuer key: use the secrets of the cluster or of a data node", secretsDirectory)
+	}
 	derived := &Population{
 		plan: p, rootSecret: suite.Extract(keys.Issuer.Seed(), encodeParameters(p)),
 		hello: &korvelv1.Hello{
-			ExternalSenders: group.EncodeExternalSenders(keys.Sender.Public().(ed25519.PublicKey)),
+			ExternalSenders: group.EncodeExternalSenders(keys.List.SenderKey), IssuerList: keys.SignedList,
 		},
 		generationCounts: make([]uint32, len(p.Users)), getGenerations: map[*plan.Organization]func() map[int][]uint32{},
 	}
@@ -71,7 +73,6 @@ func New(p *plan.Plan, secretsDirectory string) (*Population, error) {
 	if derived.issuer, err = credential.NewIssuer(keys.Issuer); err != nil {
 		return nil, err
 	}
-	derived.hello.IssuerKeys = [][]byte{derived.issuer.PublicKey()}
 	for user := range p.Users {
 		derived.getClients = append(derived.getClients, sync.OnceValues(func() (*virtualClient, error) {
 			return derived.deriveClient(user)

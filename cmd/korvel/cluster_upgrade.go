@@ -1,0 +1,27 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"korvel.example/korvel/internal/deployment"
+)
+
+func newClusterUpgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "upgrade DIRECTORY", Short: "Convert the directory of a cluster from a release before 0.4.0", Args: cobra.ExactArgs(1),
+	}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		directory := deployment.Directory(arguments[0])
+		if err := directory.Upgrade(); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(),
+			"Back up %s again: it has a root key now. Stop all nodes, install the files of each %s over its old ones, and start them.\n",
+			directory.GetSecrets(), filepath.Join(arguments[0], "node-N"))
+		return nil
+	}
+	return command
+}

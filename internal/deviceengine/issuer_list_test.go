@@ -1,0 +1,87 @@
+package deviceengine_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/group/grouptest"
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/ciphersuite"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// announceIssuerList replaces the keys of each later Hello.
+func (p *proxy) announceIssuerList(signedList []byte) {
+	list := grouptest.Must(credential.VerifyIssuerList(signedList, nil))
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		if frame.Hello != nil {
+			frame.Hello.IssuerList, frame.Hello.IssuerKeys = signedList, nil
+			for _, key := range list.ListTrustedKeys() {
+				frame.Hello.IssuerKeys = append(frame.Hello.IssuerKeys, key)
+			}
+		}
+	})
+}
+
+// signIssuerList returns the cluster's list with version and addedIssuers, under root.
+func (h *harness) signIssuerList(root ed25519.PrivateKey, version uint64, addedIssuers ...*credential.Issuer) []byte {
+	list := h.loadServiceKeys().List
+	list.Version = version
+	for _, issuer := range addedIssuers {
+		list.Keys = append(list.Keys, credential.ListedKey{Key: issuer.PublicKey(), State: credential.KeyUpcoming})
+	}
+	return grouptest.Must(list.Sign(root))
+}
+
+func generatePrivateKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(generateSecret()) }
+
+func TestEnrolmentRefusesAnotherRootKey(t *testing.T) {
+	h := newHarness(t)
+	p := h.startProxy()
+	p.announceIssuerList(h.signIssuerList(generatePrivateKey(), 1))
+	config := h.BuildConfig("root-key-mismatch", "phone")
+	p.configureDevice(&config)
+	config.RootKey = h.Cluster.Profile().RootKey
+	if _, err := h.StartDevice(h.ctx, deviceengine.Enrol, config); !errors.Is(err, credential.ErrUnknownRoot) {
+		t.Errorf("error is %v, expected %v", err, credential.ErrUnknownRoot)
+	}
+}
+
+func TestStoreKeepsItsFirstRootKeyAndHighestList(t *testing.T) {
+	h := newHarness(t)
+	p, root := h.startProxy(), generatePrivateKey()
+	listed, forged := grouptest.Must(credential.NewIssuer(generatePrivateKey())), grouptest.Must(credential.NewIssuer(generatePrivateKey()))
+	p.announceIssuerList(h.signIssuerList(root, 1))
+	var config deviceengine.Config
+	d := h.enrolUser(p.configureDevice, func(c *deviceengine.Config) { config = *c })
+	validateLeaf := func(issuer *credential.Issuer) error {
+		keyPackage, _, err := mls.NewKeyPackage(ciphersuite.Default(), mls.KeyPackageOptions{Leaf: h.certifyLeaf(issuer, "stranger")})
+		h.requireNoError(err)
+		return grouptest.Must(d.ExportSecrets()).Config.ValidateCredential(keyPackage.Leaf, nil)
+	}
+	for _, step := range []struct {
+		name       string
+		signedList []byte
+	}{
+		{"a higher version", h.signIssuerList(root, 3, listed)},
+		{"a lower version", h.signIssuerList(root, 2, forged)},
+		{"another root key", h.signIssuerList(generatePrivateKey(), 4, forged)},
+		{"the first version", h.signIssuerList(root, 1)},
+	} {
+		h.requireNoError(d.Close())
+		p.announceIssuerList(step.signedList)
+		p.configureDevice(&config)
+		d = grouptest.Must(h.StartDevice(h.ctx, func(_ context.Context, c deviceengine.Config) (*deviceengine.Device, error) {
+			return deviceengine.Open(c)
+		}, config))
+		h.createGroup(d) // It waits for the connection.
+		h.requireNoError(d.Sync(h.ctx))
+		if listedErr, forgedErr := validateLeaf(listed), validateLeaf(forged); listedErr != nil || !errors.Is(forgedErr, credential.ErrUnknownIssuer) {
+			t.Errorf("after %s, the listed issuer returned %v and the forged one %v", step.name, listedErr, forgedErr)
+		}
+	}
+}
