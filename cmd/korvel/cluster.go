@@ -76,7 +76,8 @@ func newClusterCreateCommand() *cobra.Command {
 		`claim that holds the user's name: "sub" (default), or "preferred_username" for Keycloak and Entra ID`)
 	flags.StringVar(&template.SignIn.AdministratorValue, "administrator-group",
 		"", "value of the groups claim that makes a user an administrator")
-	flags.StringSliceVar(&template.SignIn.RequiredACR, "required-acr", nil, "accepted authentication levels, which clients request")
+	flags.StringSliceVar(&template.SignIn.RequiredACR, "required-acr", nil,
+		`authentication levels that need a second factor, or "any" to accept every sign-in (required)`)
 	flags.StringVar(&template.SignIn.ACRClaim, "acr-claim", "", `claim that holds the level: "acr" (default), or "acrs" for Entra ID`)
 	flags.BoolVar(&template.SignIn.AllowDevelopmentIssuer, "allow-development-issuer", false,
 		"for load tests only: accept tokens of the development issuer, which checks no password")

@@ -13,9 +13,11 @@ func newClusterUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "upgrade DIRECTORY", Short: "Convert the directory of a cluster from a release before 0.4.0", Args: cobra.ExactArgs(1),
 	}
+	requiredACR := command.Flags().StringSlice("required-acr", nil,
+		`for each provider without required_acr: the levels that need a second factor, or "any" to accept every sign-in`)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		directory := deployment.Directory(arguments[0])
-		if err := directory.Upgrade(); err != nil {
+		if err := directory.Upgrade(*requiredACR); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(),

@@ -82,7 +82,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		c.ports = append(c.ports, harness.FindFreePorts())
 		c.addresses = append(c.addresses, formatAddress(c.ports[len(c.ports)-1]))
 	}
-	arguments := []string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
+	arguments := []string{"cluster", "create", c.buildPath("config"), "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
 		"--administrator-group", harness.AdministratorGroup, "--account-shards", "2", "--group-shards", "2"}
 	if result := runKorvel(t, nil, append(arguments, c.addresses...)...); result.exitCode != 0 {
 		t.Fatalf("korvel cluster create: %s", result)

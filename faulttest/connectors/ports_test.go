@@ -55,7 +55,7 @@ func TestHeldPortAccessAndLimits(t *testing.T) {
 		t.Error("an incomplete request kept its connection for 12 s")
 	}
 
-	runKorvel(t, nil, "cluster", "create", c.buildPath("other"), "127.0.0.1", "--issuer-url", c.provider.URL, "--client-id", harness.ClientID)
+	runKorvel(t, nil, "cluster", "create", c.buildPath("other"), "127.0.0.1", "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", harness.ClientID)
 	foreign, err := tls.LoadX509KeyPair(c.buildPath("other/node-1/node.pem"), c.buildPath("other/node-1/node.pem"))
 	harness.RequireSuccess(t, "load another cluster's certificate", err)
 	for _, certificates := range [][]tls.Certificate{nil, {foreign}} {

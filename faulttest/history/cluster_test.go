@@ -126,7 +126,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	go func() { _ = http.Serve(listener, http.HandlerFunc(c.serveWebhook)) }()
 	c.adminToken = c.provider.SignToken("admin", "")
 	root := filepath.Join(c.directory, "cluster")
-	commands := [][]string{{"cluster", "create", root, "--issuer-url", c.provider.URL, "--client-id", "korvel", "--administrator-group", "help-desk",
+	commands := [][]string{{"cluster", "create", root, "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", "korvel", "--administrator-group", "help-desk",
 		"--account-shards", "3", "--group-shards", "4", "--load-test-quotas", "--replication-factor", fmt.Sprint(c.replicaCount)}}
 	for index := range c.dataNodeCount + c.gatewayCount {
 		n := &node{cluster: c, port: allocatePorts(portsPerNode), directory: filepath.Join(root, fmt.Sprint("node-", index+1))}

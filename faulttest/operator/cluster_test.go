@@ -66,9 +66,13 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		c.addresses = append(c.addresses, reserveAddress(t))
 	}
 	shardCount := strconv.Itoa(cmp.Or(options.shardCount, 2))
+	arguments := c.addresses
+	if c.binary == os.Getenv("KORVEL_BINARY") { // Earlier releases have no such value.
+		arguments = append([]string{"--required-acr", "any"}, c.addresses...)
+	}
 	c.requireCommand(append([]string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
 		"--administrator-group", harness.AdministratorGroup, "--account-shards", shardCount, "--group-shards", shardCount,
-		"--replication-factor", strconv.Itoa(options.replicationFactor)}, c.addresses...)...)
+		"--replication-factor", strconv.Itoa(options.replicationFactor)}, arguments...)...)
 	for _, id := range c.listNodes() {
 		harness.WriteFile(t, c.getConfigPath(id), fmt.Appendf(harness.ReadFile(t, c.getConfigPath(id)), "\n%s\n", options.extraConfig))
 	}

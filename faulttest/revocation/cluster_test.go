@@ -53,7 +53,7 @@ func startCluster(t *testing.T, serviceSettings string, creationFlags ...string)
 	for range nodeCount {
 		c.addresses = append(c.addresses, fmt.Sprintf("127.0.0.1:%d", harness.FindFreePorts()))
 	}
-	arguments := []string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
+	arguments := []string{"cluster", "create", c.buildPath("config"), "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
 		"--administrator-group", harness.AdministratorGroup, "--account-shards", "2", "--group-shards", "2"}
 	_, err := c.runCommand(callTimeout, slices.Concat(arguments, creationFlags, c.addresses)...)
 	harness.RequireSuccess(t, "create the cluster", err)

@@ -79,7 +79,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	for range nodeCount {
 		c.addresses = append(c.addresses, fmt.Sprintf("127.0.0.1:%d", harness.FindFreePorts()))
 	}
-	arguments := []string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
+	arguments := []string{"cluster", "create", c.buildPath("config"), "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
 		"--administrator-group", harness.AdministratorGroup, "--account-shards", "1", "--group-shards", "1"}
 	_, err := c.runCommand(callTimeout, append(arguments, c.addresses...)...)
 	harness.RequireSuccess(t, "create the cluster", err)

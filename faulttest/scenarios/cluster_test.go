@@ -101,7 +101,7 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	for range nodeCount {
 		c.addresses = append(c.addresses, fmt.Sprintf("127.0.0.1:%d", reservePorts(t)))
 	}
-	arguments := []string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
+	arguments := []string{"cluster", "create", c.buildPath("config"), "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
 		"--administrator-group", harness.AdministratorGroup, "--account-shards", "2", "--group-shards", "2"}
 	_, err := shiftClock(t, -options.age).runCommand(append(arguments, c.addresses...)...)
 	harness.RequireSuccess(t, "create the cluster", err)

@@ -52,7 +52,7 @@ func startCluster(t *testing.T, serviceSettings ...string) *cluster {
 	for range nodeCount {
 		c.addresses = append(c.addresses, findFreeAddress())
 	}
-	_, err := c.runCommand(append([]string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.providerURL,
+	_, err := c.runCommand(append([]string{"cluster", "create", c.buildPath("config"), "--required-acr", "any", "--issuer-url", c.providerURL,
 		"--client-id", harness.ClientID, "--administrator-group", "help-desk", "--account-shards", "2", "--group-shards", "2"}, c.addresses...)...)
 	harness.RequireSuccess(t, "create the cluster", err)
 	profile, _ := json.Marshal(map[string]any{

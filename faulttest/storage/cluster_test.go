@@ -85,7 +85,7 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	if c.binary == "" {
 		t.Fatal("set KORVEL_BINARY to the korvel binary")
 	}
-	arguments := []string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID, "--load-test-quotas",
+	arguments := []string{"cluster", "create", c.buildPath("config"), "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", harness.ClientID, "--load-test-quotas",
 		"--account-shards", fmt.Sprint(cmp.Or(options.accountShards, 1)), "--group-shards", fmt.Sprint(cmp.Or(options.groupShards, 1)),
 		"--replication-factor", fmt.Sprint(cmp.Or(options.replicationFactor, 3))}
 	for range cmp.Or(options.nodeCount, 3) {

@@ -49,5 +49,6 @@ func (l *placementLeader) checkReport(report *nodeReport, sender *pki.Principal)
 		return fmt.Errorf("the certificate of %s does not permit this report for node %d", sender, report.ID)
 	}
 	report.TopologyVersion = min(report.TopologyVersion, l.getTopology().Version+maxGatewayVersionLead)
+	report.ClusterVersion = min(report.ClusterVersion, l.getTopology().ClusterVersion)
 	return nil
 }

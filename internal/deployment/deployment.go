@@ -107,7 +107,7 @@ func (d Directory) Create(hosts []Host, template node.Config) (err error) {
 	signIn := template.SignIn
 	client := profile.Profile{
 		CAFile: pki.TrustFile, IssuerURL: signIn.IssuerURL, ClientID: signIn.ClientID,
-		RequiredACR: signIn.RequiredACR, ACRClaim: signIn.ACRClaim, IsDevelopment: signIn.AllowDevelopmentIssuer,
+		RequiredACR: listRequestedLevels(signIn.RequiredACR), ACRClaim: signIn.ACRClaim, IsDevelopment: signIn.AllowDevelopmentIssuer,
 	}
 	for index, host := range hosts {
 		address := host.formatAddress(host.Name, 0)

@@ -2,17 +2,33 @@ package deployment
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
+	"slices"
 
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/signin"
 )
 
 // Upgrade converts the directory of a release before 0.4.0: it adds a root key, gives each node a certificate with its
-// role and only the keys of that role, and pins the root key in the profile. It may be repeated.
-func (d Directory) Upgrade() error {
-	configs, err := d.loadConfigs()
+// role and only the keys of that role, and pins the root key in the profile. It sets requiredACR for each provider
+// that has no required_acr. It may be repeated.
+func (d Directory) Upgrade(requiredACR []string) error {
+	configs, err := d.readConfigs(node.ParseConfig)
 	if err != nil {
 		return err
+	}
+	var editedConfigs []*node.Config
+	for _, config := range configs {
+		if setMissingACR(config, requiredACR) {
+			editedConfigs = append(editedConfigs, config)
+		}
+		if err := config.Validate(); err != nil {
+			return fmt.Errorf("%s: %w", d.GetConfigPath(config.NodeID), err)
+		}
 	}
 	client, profileErr := profile.Read(d.GetProfilePath())
 	if profileErr != nil && !errors.Is(profileErr, fs.ErrNotExist) {
@@ -21,10 +37,48 @@ func (d Directory) Upgrade() error {
 	if err := d.GetSecrets().Upgrade(); err != nil {
 		return err
 	}
+	for _, config := range editedConfigs {
+		if err := d.replaceConfig(config); err != nil {
+			return err
+		}
+	}
 	if err := d.exportSecrets(configs); err != nil || profileErr != nil {
 		return err
 	}
+	if len(client.RequiredACR) == 0 && client.IssuerURL == configs[0].SignIn.IssuerURL {
+		client.RequiredACR = listRequestedLevels(configs[0].SignIn.RequiredACR)
+	}
 	return d.saveProfile(client)
+}
+
+func setMissingACR(config *node.Config, requiredACR []string) (isEdited bool) {
+	for _, provider := range config.ListProviders() {
+		if provider.NeedsACRChoice() {
+			provider.RequiredACR, isEdited = requiredACR, true
+		}
+	}
+	return isEdited
+}
+
+// replaceConfig keeps the previous file, because Save drops comments.
+func (d Directory) replaceConfig(config *node.Config) error {
+	path := d.GetConfigPath(config.NodeID)
+	previous, err := os.ReadFile(path)
+	if err == nil {
+		err = pki.WriteSecretFile(path+".previous", previous)
+	}
+	if err != nil {
+		return err
+	}
+	return config.Save(path)
+}
+
+// listRequestedLevels returns the profile's form of a node's requiredACR.
+func listRequestedLevels(requiredACR []string) []string {
+	if slices.Contains(requiredACR, signin.AnyACR) {
+		return nil
+	}
+	return requiredACR
 }
 
 // saveProfile writes client with the cluster's root key.

@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/profile"
 )
@@ -82,9 +84,12 @@ func TestUpgradeKeepsTheDeploymentAndSeparatesTheKeys(t *testing.T) {
 	if !errors.Is(identityErr, pki.ErrNeedsUpgrade) || !errors.Is(keysErr, pki.ErrNeedsUpgrade) {
 		t.Errorf("loading the old files returned %v and %v, expected %v", identityErr, keysErr, pki.ErrNeedsUpgrade)
 	}
+	if err := directory.Upgrade(nil); err == nil || !strings.Contains(err.Error(), "required_acr") {
+		t.Errorf("without a level, Upgrade returned %v", err)
+	}
 	var signedLists [][]byte
 	for range 2 {
-		if err := directory.Upgrade(); err != nil {
+		if err := directory.Upgrade([]string{"mfa"}); err != nil {
 			t.Fatal(err)
 		}
 		checkRoles(t, directory)
@@ -92,6 +97,11 @@ func TestUpgradeKeepsTheDeploymentAndSeparatesTheKeys(t *testing.T) {
 	}
 	if !bytes.Equal(signedLists[0], signedLists[1]) {
 		t.Error("the second upgrade replaced the keys")
+	}
+	nodeLevels := requireValue(node.ReadConfig(directory.GetConfigPath(3))).SignIn.RequiredACR
+	profileLevels := requireValue(profile.Read(directory.GetProfilePath())).RequiredACR
+	if expected := []string{"mfa"}; !slices.Equal(nodeLevels, expected) || !slices.Equal(profileLevels, expected) {
+		t.Errorf("required_acr is %q on a node and %q in the profile, expected %q", nodeLevels, profileLevels, expected)
 	}
 	list := loadNodeSecrets(t, directory, 1).keys.List
 	usedKeys := list.ListKeys(credential.KeyRetired, credential.KeyActive)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"korvel.example/korvel/internal/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -42,6 +43,12 @@ func (c *Config) Validate() error {
 	require(c.Listen.Peer != "", "listen.peer")
 	require(c.SignIn.IssuerURL != "", "sign_in.issuer_url")
 	require(c.SignIn.ClientID != "", "sign_in.client_id")
+	for _, provider := range c.ListProviders() {
+		if provider.NeedsACRChoice() {
+			problems = append(problems, fmt.Errorf("required_acr (--required-acr) is required for the provider %q: list its levels that "+
+				"need a second factor, or %q to let a password alone revoke and recover", provider.IssuerURL, signin.AnyACR))
+		}
+	}
 	require(c.TLS.CertificateFile != "" || c.TLS.KeyFile == "", "tls.certificate_file")
 	require(c.TLS.CertificateFile == "" || c.TLS.KeyFile != "", "tls.key_file")
 	require(len(c.Cluster.InitialMembers) > 0, "cluster.initial_members")
@@ -68,6 +75,20 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("sign_in: %w", err)
 	}
 	return nil
+}
+
+// ListProviders returns SignIn and then the elements of AdditionalSignIn.
+func (c *Config) ListProviders() []*SignInConfig {
+	providers := []*SignInConfig{&c.SignIn}
+	for index := range c.AdditionalSignIn {
+		providers = append(providers, &c.AdditionalSignIn[index])
+	}
+	return providers
+}
+
+// NeedsACRChoice reports that the provider is a real one, and that RequiredACR is not set.
+func (c *SignInConfig) NeedsACRChoice() bool {
+	return len(c.RequiredACR) == 0 && !c.AllowDevelopmentIssuer
 }
 
 func isHTTPURL(text string) bool {

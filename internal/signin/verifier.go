@@ -25,6 +25,9 @@ const (
 	// MaxTokenBytes bounds an encoded ID token.
 	MaxTokenBytes = 16 << 10
 
+	// AnyACR, as the only element of Config.RequiredACR, accepts every level.
+	AnyACR = "any"
+
 	standardACRClaim = "acr"
 	defaultMaxAge    = 5 * time.Minute
 	maxClockSkew     = time.Minute
@@ -114,6 +117,11 @@ func NewVerifier(config Config) (*Verifier, error) {
 	}
 	if config.ClientID == "" {
 		return nil, errors.New("OIDC client ID is empty")
+	}
+	if slices.Equal(config.RequiredACR, []string{AnyACR}) {
+		config.RequiredACR = nil
+	} else if slices.ContainsFunc(config.RequiredACR, func(level string) bool { return level == "" || strings.EqualFold(level, AnyACR) }) {
+		return nil, fmt.Errorf("required_acr is %q, expected either names of levels or exactly [%q]", config.RequiredACR, AnyACR)
 	}
 	config.UserClaim = cmp.Or(config.UserClaim, "sub")
 	if config.SubjectClaim == "sub" {
