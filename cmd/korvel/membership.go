@@ -57,7 +57,7 @@ func (o *membershipOptions) newStatusCommand() *cobra.Command {
 	}
 	useJSON := command.Flags().Bool("json", false, "print all nodes and shards as JSON")
 	command.RunE = func(*cobra.Command, []string) error {
-		return o.runWithClient(command.Context(), func(client *cluster.Node) (err error) {
+		return node.RunWithAnyRole(command.Context(), o.configPath, func(client *cluster.Node) (err error) {
 			status := client.GetStatus(command.Context())
 			if *useJSON {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(status)

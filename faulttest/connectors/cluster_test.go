@@ -88,6 +88,9 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		t.Fatalf("korvel cluster create: %s", result)
 	}
 	c.editConfigs(func(id int, text string) string {
+		if strings.Contains(options.signInKeys, "required_acr") {
+			text = strings.Replace(text, "required_acr = ['any']\n", "", 1)
+		}
 		text = strings.Replace(text, "[sign_in]\n", "[sign_in]\nuser_claim = 'email'\n"+options.signInKeys+"\n", 1)
 		for peerID := 1; peerID <= nodeCount; peerID++ {
 			if options.hasPeerProxies && (id == nodeCount) != (peerID == nodeCount) {

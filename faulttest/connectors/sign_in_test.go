@@ -196,7 +196,7 @@ func TestHeldRenameDeactivationAndProviderChange(t *testing.T) {
 
 func TestHeldOrganizations(t *testing.T) {
 	acme, beta := harness.StartProvider(t), harness.StartProvider(t)
-	const table = "[[additional_sign_in]]\nissuer_url = %q\nclient_id = 'korvel'\nuser_claim = 'email'\norganization = %q\nadministrator_value = 'help-desk'\n"
+	const table = "[[additional_sign_in]]\nrequired_acr = ['any']\nissuer_url = %q\nclient_id = 'korvel'\nuser_claim = 'email'\norganization = %q\nadministrator_value = 'help-desk'\n"
 	c := startCluster(t, clusterOptions{tables: fmt.Sprintf(table, acme.URL, "acme") + fmt.Sprintf(table, beta.URL, "beta") +
 		"[partners]\ndefault = ['acme', 'beta']\nacme = ['default', 'beta']\nbeta = ['acme']"})
 	kofi := c.enrolUser("kofi", "phone")
@@ -280,7 +280,7 @@ func TestFaultRecoverSucceedsWithoutRevoking(t *testing.T) {
 func TestHeldIssuerWithTrailingSlash(t *testing.T) {
 	acme := harness.StartProvider(t)
 	acme.URL += "/application/o/korvel/"
-	c := startCluster(t, clusterOptions{tables: fmt.Sprintf("[[additional_sign_in]]\nissuer_url = %q\nclient_id = 'korvel'\norganization = 'acme'", acme.URL)})
+	c := startCluster(t, clusterOptions{tables: fmt.Sprintf("[[additional_sign_in]]\nrequired_acr = ['any']\nissuer_url = %q\nclient_id = 'korvel'\norganization = 'acme'", acme.URL)})
 	c.enrolPerson(&person{acme, claims{"sub": "kofi", "email": "kofi"}}, "laptop").linkDevice("phone")
 }
 

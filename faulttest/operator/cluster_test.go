@@ -175,14 +175,22 @@ func (c *cluster) requireCommand(arguments ...string) string {
 	return output
 }
 
-// runOperator uses the configuration of the newest node, which lists the most seeds.
+// findOperatorConfig returns the configuration of the newest data node, which lists the most seeds.
+func (c *cluster) findOperatorConfig() string {
+	id := len(c.addresses)
+	for strings.Contains(string(harness.ReadFile(c.t, c.getConfigPath(id))), "gateway_only = true") {
+		id--
+	}
+	return c.getConfigPath(id)
+}
+
 func (c *cluster) runOperator(arguments ...string) (string, error) {
-	return c.runCommand(append(arguments, "--config", c.getConfigPath(len(c.addresses)))...)
+	return c.runCommand(append(arguments, "--config", c.findOperatorConfig())...)
 }
 
 func (c *cluster) requireOperator(arguments ...string) string {
 	c.t.Helper()
-	return c.requireCommand(append(arguments, "--config", c.getConfigPath(len(c.addresses)))...)
+	return c.requireCommand(append(arguments, "--config", c.findOperatorConfig())...)
 }
 
 func (c *cluster) runAdmin(arguments ...string) (string, error) {

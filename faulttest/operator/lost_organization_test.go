@@ -19,7 +19,7 @@ type lostAccountScenario struct {
 }
 
 func startLostAccountScenario(t *testing.T) lostAccountScenario {
-	const table = "[[additional_sign_in]]\nissuer_url = %q\nclient_id = %q\norganization = 'beta'\nadministrator_value = %q"
+	const table = "[[additional_sign_in]]\nrequired_acr = ['any']\nissuer_url = %q\nclient_id = %q\norganization = 'beta'\nadministrator_value = %q"
 	s := lostAccountScenario{additionalProvider: harness.StartProvider(t)}
 	s.cluster = startCluster(t, clusterOptions{
 		shardCount: 1, replicationFactor: 1,

@@ -29,6 +29,7 @@ func TestFaultMistakenStartConvertsANode(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "still runs an earlier release") {
 		t.Errorf("the node returned %v, expected a refusal that names another node", err)
 	}
+	c.installOldConfig()
 	c.startNodes(1)
 	c.waitUntilHealthy()
 	previous.requireDevice("ama-phone", "send", group, "on 0.3.0")

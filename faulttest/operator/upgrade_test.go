@@ -83,7 +83,18 @@ func startRelease(t *testing.T, variable string, options clusterOptions) (c *clu
 }
 
 // prepareUpgrade selects this release, and takes the upgrade steps that precede the start of its nodes.
-func (c *cluster) prepareUpgrade() { c.binary = os.Getenv("KORVEL_BINARY") }
+func (c *cluster) prepareUpgrade() {
+	c.binary = os.Getenv("KORVEL_BINARY")
+	err := errors.Join(os.RemoveAll(c.buildPath("old-config")), os.CopyFS(c.buildPath("old-config"), os.DirFS(c.buildPath("config"))))
+	harness.RequireSuccess(c.t, "copy the cluster's directory", err)
+	c.requireCommand("cluster", "upgrade", c.buildPath("config"), "--required-acr", "any")
+}
+
+// installOldConfig gives the nodes the files from before prepareUpgrade.
+func (c *cluster) installOldConfig() {
+	err := errors.Join(os.RemoveAll(c.buildPath("config")), os.Rename(c.buildPath("old-config"), c.buildPath("config")))
+	harness.RequireSuccess(c.t, "install the old files", err)
+}
 
 func (c *cluster) startUpgradedNodes() {
 	c.stopAllNodes()
@@ -134,6 +145,7 @@ func TestHeldUpgrade(t *testing.T) {
 			}
 			c.stopAllNodes()
 			c.binary = previous.binary
+			c.installOldConfig()
 			_, err := c.runCommand("node", "--config", c.getConfigPath(1), "--data-directory", c.getDataDirectory(1), "--runtime-directory", c.buildPath("runtime"))
 			if err == nil || !strings.Contains(err.Error(), "version") {
 				c.t.Errorf("the node returned %v, expected a refusal of the format version", err)

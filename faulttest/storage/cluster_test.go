@@ -160,7 +160,11 @@ func (c *cluster) runCommand(timeout time.Duration, arguments ...string) (string
 }
 
 func (c *cluster) runOperator(timeout time.Duration, arguments ...string) (string, error) {
-	return c.runCommand(timeout, append(arguments, "--config", c.buildPath("config/node-%d/node.toml", len(c.nodes)))...)
+	id := len(c.nodes)
+	for strings.Contains(string(harness.ReadFile(c.t, c.buildPath("config/node-%d/node.toml", id))), "gateway_only = true") {
+		id--
+	}
+	return c.runCommand(timeout, append(arguments, "--config", c.buildPath("config/node-%d/node.toml", id))...)
 }
 
 func (c *cluster) startNodes() {

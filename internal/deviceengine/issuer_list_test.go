@@ -78,7 +78,6 @@ func TestStoreKeepsItsFirstRootKeyAndHighestList(t *testing.T) {
 		d = grouptest.Must(h.StartDevice(h.ctx, func(_ context.Context, c deviceengine.Config) (*deviceengine.Device, error) {
 			return deviceengine.Open(c)
 		}, config))
-		h.createGroup(d) // It waits for the connection.
 		h.requireNoError(d.Sync(h.ctx))
 		if listedErr, forgedErr := validateLeaf(listed), validateLeaf(forged); listedErr != nil || !errors.Is(forgedErr, credential.ErrUnknownIssuer) {
 			t.Errorf("after %s, the listed issuer returned %v and the forged one %v", step.name, listedErr, forgedErr)

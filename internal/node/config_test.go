@@ -18,6 +18,7 @@ peer = ":7401"
 [sign_in]
 issuer_url = "https://id.example.com"
 client_id = "korvel"
+required_acr = ["mfa"]
 [service]
 retention = "48h"
 [limits]
@@ -61,9 +62,15 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 		{"node_id = 1", "", "node_id is required"},
 		{"node_id = 1", "node_id = 2", "cluster.advertise_address"},
 		{"https://id", "http://id", "sign_in"},
+		{`["mfa"]`, `[]`, "required_acr (--required-acr) is required"},
+		{`["mfa"]`, `["mfa", "any"]`, `exactly ["any"]`},
+		{"[service]", "[[additional_sign_in]]\nissuer_url = 'https://other.example.com'\n[service]", `for the provider "https://other`},
 		{"[listen]", strings.Repeat("\n", maxConfigBytes), "exceeds"},
 	} {
-		_, err := decodeConfig(strings.NewReader(strings.Replace(validConfig, test.original, test.replacement, 1)))
+		config, err := decodeConfig(strings.NewReader(strings.Replace(validConfig, test.original, test.replacement, 1)))
+		if err == nil {
+			err = config.Validate()
+		}
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("replacing %s returned %v, expected an error with %q", test.original, err, test.expected)
 		}

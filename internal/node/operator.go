@@ -41,8 +41,18 @@ func LoadOperatorConfig(path string) (*Config, error) {
 }
 
 // RunAsOperator calls run with a connection to the cluster. It authenticates with the certificate that belongs to
-// the configuration at configPath, whose role decides which calls succeed.
+// the configuration at configPath, which is the operator's or a data node's.
 func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Node) error) error {
+	config, err := LoadOperatorConfig(configPath)
+	if err == nil && config.GatewayOnly { // The nodes would refuse the calls, but some commands retry for minutes.
+		return fmt.Errorf("%s belongs to a gateway, whose certificate does not permit this command: use operator/operator.toml "+
+			"of the cluster's directory, or the configuration of a data node", configPath)
+	}
+	return RunWithAnyRole(ctx, configPath, run)
+}
+
+// RunWithAnyRole is RunAsOperator for a call that a gateway may make too.
+func RunWithAnyRole(ctx context.Context, configPath string, run func(*cluster.Node) error) error {
 	config, err := LoadOperatorConfig(configPath)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -51,23 +52,15 @@ func TestCertificatePermitsOnlyTheCallsOfItsRole(t *testing.T) {
 		permittedPath string
 		call          func(*cluster.Node) error
 	}{
-		"export a backup": {operator, func(client *cluster.Node) error {
-			return client.CreateBackup(ctx, filepath.Join(t.TempDir(), "backup"), "deployment", func(shard.ID, int64) {})
-		}},
-		"copy the ledgers": {operator, func(client *cluster.Node) error {
-			store, err := ledger.OpenStore(vfs.Default, t.TempDir(), 0, slog.New(slog.DiscardHandler))
-			requireNoError(t, err)
-			defer store.Close()
-			return restore.CopyLedgers(ctx, client, store)
+		"read a ledger": {operator, func(client *cluster.Node) error {
+			_, err := ledger.NodeSource{Router: client.Router(), NodeID: 1}.ReadLedger(ctx, &ledgerpb.ReadRequest{})
+			return err
 		}},
 		"control a ledger": {operator, func(client *cluster.Node) error {
 			_, err := ledger.Control.Call(ctx, client.Router(), accountShard, &ledgerpb.Command{})
 			return err
 		}},
-		"resume all shards": {operator, func(client *cluster.Node) error {
-			_, err := restore.Resume(ctx, client, restore.Options{IncludesAllShards: true, Progress: t.Output()})
-			return err
-		}},
+		"take a restore step":   {operator, callShard(accountShard, servicepb.MethodRestore)},
 		"change the membership": {operator, func(client *cluster.Node) error { return client.ResumeNode(ctx, 1) }},
 		"set a quota":           {operator, callShard(accountShard, servicepb.SetQuota.Method)},
 		"read heads":            {gateway, callShard(groupShard, servicepb.MethodGetHeads)},
@@ -78,17 +71,31 @@ func TestCertificatePermitsOnlyTheCallsOfItsRole(t *testing.T) {
 		}},
 	} {
 		for _, path := range []string{gateway, operator} {
-			err := node.RunAsOperator(ctx, path, test.call)
+			err := node.RunWithAnyRole(ctx, path, test.call)
 			if isPermitted := path == test.permittedPath; isPermitted && err != nil || !isPermitted && !isRefusal(err) {
 				t.Errorf("%s with %s returned %v, expected permission: %t", name, filepath.Base(path), err, isPermitted)
 			}
 		}
 	}
-	requireNoError(t, node.RunAsOperator(ctx, gateway, func(client *cluster.Node) error {
+	requireNoError(t, node.RunWithAnyRole(ctx, gateway, func(client *cluster.Node) error {
 		if status := client.GetStatus(ctx); len(status.Nodes) != 2 || status.Shards[0].Leader != 1 {
 			t.Errorf("a gateway's certificate reads the status %+v", status)
 		}
 		return nil
+	}))
+}
+
+func TestOperatorCertificateBacksUpAndResumes(t *testing.T) {
+	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
+	enrolUser(ctx, t, f, "ama")
+	store, err := ledger.OpenStore(vfs.Default, t.TempDir(), 0, slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	defer store.Close()
+	requireNoError(t, node.RunAsOperator(ctx, writeOperatorFiles(t, f.Cluster), func(client *cluster.Node) error {
+		requireNoError(t, client.CreateBackup(ctx, filepath.Join(t.TempDir(), "backup"), "deployment", func(shard.ID, int64) {}))
+		requireNoError(t, restore.CopyLedgers(ctx, client, store))
+		_, err := restore.Resume(ctx, client, restore.Options{IncludesAllShards: true, Progress: io.Discard})
+		return err
 	}))
 }
 
