@@ -36,7 +36,7 @@ func (d Directory) findConfig(configs []*node.Config, id shard.NodeID) (*node.Co
 	return configs[index], nil
 }
 
-// saveConfigs lists the data nodes of configs as the seed members of each, and writes them.
+// saveConfigs lists the data nodes of configs as the seed members of each, and writes them and the operator's file.
 func (d Directory) saveConfigs(configs []*node.Config) error {
 	var seeds []node.Member
 	for _, config := range configs {
@@ -50,7 +50,7 @@ func (d Directory) saveConfigs(configs []*node.Config) error {
 			return err
 		}
 	}
-	return nil
+	return node.SaveOperatorConfig(d.GetOperatorConfigPath(), configs[len(configs)-1].Cluster.InitialMembers, seeds)
 }
 
 // RemoveNode deletes a node from the seed members and the profile, and renames its subdirectory.

@@ -73,6 +73,7 @@ func TestStoreKeepsItsFirstRootKeyAndHighestList(t *testing.T) {
 		{"the first version", h.signIssuerList(root, 1)},
 	} {
 		h.requireNoError(d.Close())
+		p = h.startProxy()
 		p.announceIssuerList(step.signedList)
 		p.configureDevice(&config)
 		d = grouptest.Must(h.StartDevice(h.ctx, func(_ context.Context, c deviceengine.Config) (*deviceengine.Device, error) {
