@@ -28,14 +28,17 @@ type Account struct {
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// Config.User at the enrolment, if the service replaced it by the ID in user.
-	RequestedUser     string   `protobuf:"bytes,60,opt,name=requested_user,json=requestedUser,proto3" json:"requested_user,omitempty"`
-	DeviceName        string   `protobuf:"bytes,3,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
-	DeviceKeySeed     []byte   `protobuf:"bytes,4,opt,name=device_key_seed,json=deviceKeySeed,proto3" json:"device_key_seed,omitempty"`
-	IssuerKeys        [][]byte `protobuf:"bytes,5,rep,name=issuer_keys,json=issuerKeys,proto3" json:"issuer_keys,omitempty"`
-	ExternalSenders   []byte   `protobuf:"bytes,6,opt,name=external_senders,json=externalSenders,proto3" json:"external_senders,omitempty"`
-	Sequence          uint64   `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	MembershipVersion uint64   `protobuf:"varint,8,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	RevocationCount   uint64   `protobuf:"varint,9,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	RequestedUser string `protobuf:"bytes,60,opt,name=requested_user,json=requestedUser,proto3" json:"requested_user,omitempty"`
+	DeviceName    string `protobuf:"bytes,3,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	DeviceKeySeed []byte `protobuf:"bytes,4,opt,name=device_key_seed,json=deviceKeySeed,proto3" json:"device_key_seed,omitempty"`
+	// The keys that a node announced, until the device has an issuer_list.
+	IssuerKeys [][]byte `protobuf:"bytes,5,rep,name=issuer_keys,json=issuerKeys,proto3" json:"issuer_keys,omitempty"`
+	// The highest version of Hello.issuer_list. It pins the root key.
+	IssuerList        []byte `protobuf:"bytes,140,opt,name=issuer_list,json=issuerList,proto3" json:"issuer_list,omitempty"`
+	ExternalSenders   []byte `protobuf:"bytes,6,opt,name=external_senders,json=externalSenders,proto3" json:"external_senders,omitempty"`
+	Sequence          uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	MembershipVersion uint64 `protobuf:"varint,8,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	RevocationCount   uint64 `protobuf:"varint,9,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// The newest credential whose derivation epoch the device holds.
 	Credential []byte `protobuf:"bytes,10,opt,name=credential,proto3" json:"credential,omitempty"`
 	// Empty until enrolment or linking completes.
@@ -161,6 +164,13 @@ func (x *Account) GetDeviceKeySeed() []byte {
 func (x *Account) GetIssuerKeys() [][]byte {
 	if x != nil {
 		return x.IssuerKeys
+	}
+	return nil
+}
+
+func (x *Account) GetIssuerList() []byte {
+	if x != nil {
+		return x.IssuerList
 	}
 	return nil
 }
@@ -1497,7 +1507,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\xf5\r\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\x97\x0e\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1506,7 +1516,9 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"deviceName\x12&\n" +
 	"\x0fdevice_key_seed\x18\x04 \x01(\fR\rdeviceKeySeed\x12\x1f\n" +
 	"\vissuer_keys\x18\x05 \x03(\fR\n" +
-	"issuerKeys\x12)\n" +
+	"issuerKeys\x12 \n" +
+	"\vissuer_list\x18\x8c\x01 \x01(\fR\n" +
+	"issuerList\x12)\n" +
 	"\x10external_senders\x18\x06 \x01(\fR\x0fexternalSenders\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12-\n" +
 	"\x12membership_version\x18\b \x01(\x04R\x11membershipVersion\x12)\n" +
