@@ -381,8 +381,10 @@ type Hello struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Challenge []byte                 `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	NodeId    uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// The Ed25519 keys that sign credentials.
+	// The Ed25519 keys that sign credentials. A client that verifies issuer_list ignores them.
 	IssuerKeys [][]byte `protobuf:"bytes,3,rep,name=issuer_keys,json=issuerKeys,proto3" json:"issuer_keys,omitempty"`
+	// The same keys, signed by the deployment's root key. See credential.VerifyIssuerList.
+	IssuerList []byte `protobuf:"bytes,40,opt,name=issuer_list,json=issuerList,proto3" json:"issuer_list,omitempty"`
 	// The data of the external_senders extension that every outer group must have.
 	ExternalSenders  []byte `protobuf:"bytes,4,opt,name=external_senders,json=externalSenders,proto3" json:"external_senders,omitempty"`
 	AcceptsFragments bool   `protobuf:"varint,15,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
@@ -437,6 +439,13 @@ func (x *Hello) GetNodeId() uint64 {
 func (x *Hello) GetIssuerKeys() [][]byte {
 	if x != nil {
 		return x.IssuerKeys
+	}
+	return nil
+}
+
+func (x *Hello) GetIssuerList() []byte {
+	if x != nil {
+		return x.IssuerList
 	}
 	return nil
 }
@@ -2086,12 +2095,14 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\tIsolation\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\"\x10\n" +
-	"\x0eUploadProgress\"\xb7\x01\n" +
+	"\x0eUploadProgress\"\xd8\x01\n" +
 	"\x05Hello\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vissuer_keys\x18\x03 \x03(\fR\n" +
-	"issuerKeys\x12)\n" +
+	"issuerKeys\x12\x1f\n" +
+	"\vissuer_list\x18( \x01(\fR\n" +
+	"issuerList\x12)\n" +
 	"\x10external_senders\x18\x04 \x01(\fR\x0fexternalSenders\x12+\n" +
 	"\x11accepts_fragments\x18\x0f \x01(\bR\x10acceptsFragments\"S\n" +
 	"\n" +

@@ -188,6 +188,11 @@ func (m *Hello) CloneVT() *Hello {
 		}
 		r.IssuerKeys = tmpContainer
 	}
+	if rhs := m.IssuerList; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.IssuerList = tmpBytes
+	}
 	if rhs := m.ExternalSenders; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1357,6 +1362,15 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IssuerList) > 0 {
+		i -= len(m.IssuerList)
+		copy(dAtA[i:], m.IssuerList)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IssuerList)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.AcceptsFragments {
 		i--
@@ -3383,6 +3397,10 @@ func (m *Hello) SizeVT() (n int) {
 	if m.AcceptsFragments {
 		n += 2
 	}
+	l = len(m.IssuerList)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5375,6 +5393,40 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsFragments = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerList", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerList = append(m.IssuerList[:0], dAtA[iNdEx:postIndex]...)
+			if m.IssuerList == nil {
+				m.IssuerList = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
