@@ -92,7 +92,7 @@ func (d *Directory) createFile(key string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	defer d.fs.Remove(temporaryPath)
+	defer func() { _ = d.fs.Remove(temporaryPath) }()
 	_, err = file.Write(slices.Clone(data)) // A vfs.File may modify its argument.
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -64,7 +64,7 @@ func TestS3RecoversFromTheFaultOfOneRequest(t *testing.T) {
 			server.ServeHTTP(reply, request)
 			writer.Header().Set("Content-Length", fmt.Sprint(reply.Body.Len()))
 			writer.WriteHeader(reply.Code)
-			writer.Write(reply.Body.Bytes()[:reply.Body.Len()/2])
+			_, _ = writer.Write(reply.Body.Bytes()[:reply.Body.Len()/2])
 		},
 		"server-error": func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -156,7 +156,7 @@ func TestS3FullBucketLosesNothing(t *testing.T) {
 func TestS3ProbeRefusesAServerThatIgnoresTheCondition(t *testing.T) {
 	store := newProxiedStore(t, createBucket(t), func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
 		if request.Method == http.MethodPut {
-			io.Copy(io.Discard, request.Body)
+			_, _ = io.Copy(io.Discard, request.Body)
 		} else {
 			server.ServeHTTP(writer, request)
 		}
