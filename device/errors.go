@@ -20,6 +20,9 @@ var (
 	ErrInvalidArgument    = deviceengine.ErrInvalidArgument
 	ErrApprovalRequired   = deviceengine.ErrApprovalRequired
 	ErrUnknownLinkCode    = deviceengine.ErrUnknownLinkCode
+	// ErrRevocationLost means that a restore has lost a revocation, so the revoked device has access again. A device that
+	// has seen the revocation then stops with an error that is also ErrRevoked, and the user calls Recover.
+	ErrRevocationLost = deviceengine.ErrRevocationLost
 	// ErrOutcomeUnknown accompanies the error of a call whose session ended before the reply. The call may have taken effect.
 	ErrOutcomeUnknown = deviceengine.ErrOutcomeUnknown
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the

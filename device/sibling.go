@@ -64,6 +64,7 @@ func (d *Device) GetRevocation(ctx context.Context, id ID) (*korvelv1.Revocation
 // WatchRevocation waits until id is revoked and the service reports that as done. It passes
 // each status, without the pending groups, to report, which may be nil. The result has the Review.
 // While that is open, others may still read through the revoked device: see DecideReview.
+// Until the status is Acknowledged a restore can lose the revocation, and the error is then ErrRevocationLost.
 func (d *Device) WatchRevocation(
 	ctx context.Context, id ID, report func(*korvelv1.RevocationStatus),
 ) (*korvelv1.RevocationStatus, error) {

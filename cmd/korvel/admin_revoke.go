@@ -44,7 +44,7 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 		return err
 	}
 	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}",
-		"Revoke devices, by name or ID, and wait until they are locked out", parseTargets,
+		"Revoke devices, by name or ID, and wait until they are locked out and no restore can reverse that", parseTargets,
 		func(ctx context.Context, _ []string) error {
 			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
 				return s.revokeTarget(ctx, target, selectKey)
@@ -186,10 +186,15 @@ func (s *adminSession) followTargets(
 	callContext := context.WithoutCancel(ctx)
 	pollTargets := func(isSkipped revocationGoal, isFinal bool) {
 		updateTargets(selectWaitingTargets(targets, isSkipped), func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
-			return s.client.GetRevocation(callContext, &korvelv1.GetDeviceRevocationRequest{
+			status, err := s.client.GetRevocation(callContext, &korvelv1.GetDeviceRevocationRequest{
 				User: target.user, DeviceKey: target.status.DeviceKey,
 				ListPending: isFinal && (s.useJSON || !goal(target.status)), CountChanges: isFinal,
 			})
+			if failure, _ := errors.AsType[adminError](err); failure.exitCode == adminExitNotFound {
+				target.status = nil
+				return nil, newAdminError(adminExitIncomplete, "a restore has lost the revocation, so the device has access again; revoke it again")
+			}
+			return status, err
 		})
 	}
 	previousProgress := ""
@@ -226,8 +231,11 @@ func (s *adminSession) printNextSteps(targets []*revocationTarget) {
 }
 
 func summarizeTargets(targets []*revocationTarget) string {
-	var acknowledged, refreshed, evicted, pending, unsealed uint32
+	var enforced, acknowledged, refreshed, evicted, pending, unsealed uint32
 	for _, target := range targets {
+		if target.status.GetEnforced() {
+			enforced++
+		}
 		if target.status.GetAcknowledged() {
 			acknowledged++
 		}
@@ -236,8 +244,8 @@ func summarizeTargets(targets []*revocationTarget) string {
 		pending += target.status.GetPendingCount()
 		unsealed += target.status.GetUnsealedCount()
 	}
-	return fmt.Sprintf("%d of %d devices locked out; groups: %d refreshed, %d evicted, %d pending, %d unsealed",
-		acknowledged, len(targets), refreshed, evicted, pending, unsealed)
+	return fmt.Sprintf("%d of %d devices locked out; groups: %d refreshed, %d evicted, %d pending, %d unsealed; %d acknowledged",
+		enforced, len(targets), refreshed, evicted, pending, unsealed, acknowledged)
 }
 
 // checkTargets puts unknown devices last, because the first failure chooses the exit code.
@@ -268,6 +276,8 @@ func (t *revocationTarget) describeState() string {
 		return "done"
 	case t.status.Acknowledged:
 		return "locked out"
+	case t.status.Enforced:
+		return "locked out, unacknowledged"
 	}
 	return "recorded"
 }

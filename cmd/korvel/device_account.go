@@ -159,12 +159,17 @@ func (s *deviceSession) revokeDevice(ctx context.Context, target device.ID) erro
 // finishRevocation keeps the device online until the revocation of target is done.
 func (s *deviceSession) finishRevocation(ctx context.Context, target device.ID) error {
 	progress := rate.Sometimes{Interval: time.Second}
-	_, err := s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
+	status, err := s.device.WatchRevocation(ctx, target, func(status *korvelv1.RevocationStatus) {
 		progress.Do(func() {
-			fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount, "unsealed:", status.UnsealedCount)
+			fmt.Fprintln(s.errorOutput, "Pending groups:", status.PendingCount, "unsealed:", status.UnsealedCount,
+				"locked out:", status.Enforced, "acknowledged:", status.Acknowledged)
 		})
 	})
-	if err != nil {
+	if errors.Is(err, device.ErrRevocationLost) {
+		return fmt.Errorf("the device has access again: %w", err)
+	} else if err != nil && !status.GetAcknowledged() {
+		return fmt.Errorf("the revocation is recorded but not acknowledged, and some groups may still be pending: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("the device is revoked, but some groups may still be pending: %w", err)
 	}
 	// A device with a full disk revokes, but cannot upload.
@@ -193,7 +198,7 @@ func (s *deviceSession) showRevocation(ctx context.Context, target device.ID) er
 
 func (s *deviceSession) printRevocation(status *korvelv1.RevocationStatus) error {
 	rows := [][]any{
-		{"locked out", status.Acknowledged}, {"sealed", status.Sealed}, {"done", status.Done},
+		{"locked out", status.Enforced}, {"sealed", status.Sealed}, {"acknowledged", status.Acknowledged}, {"done", status.Done},
 		{"refreshed", status.RefreshedCount}, {"evicted", status.EvictedCount}, {"pending", status.PendingCount},
 		{"unsealed", status.UnsealedCount}, {"membership changes", describeChangeCount(status)}, {"review", describeReview(status.Review)},
 	}

@@ -24,9 +24,11 @@ type Result struct {
 	ReservedUser string
 	// NeedsLedger means that the reply must wait for ledger.WaitForReplication.
 	NeedsLedger bool
-	Restore     *servicepb.RestoreResult
-	Charge      *servicepb.ChargeResponse
-	Quota       *servicepb.QuotaStatus
+	// HasLedgerEntry means that the command belongs in the ledger, whether or not its reply waits.
+	HasLedgerEntry bool
+	Restore        *servicepb.RestoreResult
+	Charge         *servicepb.ChargeResponse
+	Quota          *servicepb.QuotaStatus
 }
 
 // Change describes the effect of a command on one account.
@@ -170,6 +172,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.editAccount(t.caller.User).recordNotification(command.NotifiedCount)
 	case *accountpb.Command_ConfirmAnnouncement:
 		t.confirmAnnouncement(t.caller.User, body.ConfirmAnnouncement)
+	case *accountpb.Command_ConfirmDurability:
+		t.editAccount(t.caller.User).confirmDurability(body.ConfirmDurability)
 	case *accountpb.Command_RecordUndo:
 		t.editAccount(t.caller.User).recordUndo(body.RecordUndo)
 	case *accountpb.Command_RecordAuthentications:

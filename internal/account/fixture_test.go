@@ -148,7 +148,11 @@ func (f *fixture) revokeDevice(device string) {
 	f.requireSuccess(f.applyRevoke("", &accountpb.Revoke{DeviceKey: []byte(device)}))
 }
 
+// confirmLeases also confirms the durability, so that only seals and intents delay an acknowledgement.
 func (f *fixture) confirmLeases() {
+	f.applyCommand("", &accountpb.Command{
+		Body: &accountpb.Command_ConfirmDurability{ConfirmDurability: f.getAccount().GetRevocationCount()},
+	})
 	f.applyCommand("", &accountpb.Command{
 		Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: &accountpb.ConfirmLeases{Cursor: math.MaxUint64}},
 	})

@@ -94,7 +94,7 @@ func BuildHead(account *accountpb.Account, unixMs int64) *korvelv1.AccountUpdate
 		AfterMembershipVersion: account.GetMembershipVersion(),
 		MembershipVersion:      account.GetMembershipVersion(),
 		RevocationCount:        account.GetRevocationCount(),
-		Revocations:            account.GetRevocations(),
+		Revocations:            listStatuses(account),
 		KeyPackageCount:        uint32(account.GetPoolEnd() - account.GetPoolStart()),
 		HasLastResort:          hasCurrentLastResort(account, unixMs),
 		IsLastResortShortLived: isLastResortShortLived(account),

@@ -158,6 +158,7 @@ func (t *transaction) restoreAccounts(step *servicepb.RestoreStep) {
 		}
 		if isFenced && IsPending(e.Account) {
 			e.recordSeal(&accountpb.SealProgress{RevocationCount: e.RevocationCount})
+			e.confirmDurability(e.RevocationCount)
 		}
 		if e.RevocationCount >= start {
 			result.RevokedAccountCount++

@@ -36,10 +36,8 @@ func (b *progressBar) drawStatus(status *korvelv1.RevocationStatus) {
 	switch {
 	case status.Done:
 		state = "done"
-	case status.Acknowledged && status.Sealed:
+	case status.Enforced:
 		state = "sealed"
-	case status.Acknowledged:
-		state = "locked out"
 	}
 	if b.isTerminal && !status.Done {
 		lineEnd = "\r"

@@ -15,6 +15,7 @@ var (
 	ErrOffline            = errors.New("device: disconnected")
 	ErrNotEnrolled        = errors.New("device: the store holds no enrolled device")
 	ErrAlreadyEnrolled    = errors.New("device: already enrolled")
+	ErrRevocationLost     = errors.New("device: a restore has lost a revocation that this device has seen")
 	ErrRevoked            = errors.New("device: this device is revoked")
 	ErrDeactivated        = errors.New("device: the account is deactivated")
 	ErrNotMember          = errors.New("device: not a member of the group")

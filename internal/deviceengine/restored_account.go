@@ -16,8 +16,7 @@ import (
 // rolled-back inner group. Its siblings cannot follow that resync, so they need the secrets in a transfer.
 const rollbackSecretRetention = 24 * time.Hour
 
-var errLostRevocation = fmt.Errorf("%w: a restore has lost a revocation that this device has seen; recover the account",
-	ErrRevoked)
+var errLostRevocation = fmt.Errorf("%w, and must recover the account: %w", ErrRevoked, ErrRevocationLost)
 
 // isNextRecord reports whether the log has no record between the cursor, which may be a lost one, and record.
 func (a *account) isNextRecord(record *korvelv1.AccountRecord) bool {

@@ -41,7 +41,7 @@ func TestUserWhoseRemovalARestoreRepeatedCanBeAddedAgain(t *testing.T) {
 			group, rollBack := s.groups[0], s.createBackup()
 			s.laptop.Disconnect()
 			s.requireSuccess(phone.RemoveMembers(s.ctx, group, s.colleague.User()))
-			s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+			s.revokeUntilAcknowledged(phone, s.laptop)
 			rollBack()
 			s.resumeShards(restore.Options{})
 			s.waitForKind(phone, group, deviceengine.EventRestored)

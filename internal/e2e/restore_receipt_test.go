@@ -76,7 +76,7 @@ func (s *restoreScenario) revokeAfterVolumeCopy() (phone *fixture.Device, rollBa
 	s.stealLaptop()
 	s.colleague.Disconnect()
 	rollBack = s.copyVolumes()
-	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.revokeUntilAcknowledged(phone, s.laptop)
 	s.requireNoError(phone.Close())
 	return phone, rollBack
 }

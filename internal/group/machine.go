@@ -72,7 +72,7 @@ type Effects struct {
 	OutboxID uint64
 	// HasMore means that an Expire or an AcknowledgeReports reached its work limit.
 	HasMore bool
-	// NeedsLedger means that the reply must wait for ledger.WaitForReplication.
+	// NeedsLedger means that the command has appended an entry to the ledger.
 	NeedsLedger bool
 	Restore     *servicepb.RestoreResult
 }

@@ -6,7 +6,8 @@
 //  1. In Apply, it passes [Append] a command that would repeat the change. The entry is part of the
 //     shard's state, so every replica and snapshot has it.
 //  2. The leader copies each entry to the [Store] of every replica's node.
-//  3. The service calls [WaitForReplication] before it acknowledges the change.
+//  3. The service calls [WaitForReplication] before it acknowledges the change. After a change that needs no
+//     entry but must not be lost unnoticed, it calls [WaitForCheckpoint].
 //
 // The shard's position rises with each entry, and once a second while other commands are applied. A new
 // leader compares it with the nodes' copies before it serves. If a copy is ahead, or all are missing, it

@@ -89,19 +89,6 @@ type guardedReplica struct {
 
 func (r *guardedReplica) LeaderContext() context.Context { return r.guard.getServingContext() }
 
-// WaitForReplication returns once a majority of the shard's nodes have stored the entries that replica
-// has applied. It returns nil at once for a service that WrapFactory has not wrapped.
-func WaitForReplication(ctx context.Context, replica shard.Replica) error {
-	guarded, isGuarded := replica.(*guardedReplica)
-	if !isGuarded {
-		return nil
-	}
-	if current := guarded.guard.replicator.Load(); current != nil {
-		return current.waitForMajority(ctx)
-	}
-	return errLeadershipEnded
-}
-
 // WaitForCopies precedes the export of the shard to a backup. It returns once a majority of the copies have the present
 // position. After the restore of an older backup, a resume would take a later position for that of an unknown history.
 // That refusal is safe, so a shard that is fenced, or has no such majority within nodeCallTimeout, is exported too.

@@ -147,7 +147,9 @@ func applyTick(store shard.Store, tick *ledgerpb.Tick) {
 		applyNonce(store, state, tick)
 	}
 	state.Position++
-	state.TickCount++
+	if !tick.IsCheckpoint {
+		state.TickCount++
+	}
 	state.IsReplicated = state.IsReplicated || tick.IsReplicated
 	state.ReplicatedPosition = max(state.ReplicatedPosition, tick.ReplicatedPosition)
 	saveRow(store, buildStateKey(), state)

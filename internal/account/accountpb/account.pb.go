@@ -161,6 +161,8 @@ type Account struct {
 	RevocationCount uint64                 `protobuf:"varint,1,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	// Every lease holder enforces the revocations up to this count.
 	EnforcedCount uint64 `protobuf:"varint,2,opt,name=enforced_count,json=enforcedCount,proto3" json:"enforced_count,omitempty"`
+	// No rollback can lose the revocations up to this count, or their seals unnoticed.
+	DurableCount uint64 `protobuf:"varint,36,opt,name=durable_count,json=durableCount,proto3" json:"durable_count,omitempty"`
 	// Every group with a leaf below this count has accepted an eviction request.
 	EvictionCount uint64   `protobuf:"varint,3,opt,name=eviction_count,json=evictionCount,proto3" json:"eviction_count,omitempty"`
 	Deactivated   bool     `protobuf:"varint,4,opt,name=deactivated,proto3" json:"deactivated,omitempty"`
@@ -267,6 +269,13 @@ func (x *Account) GetRevocationCount() uint64 {
 func (x *Account) GetEnforcedCount() uint64 {
 	if x != nil {
 		return x.EnforcedCount
+	}
+	return 0
+}
+
+func (x *Account) GetDurableCount() uint64 {
+	if x != nil {
+		return x.DurableCount
 	}
 	return 0
 }
@@ -1354,6 +1363,7 @@ type Command struct {
 	//	*Command_Replay
 	//	*Command_RecordSeal
 	//	*Command_ConfirmAnnouncement
+	//	*Command_ConfirmDurability
 	//	*Command_Charge
 	//	*Command_SetQuota
 	//	*Command_IndexAccounts
@@ -1643,6 +1653,15 @@ func (x *Command) GetConfirmAnnouncement() uint64 {
 	return 0
 }
 
+func (x *Command) GetConfirmDurability() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ConfirmDurability); ok {
+			return x.ConfirmDurability
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetCharge() *servicepb.ChargeRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Charge); ok {
@@ -1827,6 +1846,11 @@ type Command_ConfirmAnnouncement struct {
 	ConfirmAnnouncement uint64 `protobuf:"varint,95,opt,name=confirm_announcement,json=confirmAnnouncement,proto3,oneof"`
 }
 
+type Command_ConfirmDurability struct {
+	// The new Account.durable_count of the caller's user.
+	ConfirmDurability uint64 `protobuf:"varint,36,opt,name=confirm_durability,json=confirmDurability,proto3,oneof"`
+}
+
 type Command_Charge struct {
 	Charge *servicepb.ChargeRequest `protobuf:"bytes,41,opt,name=charge,proto3,oneof"`
 }
@@ -1911,6 +1935,8 @@ func (*Command_Replay) isCommand_Body() {}
 func (*Command_RecordSeal) isCommand_Body() {}
 
 func (*Command_ConfirmAnnouncement) isCommand_Body() {}
+
+func (*Command_ConfirmDurability) isCommand_Body() {}
 
 func (*Command_Charge) isCommand_Body() {}
 
@@ -3325,10 +3351,11 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\findex_cursor\x18+ \x01(\fR\vindexCursor\x12*\n" +
 	"\x11is_legacy_indexed\x18( \x01(\bR\x0fisLegacyIndexed\x12.\n" +
 	"\x13legacy_index_cursor\x18) \x01(\fR\x11legacyIndexCursor\x12,\n" +
-	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\x8f\x0e\n" +
+	"\x12retention_clock_ms\x182 \x01(\x03R\x10retentionClockMs\"\xb4\x0e\n" +
 	"\aAccount\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12%\n" +
-	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12%\n" +
+	"\x0eenforced_count\x18\x02 \x01(\x04R\renforcedCount\x12#\n" +
+	"\rdurable_count\x18$ \x01(\x04R\fdurableCount\x12%\n" +
 	"\x0eeviction_count\x18\x03 \x01(\x04R\revictionCount\x12 \n" +
 	"\vdeactivated\x18\x04 \x01(\bR\vdeactivated\x12\x1f\n" +
 	"\vactive_keys\x18\x05 \x03(\fR\n" +
@@ -3441,7 +3468,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xf3\x12\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xa4\x13\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3476,7 +3503,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x06replay\x183 \x01(\v2\x16.korvel.account.ReplayH\x00R\x06replay\x12?\n" +
 	"\vrecord_seal\x18\x13 \x01(\v2\x1c.korvel.account.SealProgressH\x00R\n" +
 	"recordSeal\x123\n" +
-	"\x14confirm_announcement\x18_ \x01(\x04H\x00R\x13confirmAnnouncement\x127\n" +
+	"\x14confirm_announcement\x18_ \x01(\x04H\x00R\x13confirmAnnouncement\x12/\n" +
+	"\x12confirm_durability\x18$ \x01(\x04H\x00R\x11confirmDurability\x127\n" +
 	"\x06charge\x18) \x01(\v2\x1d.korvel.service.ChargeRequestH\x00R\x06charge\x12>\n" +
 	"\tset_quota\x18* \x01(\v2\x1f.korvel.service.SetQuotaRequestH\x00R\bsetQuota\x12F\n" +
 	"\x0eindex_accounts\x18, \x01(\v2\x1d.korvel.account.IndexAccountsH\x00R\rindexAccounts\x12%\n" +
@@ -3763,6 +3791,7 @@ func file_internal_account_accountpb_account_proto_init() {
 		(*Command_Replay)(nil),
 		(*Command_RecordSeal)(nil),
 		(*Command_ConfirmAnnouncement)(nil),
+		(*Command_ConfirmDurability)(nil),
 		(*Command_Charge)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_IndexAccounts)(nil),

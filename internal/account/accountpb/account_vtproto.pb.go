@@ -63,6 +63,7 @@ func (m *Account) CloneVT() *Account {
 	r := new(Account)
 	r.RevocationCount = m.RevocationCount
 	r.EnforcedCount = m.EnforcedCount
+	r.DurableCount = m.DurableCount
 	r.EvictionCount = m.EvictionCount
 	r.Deactivated = m.Deactivated
 	r.Organization = m.Organization
@@ -807,6 +808,15 @@ func (m *Command_ConfirmAnnouncement) CloneVT() isCommand_Body {
 	}
 	r := new(Command_ConfirmAnnouncement)
 	r.ConfirmAnnouncement = m.ConfirmAnnouncement
+	return r
+}
+
+func (m *Command_ConfirmDurability) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_ConfirmDurability)(nil)
+	}
+	r := new(Command_ConfirmDurability)
+	r.ConfirmDurability = m.ConfirmDurability
 	return r
 }
 
@@ -1763,6 +1773,13 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.DurableCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurableCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.EvictedGroupCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedGroupCount))
@@ -3294,6 +3311,20 @@ func (m *Command_RecordSeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x9a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ConfirmDurability) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ConfirmDurability) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmDurability))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
 func (m *Command_Charge) MarshalToVT(dAtA []byte) (int, error) {
@@ -5102,6 +5133,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.EvictedGroupCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictedGroupCount))
 	}
+	if m.DurableCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DurableCount))
+	}
 	l = len(m.Organization)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5777,6 +5811,15 @@ func (m *Command_RecordSeal) SizeVT() (n int) {
 		l = m.RecordSeal.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_ConfirmDurability) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmDurability))
 	return n
 }
 func (m *Command_Charge) SizeVT() (n int) {
@@ -7387,6 +7430,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EvictedGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurableCount", wireType)
+			}
+			m.DurableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DurableCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10563,6 +10625,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_RecordSeal{RecordSeal: v}
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmDurability", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Command_ConfirmDurability{ConfirmDurability: v}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DefaultQuota", wireType)

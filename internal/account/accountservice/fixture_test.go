@@ -37,7 +37,7 @@ type fixture struct {
 	evictions recorder[*servicepb.EvictRequest]
 	seals     recorder[*servicepb.SealRequest]
 
-	isOffline, isPresenceUnknown atomic.Bool
+	isOffline, isPresenceUnknown, isGroupLedgerStalled atomic.Bool
 }
 
 type recorder[T any] struct {
@@ -95,7 +95,7 @@ func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture), wra
 		f.cluster = shardtest.NewCluster(t, layout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: factory,
 			shard.KindGroup: func(shard.Replica, shard.Router) shard.Service {
-				return groupStub{evictions: &f.evictions, seals: &f.seals}
+				return groupStub{evictions: &f.evictions, seals: &f.seals, isLedgerStalled: &f.isGroupLedgerStalled}
 			},
 		})
 		f.laptop = f.enrolDevice(korvelv1.SignIn_ENROL)
@@ -127,6 +127,8 @@ type groupStub struct {
 	shard.Service
 	evictions *recorder[*servicepb.EvictRequest]
 	seals     *recorder[*servicepb.SealRequest]
+
+	isLedgerStalled *atomic.Bool
 }
 
 func (groupStub) RunLeader(context.Context) {}
@@ -135,6 +137,13 @@ func (g groupStub) HandleRequest(request shard.Request) {
 	switch request.Method {
 	case servicepb.MethodEvict:
 		servicepb.Evict.Serve(request, g.evictions.recordRequest)
+		return
+	case servicepb.Checkpoint.Method:
+		if g.isLedgerStalled.Load() {
+			request.Reply(nil, shard.ErrOutcomeUnknown)
+		} else {
+			request.Reply(nil, nil)
+		}
 		return
 	case servicepb.MethodSeal:
 		servicepb.Seal.Serve(request, g.seals.recordRequest)

@@ -13,7 +13,6 @@ import (
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/account/accountpb"
-	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
 )
@@ -231,10 +230,6 @@ func (l *leaseTable) advanceConfirmedCursor(ctx context.Context) (isCurrent bool
 		servicepb.RequestLeaseRenewal(l.router, node, l.replica.ShardID())
 	}
 	if enforced > state.ConfirmedCursor {
-		// P9: a revocation is acknowledged only once no restore can reverse it.
-		if err := ledger.WaitForReplication(ctx, l.replica); err != nil {
-			return false, err
-		}
 		// S3: a link or a Raft log can hold a forwarded write for any time, even after its gateway has stopped. Only the seal voids it.
 		confirmation := &accountpb.ConfirmLeases{Cursor: enforced, UnresolvedCursor: enforced}
 		_, err = l.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_ConfirmLeases{ConfirmLeases: confirmation}})

@@ -74,7 +74,6 @@ func TestRetryWithAnExpiredTokenWaitsForTheLedger(t *testing.T) {
 		approval := &korvelv1.ApproveRecoveryRequest{
 			SignIn: buildSignIn(testUser, korvelv1.SignIn_APPROVE_RECOVERY, &testDevice{key: fingerprint}), KeyFingerprint: fingerprint,
 		}
-		report := &korvelv1.RevokeRequest{SignIn: buildSignIn(testUser, korvelv1.SignIn_REVOKE, f.laptop), DeviceKey: f.laptop.key}
 		requireTimeouts := func(request *korvelv1.Request, signIn *korvelv1.SignIn) {
 			for _, token := range []string{signIn.IdToken, "expired"} {
 				signIn.IdToken = token
@@ -89,6 +88,5 @@ func TestRetryWithAnExpiredTokenWaitsForTheLedger(t *testing.T) {
 			}
 		}
 		requireTimeouts(&korvelv1.Request{Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: approval}}, approval.SignIn)
-		requireTimeouts(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: report}}, report.SignIn)
 	}, ledgertest.WrapFactory)
 }

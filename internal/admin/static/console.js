@@ -6,6 +6,7 @@ import {
   describeHolder, listActiveDevices, recoveryAdvice, renderAuditLog, renderCluster, renderDevices, renderRevocation,
   renderUsers,
 } from "./render.js";
+import { listLostRevocations, renderLostRevocation, watchRevocation } from "./lost_revocations.js";
 import { loadReview } from "./review.js";
 import { beginSignIn, callApi, endSession, finishSignIn, getSession } from "./session.js";
 
@@ -26,7 +27,7 @@ let searchCursor = "";
 
 function revokeDevice(account, device) {
   const isLastDevice = listActiveDevices(account).every((active) => active.key === device.key);
-  const run = () => callApi("RevokeDevice", { user: account.user, deviceKey: device.key });
+  const run = async () => watchRevocation(account.user, await callApi("RevokeDevice", { user: account.user, deviceKey: device.key }));
   confirmAction(device.isUnreported ? {
     title: `Report device ${formatDeviceId(device.key)} as stolen`, buttonText: "Report", nextFocusId: "user",
     text: `The device is already revoked. For a week, recovering the account of ${account.user} will need approval.`, run,
@@ -109,7 +110,9 @@ function showSearchPage(afterCursor) {
 }
 
 async function loadAccount(user, beforeCursor) {
+  const requestTime = performance.now();
   const { revocations, ...account } = await callApi("GetAccount", { user });
+  const lostKeys = listLostRevocations(user, revocations, requestTime);
   revocations.sort((a, b) => b.revocationCount - a.revocationCount);
   const statuses = await Promise.all(revocations.map((summary) => fetchRevocation(user, summary)));
   const page = await fetchAuditPage(user, beforeCursor);
@@ -118,7 +121,8 @@ async function loadAccount(user, beforeCursor) {
     Object.assign(getElement("deactivate"), { hidden: account.deactivated, onclick: () => deactivateAccount(account) });
     updateElement("devices", account, () => renderDevices(account, revokeDevice));
     showRecoveryHold(account);
-    updateElement("revocations", { account, statuses }, () => statuses.map((status) => renderRevocation(account, status)));
+    updateElement("revocations", { account, statuses, lostKeys }, () =>
+      [...lostKeys.map(renderLostRevocation), ...statuses.map((status) => renderRevocation(account, status))]);
     updateElement("audit", { page, route: { user } }, renderAuditLog);
     return statuses.every((status) => status.done) ? idlePollMs : pendingPollMs;
   };

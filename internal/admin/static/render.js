@@ -70,8 +70,8 @@ export function renderDevices(account, revokeDevice) {
 
 function describeRevocation(status) {
   if (status.done) return status.review.isOpen ? createLabel("warning", "Done, review open") : createLabel("good", "Done");
-  if (status.acknowledged && status.sealed) return createLabel("warning", "Locked out and sealed, groups pending");
-  return createLabel("warning", status.acknowledged ? "Locked out, groups pending" : "Recorded, not yet acknowledged");
+  if (status.acknowledged) return createLabel("warning", "Locked out and sealed, groups pending");
+  return createLabel("warning", status.enforced ? "Locked out and sealed, not yet safe from a restore" : "Recorded, not yet locked out");
 }
 
 function describeReview(review) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -12,6 +13,8 @@ import (
 type Memory struct {
 	mutex   sync.Mutex
 	objects map[string][]byte
+	// keys is sorted.
+	keys []string
 }
 
 // PutIfAbsent implements Backend.
@@ -25,7 +28,8 @@ func (m *Memory) PutIfAbsent(ctx context.Context, key string, data []byte) error
 	} else if m.objects == nil {
 		m.objects = map[string][]byte{}
 	}
-	m.objects[key] = slices.Clone(data)
+	index, _ := slices.BinarySearch(m.keys, key)
+	m.objects[key], m.keys = slices.Clone(data), slices.Insert(m.keys, index, key)
 	return nil
 }
 
@@ -49,7 +53,12 @@ func (m *Memory) List(ctx context.Context, prefix, after string, limit int) ([]s
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return selectKeys(slices.Collect(maps.Keys(m.objects)), prefix, after, limit), nil
+	start, _ := slices.BinarySearch(m.keys, max(prefix, after+"\x00"))
+	end := start
+	for end < min(len(m.keys), start+limit) && strings.HasPrefix(m.keys[end], prefix) {
+		end++
+	}
+	return slices.Clone(m.keys[start:end]), nil
 }
 
 // Delete removes key, as a bucket's expiry or rollback does.
@@ -57,11 +66,12 @@ func (m *Memory) Delete(key string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.objects, key)
+	m.keys = slices.DeleteFunc(m.keys, func(other string) bool { return other == key })
 }
 
 // Clone returns an independent copy.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Memory{objects: maps.Clone(m.objects)}
+	return &Memory{objects: maps.Clone(m.objects), keys: slices.Clone(m.keys)}
 }

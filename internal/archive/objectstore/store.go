@@ -199,10 +199,3 @@ func validateKey(key string) error {
 	}
 	return nil
 }
-
-// selectKeys implements the order and the bounds of Backend.List. It modifies keys.
-func selectKeys(keys []string, prefix, after string, limit int) []string {
-	keys = slices.DeleteFunc(keys, func(key string) bool { return key <= after || !strings.HasPrefix(key, prefix) })
-	slices.Sort(keys)
-	return keys[:min(limit, len(keys))]
-}

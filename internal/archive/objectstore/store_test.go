@@ -99,7 +99,8 @@ func TestListReturnsKeysInByteOrder(t *testing.T) {
 			for _, after := range append([]string{"", "a", "a/", "a/25", "z"}, all...) {
 				for _, limit := range []int{1, 2, MaxListedKeys} {
 					keys, err := store.List(t.Context(), prefix, after, limit)
-					if expected := selectKeys(slices.Clone(all), prefix, after, limit); err != nil || !slices.Equal(keys, expected) {
+					expected := slices.DeleteFunc(slices.Clone(all), func(key string) bool { return key <= after || !strings.HasPrefix(key, prefix) })
+					if expected = expected[:min(limit, len(expected))]; err != nil || !slices.Equal(keys, expected) {
 						t.Errorf("List(%q, %q, %d) = %q, %v; expected %q", prefix, after, limit, keys, err, expected)
 					}
 				}

@@ -6,6 +6,7 @@ import (
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -15,6 +16,9 @@ func (s *service) executeRestoreStep(
 ) (answer *servicepb.RestoreResult, err error) {
 	if step.Kind != servicepb.RestoreStep_LIST_MEMBERS {
 		result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
+		if err == nil && result.NeedsLedger {
+			err = ledger.WaitForReplication(ctx, s.replica)
+		}
 		if err != nil {
 			return nil, err
 		}

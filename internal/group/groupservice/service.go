@@ -153,6 +153,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.ResolveJoins.ServeInGoroutine(request, s.resolveJoins)
 	case servicepb.MethodSeal:
 		servicepb.Seal.ServeInGoroutine(request, s.sealGroups)
+	case servicepb.Checkpoint.Method:
+		servicepb.Checkpoint.ServeInGoroutine(request, s.waitForCheckpoint)
 	case servicepb.MethodOffer:
 		servicepb.Offer.ServeInGoroutine(request, s.acceptOffer)
 	case servicepb.MethodRestore:
@@ -224,6 +226,8 @@ type call struct {
 	waited time.Duration
 	// isAwaited is set for a step of a refresh for which a sender, a turn or a collection waits.
 	isAwaited bool
+	// commit is that of a commit request, once it is parsed.
+	commit *group.Handshake
 }
 
 func (s *service) serveDevice(request shard.Request) {
@@ -244,9 +248,8 @@ func (s *service) serveDevice(request shard.Request) {
 		go func() {
 			shard.GrowStack(0)
 			response, err := c.dispatchRequest(input.Request)
-			if err == nil && mayRemoveMember(input.Request) {
-				// The answer can rest on an earlier copy of the request, or on a commit that has carried its change (P9).
-				err = ledger.WaitForReplication(ctx, s.replica)
+			if err == nil {
+				err = c.waitForRemoval(input.Request, response.GetCommit())
 			}
 			if response.GetCommit() != nil {
 				response.HistoryReceipt = ledger.GetReceipt(s.replica)
@@ -254,10 +257,6 @@ func (s *service) serveDevice(request shard.Request) {
 			reply.sendResponse(s.confirmRefusal(ctx, response, err))
 		}()
 	}
-}
-
-func mayRemoveMember(request *korvelv1.Request) bool {
-	return request.GetCommit() != nil || request.GetLeave() != nil || request.GetCancelRejoin() != nil
 }
 
 func (c *call) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
@@ -310,7 +309,7 @@ func (s *service) readSnapshot(read func(*group.View) error) error {
 	return s.replica.ViewSnapshot(func(reader shard.Reader) error { return group.ReadWithSegments(reader, s.replica, read) })
 }
 
-// proposeCommand returns the error of the log or else that of the state machine.
+// proposeCommand returns the error of the log or else that of the state machine. It does not wait for the ledger.
 func (s *service) proposeCommand(ctx context.Context, command *grouppb.Command) (*group.Result, error) {
 	encoded, err := group.EncodeCommand(command)
 	if err != nil {
@@ -318,7 +317,7 @@ func (s *service) proposeCommand(ctx context.Context, command *grouppb.Command) 
 	}
 	result, err := unwrapResult(s.replica.Propose(ctx, encoded))
 	if err == nil && result.NeedsLedger {
-		err = ledger.WaitForReplication(ctx, s.replica)
+		ledger.StartReplication(ctx, s.replica)
 	}
 	return result, err
 }

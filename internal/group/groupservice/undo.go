@@ -11,7 +11,6 @@ import (
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/group/grouppb"
-	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -85,8 +84,8 @@ func (s *service) lookUpOrganizations(ctx context.Context, query *servicepb.Chan
 	return nil
 }
 
-// undoChanges holds the group's lock from the trace to the expulsion, so no added user commits in between.
-func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery) (*servicepb.UndoResult, error) {
+// applyUndo holds the group's lock from the trace to the expulsion, so no added user commits in between.
+func (s *service) applyUndo(ctx context.Context, query *servicepb.ChangeQuery) (*servicepb.UndoResult, error) {
 	id, err := group.ParseID(slices.Concat(query.Undo.GetGroupIds()...)) // The account sends one group at a time.
 	if err != nil {
 		return nil, err
@@ -134,10 +133,8 @@ func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ er
 		firstAdditions = view.ListFirstAdditions(c.id, query, users)
 		return nil
 	})
-	if err != nil {
+	if err != nil || len(users) == 0 {
 		return nil, err
-	} else if len(users) == 0 { // An earlier copy of the request may not have reached the ledger yet (P9).
-		return nil, ledger.WaitForReplication(c.ctx, c.replica)
 	}
 	_, epoch, err := c.loadMembership(users[0])
 	if err != nil {

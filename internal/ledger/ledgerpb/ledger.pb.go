@@ -969,6 +969,8 @@ type Tick struct {
 	// Set in a leader's first tick. The nonce is random, so the history differs from any that a rollback has lost.
 	Nonce  uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	UnixMs int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The tick may follow another at once, so it does not raise tick_count, which measures time.
+	IsCheckpoint bool `protobuf:"varint,10,opt,name=is_checkpoint,json=isCheckpoint,proto3" json:"is_checkpoint,omitempty"`
 	// A position that a majority of the copies have reached.
 	ReplicatedPosition uint64 `protobuf:"varint,20,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1024,6 +1026,13 @@ func (x *Tick) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Tick) GetIsCheckpoint() bool {
+	if x != nil {
+		return x.IsCheckpoint
+	}
+	return false
 }
 
 func (x *Tick) GetReplicatedPosition() uint64 {
@@ -1439,11 +1448,13 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x10claimIncarnation\x122\n" +
 	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePosition\x12.\n" +
 	"\x04read\x18\t \x01(\v2\x1a.korvel.ledger.ReadRequestR\x04readB\x06\n" +
-	"\x04body\"\x8b\x01\n" +
+	"\x04body\"\xb0\x01\n" +
 	"\x04Tick\x12#\n" +
 	"\ris_replicated\x18\x01 \x01(\bR\fisReplicated\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12/\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12#\n" +
+	"\ris_checkpoint\x18\n" +
+	" \x01(\bR\fisCheckpoint\x12/\n" +
 	"\x13replicated_position\x18\x14 \x01(\x04R\x12replicatedPosition\"8\n" +
 	"\x06Replay\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\x83\x01\n" +

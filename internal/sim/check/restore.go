@@ -122,7 +122,7 @@ func (r *revocationChecker) checkReopening() {
 			r.require("P9", reported < start,
 				"user %d: the report was due before a restore but followed it by %d µs, so the test is void", r.User, reported-start)
 		}
-		if r.history == r.common && r.isAfterAcknowledgement(start) {
+		if r.history == r.common && r.isAfterEnforcement(start) {
 			r.checkLockoutAfter(start)
 		}
 		if r.history == r.common && r.Done != 0 && r.Done < end {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"korvel.example/korvel/internal/sim/history"
@@ -103,18 +104,21 @@ func (r *revocationChecker) compareSiblings(g *group) {
 	}
 }
 
-func (r *revocationChecker) isAfterAcknowledgement(time int64) bool {
-	return r.Acknowledged != 0 && time > r.Acknowledged
+// getEnforcementTime returns when P2 and P6 began to hold, or zero. Release 0.3.0 reports only the acknowledgement.
+func (r *revocationChecker) getEnforcementTime() int64 { return cmp.Or(r.Enforced, r.Acknowledged) }
+
+func (r *revocationChecker) isAfterEnforcement(time int64) bool {
+	return r.getEnforcementTime() != 0 && time > r.getEnforcementTime()
 }
 
-// checkKeyPackages checks P2: after the acknowledgement no stale KeyPackage is handed out, and no
+// checkKeyPackages checks P2: after the enforcement no stale KeyPackage is handed out, and no
 // stale leaf enters a group.
 func (r *revocationChecker) checkKeyPackages() {
 	for _, claim := range r.claims[r.User] {
-		if start := r.getEarliestStart(claim, r.worker); r.isAfterAcknowledgement(start) {
+		if start := r.getEarliestStart(claim, r.worker); r.isAfterEnforcement(start) {
 			r.require("P2", !claim.IsAccepted() || claim.RevocationCount > r.PreviousCount,
-				"user %d: a stale KeyPackage was handed out %d µs after the acknowledgement of revocation %d",
-				r.User, start-r.Acknowledged, r.PreviousCount+1)
+				"user %d: a stale KeyPackage was handed out %d µs after the enforcement of revocation %d",
+				r.User, start-r.getEnforcementTime(), r.PreviousCount+1)
 		}
 	}
 	for _, g := range r.groupsByUser[r.User] {
@@ -124,8 +128,8 @@ func (r *revocationChecker) checkKeyPackages() {
 			isEarlierRefresh := index > 0 && leaf.Cause != history.LeafChange_ADD &&
 				!leaves[index-1].Removed && leaves[index-1].RevocationCount < leaf.RevocationCount
 			if r.isStale(leaf) && !isEarlierRefresh {
-				r.require("P2", !r.isAfterAcknowledgement(r.getEarliestAppend(g, leaf.Sequence, r.worker)),
-					"user %d: a stale leaf entered group %d at sequence %d, after the acknowledgement", r.User, g.Group, leaf.Sequence)
+				r.require("P2", !r.isAfterEnforcement(r.getEarliestAppend(g, leaf.Sequence, r.worker)),
+					"user %d: a stale leaf entered group %d at sequence %d, after the enforcement", r.User, g.Group, leaf.Sequence)
 			}
 		}
 	}
@@ -134,23 +138,23 @@ func (r *revocationChecker) checkKeyPackages() {
 // checkLockout checks P6.
 func (r *revocationChecker) checkLockout() {
 	for _, attempt := range r.attempts[r.StolenDevice] {
-		if r.isAfterAcknowledgement(attempt.Start) {
-			r.require("P6", !attempt.IsAccepted(), "user %d: request %v %s of the stolen device, sent %d µs after the acknowledgement, was served",
-				r.User, attempt.Operation, attempt.Name, attempt.Start-r.Acknowledged)
+		if r.isAfterEnforcement(attempt.Start) {
+			r.require("P6", !attempt.IsAccepted(), "user %d: request %v %s of the stolen device, sent %d µs after the enforcement, was served",
+				r.User, attempt.Operation, attempt.Name, attempt.Start-r.getEnforcementTime())
 		}
 	}
 	for _, g := range r.groupsByUser[r.User] {
 		for index, record := range g.Records {
 			if attempts := g.attemptsByDigest[record.Digest]; len(attempts) > 0 && attempts[0].Device == r.StolenDevice {
-				isEarlier := slices.ContainsFunc(attempts, func(a *history.Attempt) bool { return !r.isAfterAcknowledgement(a.Start) })
-				r.require("P6", isEarlier, "user %d: sequence %d of group %d was sent by the stolen device after the acknowledgement", r.User, index+1, g.Group)
+				isEarlier := slices.ContainsFunc(attempts, func(a *history.Attempt) bool { return !r.isAfterEnforcement(a.Start) })
+				r.require("P6", isEarlier, "user %d: sequence %d of group %d was sent by the stolen device after the enforcement", r.User, index+1, g.Group)
 			}
 		}
 	}
 	for _, push := range r.history.Pushes {
 		if push.Device == r.StolenDevice {
-			r.require("P6", !r.isAfterAcknowledgement(r.getEarliestAppend(r.groups[push.Group], push.Sequence, r.worker)),
-				"user %d: sequence %d of group %d, appended after the acknowledgement, was pushed to the stolen device", r.User, push.Sequence, push.Group)
+			r.require("P6", !r.isAfterEnforcement(r.getEarliestAppend(r.groups[push.Group], push.Sequence, r.worker)),
+				"user %d: sequence %d of group %d, appended after the enforcement, was pushed to the stolen device", r.User, push.Sequence, push.Group)
 		}
 	}
 }

@@ -1408,8 +1408,10 @@ type Revocation struct {
 	User         uint32                 `protobuf:"varint,2,opt,name=user,proto3" json:"user,omitempty"`
 	StolenDevice uint32                 `protobuf:"varint,3,opt,name=stolen_device,json=stolenDevice,proto3" json:"stolen_device,omitempty"`
 	Reported     int64                  `protobuf:"varint,4,opt,name=reported,proto3" json:"reported,omitempty"`
-	Acknowledged int64                  `protobuf:"varint,5,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Done         int64                  `protobuf:"varint,6,opt,name=done,proto3" json:"done,omitempty"`
+	// When a client heard that the device is locked out and its groups are sealed.
+	Enforced     int64 `protobuf:"varint,36,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	Acknowledged int64 `protobuf:"varint,5,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Done         int64 `protobuf:"varint,6,opt,name=done,proto3" json:"done,omitempty"`
 	// One interval for each sibling process.
 	SiblingUptimes []*Interval `protobuf:"bytes,7,rep,name=sibling_uptimes,json=siblingUptimes,proto3" json:"sibling_uptimes,omitempty"`
 	Progress       []*Progress `protobuf:"bytes,8,rep,name=progress,proto3" json:"progress,omitempty"`
@@ -1502,6 +1504,13 @@ func (x *Revocation) GetStolenDevice() uint32 {
 func (x *Revocation) GetReported() int64 {
 	if x != nil {
 		return x.Reported
+	}
+	return 0
+}
+
+func (x *Revocation) GetEnforced() int64 {
+	if x != nil {
+		return x.Enforced
 	}
 	return 0
 }
@@ -2412,13 +2421,14 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x04Push\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\rR\x06device\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc0\t\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xdc\t\n" +
 	"\n" +
 	"Revocation\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\rR\x05block\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\rR\x04user\x12#\n" +
 	"\rstolen_device\x18\x03 \x01(\rR\fstolenDevice\x12\x1a\n" +
-	"\breported\x18\x04 \x01(\x03R\breported\x12\"\n" +
+	"\breported\x18\x04 \x01(\x03R\breported\x12\x1a\n" +
+	"\benforced\x18$ \x01(\x03R\benforced\x12\"\n" +
 	"\facknowledged\x18\x05 \x01(\x03R\facknowledged\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x03R\x04done\x12=\n" +
 	"\x0fsibling_uptimes\x18\a \x03(\v2\x14.korvel.sim.IntervalR\x0esiblingUptimes\x120\n" +

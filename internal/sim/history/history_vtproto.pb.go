@@ -492,6 +492,7 @@ func (m *Revocation) CloneVT() *Revocation {
 	r.User = m.User
 	r.StolenDevice = m.StolenDevice
 	r.Reported = m.Reported
+	r.Enforced = m.Enforced
 	r.Acknowledged = m.Acknowledged
 	r.Done = m.Done
 	r.FinallyDone = m.FinallyDone
@@ -2018,6 +2019,13 @@ func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Enforced != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Enforced))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.EmptiedGroups) > 0 {
 		for k := range m.EmptiedGroups {
 			v := m.EmptiedGroups[k]
@@ -3448,6 +3456,9 @@ func (m *Revocation) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.Enforced != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Enforced))
 	}
 	if len(m.SelectiveCommits) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SelectiveCommits)*8)) + len(m.SelectiveCommits)*8
@@ -7497,6 +7508,25 @@ func (m *Revocation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EmptiedGroups[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Enforced", wireType)
+			}
+			m.Enforced = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Enforced |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType == 1 {
 				var v uint64

@@ -135,6 +135,7 @@ func buildRevocation(revocation *history.Revocation, result check.RevocationResu
 		ExposedMessageCount: result.ExposedMessageCount, AcknowledgedMs: convertToMs(revocation.Acknowledged),
 		SealedMs: convertToMs(revocation.Sealed), DoneMs: convertToMs(revocation.Done),
 		ReplacedGroupCount: result.ReplacedGroupCount, UsableMs: convertToMs(revocation.Usable),
+		EnforcedMs: convertToMs(revocation.Enforced),
 	}
 	for _, p := range revocation.Progress {
 		r.Progress = append(r.Progress, Progress{float64(p.Time-revocation.Reported) / 1e3, int(p.FinishedCount), int(p.PendingCount)})

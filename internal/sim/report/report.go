@@ -74,6 +74,7 @@ type Revocation struct {
 	DelegatedGroupCount int        `json:"delegated_groups"`
 	ReplacedGroupCount  int        `json:"replaced_groups"`
 	ExposedMessageCount int        `json:"exposed_messages"`
+	EnforcedMs          *float64   `json:"enforced_ms"`
 	AcknowledgedMs      *float64   `json:"acknowledged_ms"`
 	SealedMs            *float64   `json:"sealed_ms"`
 	DoneMs              *float64   `json:"done_ms"`

@@ -22,7 +22,7 @@ func runFollowUp(ctx context.Context, r *revocation) error {
 	reporting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		t.waitForAcknowledgement(reporting)
+		t.waitForEnforcement(reporting)
 		cancel()
 	}()
 	if err := t.reportAsAdministrator(reporting); err != nil {

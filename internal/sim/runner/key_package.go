@@ -85,7 +85,7 @@ func (t *theft) runStaleAdd(ctx, pending context.Context, index int) {
 	if index%2 == 0 {
 		sleepFor(ctx, add.delay)
 	} else {
-		t.waitForAcknowledgement(pending)
+		t.waitForEnforcement(pending)
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()

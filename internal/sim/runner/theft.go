@@ -29,8 +29,8 @@ type theft struct {
 	// reported is closed once reportTime is set.
 	reported   chan struct{}
 	reportTime time.Time
-	// recorded, acknowledged, sealed and done are closed when a client first hears that result.
-	recorded, acknowledged, sealed, done chan struct{}
+	// recorded, enforced, acknowledged, sealed and done are closed when a client first hears that result.
+	recorded, enforced, acknowledged, sealed, done chan struct{}
 
 	record   *history.Revocation
 	triggers []progressTrigger
@@ -39,7 +39,7 @@ type theft struct {
 // newTheft returns a theft that follows those in r.thefts.
 func (r *revocation) newTheft(d *simulatedDevice) *theft {
 	return &theft{
-		revocation: r, device: d, recorded: make(chan struct{}), acknowledged: make(chan struct{}),
+		revocation: r, device: d, recorded: make(chan struct{}), enforced: make(chan struct{}), acknowledged: make(chan struct{}),
 		sealed: make(chan struct{}), done: make(chan struct{}), reported: make(chan struct{}),
 		record: &history.Revocation{
 			Block: uint32(r.Block), User: uint32(r.User), StolenDevice: uint32(d.index), PreviousCount: uint64(len(r.thefts)),
@@ -94,12 +94,12 @@ func (t *theft) runRevocation(ctx context.Context, listReader *administrator, he
 	tasks.Go(func() { t.watchPendingList(pending, listReader) })
 	tasks.Go(func() {
 		t.performStolenActions(ctx)
-		if t.waitForAcknowledgement(pending) {
+		if t.waitForEnforcement(pending) {
 			t.performStolenActions(ctx)
 		}
 	})
 	tasks.Go(func() {
-		if t.waitForAcknowledgement(pending) {
+		if t.waitForEnforcement(pending) {
 			t.probeNodes(ctx, t.sessions)
 		}
 	})
@@ -170,10 +170,10 @@ func (t *theft) reportDevice(ctx, pending context.Context) {
 	t.reportError("report as administrator", t.reportAsAdministrator(pending))
 }
 
-// waitForAcknowledgement reports whether the revocation was acknowledged by the end of ctx.
-func (t *theft) waitForAcknowledgement(ctx context.Context) bool {
-	waitForClose(ctx, t.acknowledged)
-	return isClosed(t.acknowledged)
+// waitForEnforcement reports whether the revocation was enforced by the end of ctx.
+func (t *theft) waitForEnforcement(ctx context.Context) bool {
+	waitForClose(ctx, t.enforced)
+	return isClosed(t.enforced)
 }
 
 // expectsStatus reports whether a client can still hear a result that needs no sibling, or a sibling runs.
@@ -210,6 +210,9 @@ func (t *theft) handleStatus(heardTime int64, status *korvelv1.RevocationStatus)
 	}
 	if status.GetSealed() || status.GetDone() {
 		recordFirstTime(&t.record.Sealed, heardTime, t.sealed)
+	}
+	if status.GetEnforced() || status.GetAcknowledged() || status.GetDone() {
+		recordFirstTime(&t.record.Enforced, heardTime, t.enforced)
 	}
 	if status.GetAcknowledged() || status.GetDone() {
 		recordFirstTime(&t.record.Acknowledged, heardTime, t.acknowledged)

@@ -938,11 +938,15 @@ type RevocationStatus struct {
 	// The count that this revocation produced, which identifies it within the account.
 	RevocationCount uint64 `protobuf:"varint,1,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
 	DeviceKey       []byte `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	Acknowledged    bool   `protobuf:"varint,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Done            bool   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
-	RefreshedCount  uint32 `protobuf:"varint,5,opt,name=refreshed_count,json=refreshedCount,proto3" json:"refreshed_count,omitempty"`
-	EvictedCount    uint32 `protobuf:"varint,6,opt,name=evicted_count,json=evictedCount,proto3" json:"evicted_count,omitempty"`
-	PendingCount    uint32 `protobuf:"varint,7,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	// The device is locked out (P2, P6) and its groups are sealed (P8). A restore can still lose the revocation, so the
+	// reporter watches it until it is acknowledged.
+	Enforced bool `protobuf:"varint,13,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	// It is enforced, and no restore can reverse that (P9).
+	Acknowledged   bool   `protobuf:"varint,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Done           bool   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	RefreshedCount uint32 `protobuf:"varint,5,opt,name=refreshed_count,json=refreshedCount,proto3" json:"refreshed_count,omitempty"`
+	EvictedCount   uint32 `protobuf:"varint,6,opt,name=evicted_count,json=evictedCount,proto3" json:"evicted_count,omitempty"`
+	PendingCount   uint32 `protobuf:"varint,7,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
 	// Filled only on request.
 	Pending        []*PendingGroup `protobuf:"bytes,8,rep,name=pending,proto3" json:"pending,omitempty"`
 	ReportedUnixMs int64           `protobuf:"varint,9,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
@@ -1005,6 +1009,13 @@ func (x *RevocationStatus) GetDeviceKey() []byte {
 		return x.DeviceKey
 	}
 	return nil
+}
+
+func (x *RevocationStatus) GetEnforced() bool {
+	if x != nil {
+		return x.Enforced
+	}
+	return false
 }
 
 func (x *RevocationStatus) GetAcknowledged() bool {
@@ -3081,11 +3092,12 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
 	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
-	"\rAWAITING_SEAL\x10\x05\"\x93\x05\n" +
+	"\rAWAITING_SEAL\x10\x05\"\xaf\x05\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
-	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1a\n" +
+	"\benforced\x18\r \x01(\bR\benforced\x12\"\n" +
 	"\facknowledged\x18\x03 \x01(\bR\facknowledged\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12'\n" +
 	"\x0frefreshed_count\x18\x05 \x01(\rR\x0erefreshedCount\x12#\n" +

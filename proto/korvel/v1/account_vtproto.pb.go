@@ -186,6 +186,7 @@ func (m *RevocationStatus) CloneVT() *RevocationStatus {
 	}
 	r := new(RevocationStatus)
 	r.RevocationCount = m.RevocationCount
+	r.Enforced = m.Enforced
 	r.Acknowledged = m.Acknowledged
 	r.Done = m.Done
 	r.RefreshedCount = m.RefreshedCount
@@ -1437,6 +1438,16 @@ func (m *RevocationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Enforced {
+		i--
+		if m.Enforced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.DelegatedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelegatedCount))
@@ -3463,6 +3474,9 @@ func (m *RevocationStatus) SizeVT() (n int) {
 	}
 	if m.DelegatedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelegatedCount))
+	}
+	if m.Enforced {
+		n += 2
 	}
 	if m.ReopenedIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReopenedIncarnation))
@@ -5568,6 +5582,26 @@ func (m *RevocationStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Enforced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Enforced = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReopenedIncarnation", wireType)

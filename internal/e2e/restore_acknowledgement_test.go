@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+
+	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/restore"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// revokeAsAdministrator also waits for the acknowledgement, before which a restore may lose the revocation.
+func (s *restoreScenario) revokeAsAdministrator(target *fixture.Device) func() *korvelv1.RevocationStatus {
+	readStatus := s.scenario.revokeAsAdministrator(target)
+	s.waitUntil("the revocation is acknowledged", func() bool { return readStatus().Acknowledged })
+	return readStatus
+}
+
+func (s *restoreScenario) revokeUntilAcknowledged(reporter, target *fixture.Device) {
+	s.requireSuccess(reporter.Revoke(s.ctx, target.ID()))
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	status, err := reporter.WatchRevocation(ctx, target.ID(), func(status *korvelv1.RevocationStatus) {
+		if status.Acknowledged {
+			cancel()
+		}
+	})
+	if !status.GetAcknowledged() {
+		s.t.Fatalf("the status is %v, expected an acknowledgement: %v", status, err)
+	}
+}
+
+func TestReporterLearnsThatARestoreHasLostItsRevocation(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone", func(config *deviceengine.Config) { config.Hooks.DisableRefresh = true })
+	s.createGroups(1)
+	s.colleague.Disconnect()
+	rollBack := s.createBackup()
+	options := restore.Options{Policy: restore.TrustNewestCopy}
+	options.Sources = append(options.Sources, s.copyLedgers())
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	result := make(chan error, 1)
+	go func() {
+		_, err := phone.WatchRevocation(s.ctx, s.laptop.ID(), nil)
+		result <- err
+	}()
+	rollBack((*localcluster.Node).EraseLedger)
+	s.resumeShards(options)
+	s.requireErrorIs(<-result, deviceengine.ErrRevocationLost)
+}

@@ -1,0 +1,35 @@
+# A revocation is enforced before it is acknowledged
+
+## Problem
+
+The reply to every commit, and the confirmation of leases, waited until the ledgers had the shard's last entry. A removal waited while it held its
+group's lock. With the ledgers on the nodes' own volumes that cost a millisecond. An archive in another system can be down for minutes,
+and one pending removal would then stop every refresh of its shard.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the waits | The main job depends on the archive. |
+| Wait only for a call's own entry | The report, the inner Remove and the upload of the Replacement are entries themselves, so the refresh still stops. |
+| Skip those waits only while a revocation is pending | An earlier upload or inner commit would still hold the reporter's account lock. |
+| **Never wait in a report, an upload, or an inner commit that adds no device; add a stage** | Chosen. Siblings already got these records by push before the ledger had them, so the waits protected no state. |
+
+`enforced` is the former `acknowledged` without the ledger. P2 and P6 now hold from it, and the checker judges them from it.
+
+A device that revokes itself still waits, because it cannot watch the status. A commit waits only if it asks for a removal. A repair or a rebuild also has
+Removes, so the group's `last_removal_sequence` decides for those, which also covers a retry at a new leader.
+
+## Seals
+
+A seal has no ledger entry: a resume repeats all seals. But nobody resumes a group shard whose rollback is unnoticed, so the acknowledgement needs each sealed shard's ledger to be past its seal.
+
+- *Making the seal an entry* would add 48 KB for 3,000 groups, also at each link, and would not cover a group that was refreshed before its seal arrived.
+- *A checkpoint* is one tick and a wait for its position. It is chosen. It does not raise `tick_count`, or a recall would shorten the retention.
+
+My first list of shards for the checkpoints was that of the seal requests. A new leader has no request for a shard that has confirmed or refreshed, so the list is that of the memberships.
+
+## Result
+
+With all three ledger volumes frozen and two removals waiting, 22 groups are refreshed and the laptop is refused, while `acknowledged`
+and both removals wait (`TestFaultStalledLedgersBlockARevocation`).
