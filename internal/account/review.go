@@ -143,7 +143,7 @@ func ReadReviewScope(reader shard.Reader, caller *servicepb.Caller, deviceKey []
 	visit(root, inheritedCount)
 	slices.SortFunc(scope.SourceKeys, bytes.Compare)
 	for _, status := range state.Revocations {
-		if !status.Acknowledged && containsKey(scope.SourceKeys, status.DeviceKey) {
+		if !completeStatus(status).Enforced && containsKey(scope.SourceKeys, status.DeviceKey) {
 			scope.Review.IsComplete = false // A commit of that device may be in flight.
 		}
 	}
