@@ -68,7 +68,12 @@ func (t *Transfer) TakeUnusedEpochs() *Transfer {
 // MarshalEpochs returns the epochs of t in plaintext, for a device's store.
 func (t *Transfer) MarshalEpochs() []byte { return (&Transfer{epochs: t.epochs}).marshal() }
 
-// ParseTransferEpochs reverses Transfer.MarshalEpochs. It refuses an epoch after innerEpoch.
+// MarshalWithoutGroups is MarshalEpochs with the ApplicationData.
+func (t *Transfer) MarshalWithoutGroups() []byte {
+	return (&Transfer{epochs: t.epochs, ApplicationData: t.ApplicationData}).marshal()
+}
+
+// ParseTransferEpochs reverses Transfer.MarshalEpochs and Transfer.MarshalWithoutGroups. It refuses an epoch after innerEpoch.
 func ParseTransferEpochs(data []byte, innerEpoch uint64) (*Transfer, error) {
 	return parseTransfer(data, innerEpoch)
 }

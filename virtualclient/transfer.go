@@ -81,6 +81,9 @@ func (t *Transfer) HasSigningKey(publicKey []byte) bool {
 // Epochs returns the derivation epochs. Their credentials are not verified.
 func (t *Transfer) Epochs() []*Epoch { return slices.Clone(t.epochs) }
 
+// AddEpoch appends a result of OpenSealedEpoch.
+func (t *Transfer) AddEpoch(epoch *Epoch) { t.epochs = append(t.epochs, epoch) }
+
 // DeleteEpochs removes the epochs for which isRejected returns true.
 func (t *Transfer) DeleteEpochs(isRejected func(*Epoch) bool) {
 	t.epochs = slices.DeleteFunc(t.epochs, isRejected)

@@ -131,6 +131,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.editAccount(t.caller.User).commitInner(body.InnerCommit)
 	case *accountpb.Command_InnerMessage:
 		return t.editAccount(t.caller.User).appendInnerMessage(body.InnerMessage.Message)
+	case *accountpb.Command_AnnounceCatchUpKey:
+		return t.editAccount(t.caller.User).announceCatchUpKey(body.AnnounceCatchUpKey)
 	case *accountpb.Command_Revoke:
 		return t.editAccount(t.caller.User).revokeDevice(body.Revoke)
 	case *accountpb.Command_ApproveRecovery:

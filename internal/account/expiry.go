@@ -60,6 +60,8 @@ func (t *transaction) expireRows(command *accountpb.ExpireRows) {
 			e.cancelLinkRequest(expiry.LinkingKey)
 		case expiry.WelcomedKey != nil:
 			e.deleteRow(tableLink, expiry.WelcomedKey)
+		case expiry.SecretSequence != 0:
+			e.deleteMissedSecrets(expiry.SecretSequence)
 		case expiry.Tombstone != nil:
 			e.deleteTombstone(expiry.Tombstone)
 		default:

@@ -25,6 +25,7 @@ func (e *editor) commitInner(transition *accountpb.InnerTransition) error {
 		return err
 	}
 	record := e.applyTransition(korvelv1.AccountRecord_INNER_COMMIT, transition)
+	e.storeSealedEpochs(transition, record.Sequence)
 	if row := getDevice(e.store, e.user, transition.AddedKey); row != nil {
 		link := transition.Link.CloneVT()
 		link.Record = record

@@ -163,8 +163,11 @@ func (a *Admitter) AdmitInnerCommit(
 	}
 	// An external commit cannot remove another leaf. It is accepted without a credential, or a
 	// thief's undecryptable commit would prevent its own removal.
-	if summary.External && len(transition.LeafKeys) > len(activeKeys) {
+	if transition.IsResync = summary.External; summary.External && len(transition.LeafKeys) > len(activeKeys) {
 		return transition, nil
+	}
+	if err := attachSealedEpochs(transition, request.SealedEpochs, public.Epoch()); err != nil {
+		return nil, err
 	}
 	return transition, a.issueCredential(snapshot, transition, request.Credential)
 }

@@ -9,7 +9,8 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// An account's log keeps its newest records within both limits.
+// An account's log keeps its newest records within both limits. A device that is further behind resyncs, and
+// then calls ReadMissedSecrets.
 const (
 	maxLogRecords = 4096
 	maxLogBytes   = 64 << 20
@@ -64,7 +65,11 @@ func (e *editor) trimLog() {
 		if record == nil {
 			return // Only after a storage failure, which discards the transaction.
 		}
-		e.deleteRow(tableRecord, encodeUint64(record.Sequence))
+		if record.Kind == korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD && e.store.GetCommandVersion() >= shard.Version4 {
+			e.scheduleSecretExpiry(record.Sequence)
+		} else {
+			e.deleteRow(tableRecord, encodeUint64(record.Sequence))
+		}
 		e.store.Delete(buildReceiptKey(e.user, record.Kind, record.Body))
 		e.TrimmedSequence, e.SkippedSequenceCount = record.Sequence, e.SkippedSequenceCount-(record.Sequence-1-e.TrimmedSequence)
 		e.LogBytes -= uint64(len(record.Body))
@@ -104,7 +109,9 @@ func BuildHead(account *accountpb.Account, unixMs int64) *korvelv1.AccountUpdate
 // BuildReceipt returns the reply to a write: the account's head and the record at sequence, if the
 // log has it. Its membership range is empty.
 func BuildReceipt(reader shard.Reader, user string, sequence uint64, unixMs int64) *korvelv1.AccountUpdate {
-	update := BuildHead(GetAccount(reader, user), unixMs)
+	account := GetAccount(reader, user)
+	update := BuildHead(account, unixMs)
+	update.CatchUpKeys = listCatchUpKeys(reader, user, account)
 	if record := getRecord(reader, user, sequence); record != nil {
 		update.Records = []*korvelv1.AccountRecord{record}
 	}
@@ -136,6 +143,9 @@ func BuildUpdate(
 		}
 	}
 	update.HasMore = sequence < update.HeadSequence
+	if len(update.Records) > 0 {
+		update.CatchUpKeys = listCatchUpKeys(reader, user, account)
+	}
 
 	if version := cursors.GetAfterMembershipVersion(); version < update.MembershipVersion {
 		update.AfterMembershipVersion = version

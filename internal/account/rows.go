@@ -48,6 +48,8 @@ const (
 	tableGenerations  table = 'g' // device key: GenerationCounters
 	tableEpochID      table = 'e' // epoch ID that has been certified: empty
 	tableInnerGroup   table = 'n' // InnerGroup
+	tableCatchUp      table = 'a' // device key: CatchUpRow
+	tableSealedEpoch  table = 'b' // recipient's device key, sequence: SealedEpoch
 	tableRecord       table = 'r' // sequence: AccountRecord
 	tableReceipt      table = 't' // digest of a record: sequence
 	tableMembership   table = 'm' // group ID: MembershipRow

@@ -35,6 +35,9 @@ type account struct {
 	// syncMutex follows it.
 	uploadMutex, operationMutex, syncMutex                              contextMutex
 	followTask, innerTask, reserveTask, keyPackageTask, replacementTask task
+	// missedEpochMutex and missedUploadMutex are held for one page of fetchMissedPage. Only mutex follows them.
+	missedEpochMutex, missedUploadMutex contextMutex
+	missedEpochTask                     task
 	// startedSyncs and completedSync number the syncs, so that concurrent callers share one.
 	startedSyncs    atomic.Uint64
 	completedSync   uint64
@@ -67,6 +70,8 @@ type account struct {
 	indexIncarnation uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
+	// missCount is the number of calls of noteMissedEpoch and noteMissedUpload.
+	missCount uint64
 	// approvalCount is the number of running calls of ApproveLink.
 	approvalCount atomic.Int32
 	// hasCheckedEscrowKey is set while the keyring needs no escrowKeyTask. The mutex guards it.
@@ -203,6 +208,8 @@ func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete boo
 	}
 	a.mutex.Lock()
 	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence && !a.isNextRecord(update.Records[0]) {
+		a.noteMissedEpoch(a.stored.Sequence + 1)
+		a.noteMissedUpload(a.stored.Sequence + 1)
 		a.stored.Sequence, a.stored.InnerIsLost = update.Records[0].Sequence-1, true
 	}
 	a.mutex.Unlock()
@@ -218,12 +225,15 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	err = change.apply(update)
 	isComplete = !update.HasMore && a.stored.Sequence >= update.HeadSequence &&
 		a.stored.MembershipVersion >= update.MembershipVersion
+	if isComplete && a.deleteUsedCatchUpKeys() {
+		a.save(nil)
+	}
 	if isComplete && a.stored.NeedsEscrowKey {
 		a.stored.InnerIsLost = true
 	}
 	needsLeafUpdates := isComplete && !a.hasCheckedEscrowKey && a.lacksEscrowKey()
 	a.hasCheckedEscrowKey = a.hasCheckedEscrowKey || isComplete && !needsLeafUpdates
-	needsInnerWork := a.needsInnerWork()
+	needsInnerWork, needsEpochs := a.needsInnerWork(), a.stored.MissedEpochSequence != 0 && !a.stored.InnerIsLost
 	change.event.UrgentGroups = parseGroupIDs(update.UrgentGroupIds)
 	change.event.UnattendedGroups = parseGroupIDs(update.UnattendedGroupIds)
 	d.refresher.reportAccount(change.event, change.changedGroups)
@@ -238,6 +248,9 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	}
 	if needsInnerWork {
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
+	}
+	if needsEpochs {
+		d.scheduleTask(&a.missedEpochTask, a.fetchMissedEpochs)
 	}
 	if needsLeafUpdates {
 		d.scheduleTask(&a.escrowKeyTask, a.updateLeavesWithoutEscrowKey)
@@ -274,8 +287,9 @@ type accountChange struct {
 
 func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 	sequence, version := c.stored.Sequence, c.stored.MembershipVersion
+	hasNewKeys := c.adoptCatchUpKeys(update.CatchUpKeys)
 	defer func() {
-		if c.stored.Sequence != sequence || c.stored.MembershipVersion != version || len(c.changes) > 0 {
+		if hasNewKeys || c.stored.Sequence != sequence || c.stored.MembershipVersion != version || len(c.changes) > 0 {
 			c.save(c.changes)
 		}
 	}()

@@ -49,6 +49,7 @@ func Import(config Config, source ImportedAccount) (*Device, error) {
 		for _, operation := range source.UsedOperations {
 			d.keyring.Consume(operation)
 		}
+		d.account.stored.CatchUpKeyEndEpoch = source.Creation.Inner.Group().Epoch() + 1 // The first key follows the next inner commit.
 		d.markEnrolled()
 		return nil
 	})

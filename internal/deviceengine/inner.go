@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,10 +31,17 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 		} else if c.stored.InnerIsLost || c.hasInnerLeaf(record.Body) {
 			c.stored.RevokedKeys = append(c.stored.RevokedKeys, record.Body)
 		}
+		c.deleteCatchUpKey(record.Body)
+		delete(c.stored.HeldTransfers, hex.EncodeToString(record.Body))
 	case korvelv1.AccountRecord_RESTORE:
 		c.applyRestoreRecord(record)
 	case korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD:
-		c.applyUpload(record.Body, record.Sequence)
+		// A revoked device's upload may claim the references of an earlier one, so it must not overtake that.
+		if len(record.Body) == 0 || c.stored.MissedUploadSequence != 0 && record.RevocationCount < c.stored.RevocationCount {
+			c.noteMissedUpload(record.Sequence)
+		} else {
+			c.applyUpload(record.Body, record.Sequence)
+		}
 	case korvelv1.AccountRecord_INNER_MESSAGE:
 		return c.applyTransferRecord(record)
 	}
@@ -53,6 +61,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 		}
 		return err
 	} else if c.stored.InnerIsLost {
+		c.noteMissedEpoch(record.Sequence)
 		return nil
 	}
 	message, err := mls.ParseMessage(record.Body)
@@ -99,9 +108,11 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 
 func (a *account) applyUpload(upload []byte, sequence uint64) {
 	// A Welcome for a KeyPackage that cannot be derived leads to a resync.
-	if err := a.device.keyring.ProcessKeyPackageUpload(upload); err != nil {
+	err := a.device.keyring.ProcessKeyPackageUpload(upload)
+	if errors.Is(err, virtualclient.ErrUnknownEpoch) && a.stored.LostSequence != 0 {
+		a.noteMissedUpload(sequence)
+	} else if err != nil {
 		a.device.config.Logger.Warn("KeyPackage upload is unusable", "sequence", sequence, "error", err)
-		a.deferUpload(upload)
 	}
 }
 
@@ -221,7 +232,7 @@ func (a *account) ensureCredential(ctx context.Context) (err error) {
 			return err
 		} else if isLost && isCurrent {
 			// A transfer that is on its way is sealed in the inner epoch that a resync leaves.
-			err = errors.Join(a.waitForEpochs(ctx), a.resyncInnerGroup(ctx))
+			err = errors.Join(a.waitForTransfer(ctx), a.resyncInnerGroup(ctx))
 		} else if isLost {
 			err = a.resyncInnerGroup(ctx)
 		} else {
@@ -248,7 +259,7 @@ func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request 
 		if err != nil {
 			return err
 		}
-		request = a.buildInnerCommitRequest(transition, a.credential.GetEscrowKey())
+		request = a.buildInnerCommitRequest(transition)
 		return a.addPending(transition)
 	})
 	return request, err
@@ -258,10 +269,12 @@ func buildCredentialRequest(epoch *virtualclient.Epoch, escrowKey []byte) *korve
 	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey(), EscrowKey: escrowKey}
 }
 
-func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition, escrowKey []byte) *korvelv1.InnerCommitRequest {
+// buildInnerCommitRequest precedes the use of the epoch of transition. The caller holds the mutex.
+func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition) *korvelv1.InnerCommitRequest {
 	request := &korvelv1.InnerCommitRequest{
 		Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(),
-		Credential: buildCredentialRequest(transition.Epoch, escrowKey),
+		Credential:   buildCredentialRequest(transition.Epoch, a.credential.GetEscrowKey()),
+		SealedEpochs: a.sealEpochForSiblings(transition),
 	}
 	// If the devices have no common escrow key yet, the service records the new signing key as this device's.
 	request.Credential.EscrowKeyEndorsement = a.device.endorseEscrowKey(transition.Epoch.SigningPublicKey())

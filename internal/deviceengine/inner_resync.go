@@ -22,6 +22,7 @@ const missedEpochsTimeout = 5 * time.Second
 func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
 	a.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", cause)
 	a.stored.InnerIsLost = true
+	a.noteMissedEpoch(record.Sequence)
 }
 
 // sendOwedEpochs sends the derivation epochs to a sibling, or a copy of this device, that resynced.
@@ -71,6 +72,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var request *korvelv1.InnerCommitRequest
 	err = a.update(func() error {
 		known := a.inner.Group().Context()
 		groupID := known.GroupID
@@ -91,13 +93,13 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 			}
 		}
 		a.stored.OwesEpochs, a.stored.MayLackPoolSeeds = false, true
+		request = a.buildInnerCommitRequest(transition)
 		return a.addPending(transition)
 	})
 	if err != nil {
 		return err
 	}
-	escrowKey := readLocked(a, func() []byte { return a.credential.GetEscrowKey() })
-	isAccepted, err := a.submitInnerCommit(ctx, a.buildInnerCommitRequest(transition, escrowKey))
+	isAccepted, err := a.submitInnerCommit(ctx, request)
 	if !isAccepted {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -106,7 +108,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	return err
 }
 
-// syncEpochs obtains every derivation epoch and KeyPackage that the device can still get.
+// syncEpochs obtains every derivation epoch that the device can still get.
 func (a *account) syncEpochs(ctx context.Context) error {
 	if err := errors.Join(a.sync(ctx), a.waitForEpochs(ctx)); err != nil {
 		return err
@@ -151,8 +153,16 @@ func (a *account) applyDeferredTransfers() {
 	}
 }
 
-// waitForEpochs waits for a sibling's transfer, if one is expected.
+// waitForEpochs obtains the epochs that the device has missed before its latest inner resync.
 func (a *account) waitForEpochs(ctx context.Context) error {
+	if err := a.fetchMissedEpochs(ctx); err != nil {
+		return err
+	}
+	return a.waitForTransfer(ctx)
+}
+
+// waitForTransfer waits for a sibling's transfer, if one is expected.
+func (a *account) waitForTransfer(ctx context.Context) error {
 	for {
 		changed := a.changed.getChannel()
 		select {

@@ -133,7 +133,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.waitUntilResumed(ctx), d.writer.Flush(ctx))
+	return errors.Join(d.waitUntilResumed(ctx), d.account.announceFirstCatchUpKey(ctx), d.writer.Flush(ctx))
 }
 
 // detectForkedWelcome makes a new device resync if its inner epoch is not the one that the commit in record started.
@@ -152,6 +152,9 @@ func (a *account) detectForkedWelcome(record *korvelv1.AccountRecord) {
 // ApproveLink adds the device that shows code, and transfers the state of every group to it.
 func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	keyPackage, err := d.findLinkRequest(ctx, code)
+	if err == nil {
+		err = d.account.announceFirstCatchUpKey(ctx)
+	}
 	if err != nil {
 		return ID{}, err
 	}
@@ -225,7 +228,7 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64, revocationCount uint64) error {
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
-	} else if err := a.waitForEpochs(ctx); err != nil {
+	} else if err := a.completeKeyring(ctx); err != nil {
 		return err
 	} else if err := a.device.writer.Flush(ctx); err != nil { // exportGroups reads from the store.
 		return err

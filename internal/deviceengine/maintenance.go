@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
@@ -95,7 +96,8 @@ func (d *Device) maintainKeyring(ctx context.Context) error {
 	if err := d.account.dropUnusedEpochs(ctx); err != nil {
 		return err
 	}
-	return d.account.updateOldEpoch(ctx)
+	rotationErr := d.account.rotateCatchUpKey(ctx)
+	return errors.Join(rotationErr, d.account.updateOldEpoch(ctx))
 }
 
 func (d *Device) scheduleMaintenance(interval time.Duration) {

@@ -20,7 +20,6 @@ const (
 	maxReplacedLeaves = maxSealedEpochs + 1
 	// maxSealedEpochs is the number of inner commits after which a replaced leaf is deleted, unless the next is a resync.
 	maxSealedEpochs      = 8
-	maxSkippedUploads    = 1024
 	maxDeferredTransfers = 4
 	maxMissedEpochs      = 128
 	maxLinkDataBytes     = 256 << 10
@@ -59,8 +58,9 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (ne
 		case index != a.inner.Group().OwnIndex() || !stored.InnerIsLost:
 			replaced := a.buildReplacedLeaf(index, leaf)
 			stored.ReplacedLeaves = appendBounded(stored.ReplacedLeaves, replaced, maxReplacedLeaves)
-			newlyReplaced = append(newlyReplaced, a.buildReplacedLeaf(index, leaf))          // This copy gets no SealedEpochs.
-			if index == a.inner.Group().OwnIndex() && !time.Now().Before(a.epochsDeadline) { // A transfer may still come.
+			newlyReplaced = append(newlyReplaced, a.buildReplacedLeaf(index, leaf)) // This copy gets no SealedEpochs.
+			mayGetTransfer := time.Now().Before(a.epochsDeadline) || stored.MissedEpochSequence != 0
+			if index == a.inner.Group().OwnIndex() && !mayGetTransfer {
 				a.deleteLostKey()
 			}
 		case stored.LostPrivateKey == nil:
@@ -220,6 +220,9 @@ func (a *account) finishEpochTransfer() {
 	for _, upload := range a.stored.SkippedUploads {
 		_ = a.device.keyring.ProcessKeyPackageUpload(upload) // Its first failure was logged.
 	}
+	if a.stored.LostSequence != 0 { // The transfers may have supplied the epochs of further uploads.
+		a.noteMissedUpload(a.stored.LostSequence)
+	}
 	a.deleteLostKey()
 	a.stored.DeferredTransfers, a.stored.MayLackPoolSeeds, a.epochsDeadline = nil, false, time.Time{}
 	a.hasCheckedEscrowKey = false // A transfer can supply an escrow key, or epochs that have another.
@@ -229,11 +232,5 @@ func (a *account) finishEpochTransfer() {
 func (a *account) deleteLostKey() {
 	a.stored.LostPrivateKey, a.stored.LostPublicKey, a.stored.SkippedUploads = nil, nil, nil
 	a.stored.LaterLostPrivateKey, a.stored.LaterLostPublicKey, a.stored.MissedEpochIds = nil, nil, nil
-}
-
-// deferUpload keeps an unusable KeyPackage upload while its derivation epoch may still arrive.
-func (a *account) deferUpload(upload []byte) {
-	if a.stored.InnerIsLost || a.stored.LostPrivateKey != nil {
-		a.stored.SkippedUploads = appendBounded(a.stored.SkippedUploads, upload, maxSkippedUploads)
-	}
+	a.stored.LostSequence = a.stored.MissedEpochSequence
 }

@@ -26,7 +26,7 @@ func (a *account) isNextRecord(record *korvelv1.AccountRecord) bool {
 // applyRestoreRecord follows the copies of the lost inner commits, so the inner groups differ only if
 // the ledger lacked one.
 func (a *account) applyRestoreRecord(record *korvelv1.AccountRecord) {
-	a.ranges = nil
+	a.ranges, a.stored.CatchUpKeyEndEpoch = nil, 0 // The ledger has no catch-up keys.
 	if !bytes.Equal(record.Body, a.inner.Group().Context().ConfirmedTranscriptHash) {
 		a.stored.InnerIsLost = true
 	}

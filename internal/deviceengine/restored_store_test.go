@@ -37,7 +37,7 @@ func TestRestoredStoreGetsUnusedEpochs(t *testing.T) {
 			h := newHarness(t)
 			phone, member := h.enrolUser(), h.enrolUser()
 			group, sibling := h.createGroup(phone, member), h.linkDevice(phone)
-			backup := h.createStoreBackup(phone)
+			backup := h.createBackupWithoutCatchUpKey(phone)
 			for range test.commitCount {
 				h.requireNoError(phone.StartDerivationEpoch(h.ctx))
 			}
@@ -60,7 +60,7 @@ func TestRestoredStoreReplacesKeyPackagesOfMissedEpochs(t *testing.T) {
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
 	laptop := h.linkDevice(phone)
-	backup := h.createStoreBackup(phone)
+	backup := h.createBackupWithoutCatchUpKey(phone)
 	h.revokeDevice(phone, laptop)
 	h.requireNoError(phone.UploadKeyPackages(h.ctx, 32))
 	phone = h.reopenDevice(phone, backup)
@@ -85,7 +85,7 @@ func TestLinkByRestoredStoreTransfersMissedEpochs(t *testing.T) {
 	h := newHarness(t)
 	phone := h.enrolUser()
 	h.linkDevice(phone)
-	backup := h.createStoreBackup(phone)
+	backup := h.createBackupWithoutCatchUpKey(phone)
 	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
 	missedID := h.exportSecrets(phone).Keyring.Current().ID()
 	h.requireNoError(phone.Close())
@@ -112,7 +112,7 @@ func TestStoreFromBeforeTheEscrowKeySendsWithoutSibling(t *testing.T) {
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
 	group, tablet := h.createGroup(phone, member), h.linkWithoutEscrowKey(phone)
-	backup := h.createStoreBackup(phone)
+	backup := h.createBackupWithoutCatchUpKey(phone)
 	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
 	for _, d := range []*fixture.Device{phone, tablet} { // A reservation names the new epoch's key as the escrow key.
 		d = h.reopenDevice(d, d.Config.Store)
@@ -142,7 +142,7 @@ func TestUpgradedStoreObtainsTheEscrowKey(t *testing.T) {
 // requireMessageAfterRestore makes an inner commit that the backup of d cannot follow, and restores that backup.
 func (h *harness) requireMessageAfterRestore(d, member, sibling *fixture.Device, group deviceengine.GroupID) *fixture.Device {
 	h.Helper()
-	backup := h.createStoreBackup(d)
+	backup := h.createBackupWithoutCatchUpKey(d)
 	h.requireNoError(d.StartDerivationEpoch(h.ctx))
 	h.requireSuccess(d.UpdateLeaf(h.ctx, group))
 	h.requireDelivery(group, member, sibling)
@@ -154,7 +154,7 @@ func (h *harness) requireMessageAfterRestore(d, member, sibling *fixture.Device,
 func TestSecondRestoreAfterAnUnansweredResync(t *testing.T) {
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
-	backup := h.createStoreBackup(phone)
+	backup := h.createBackupWithoutCatchUpKey(phone)
 	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
 	phone = h.reopenDevice(phone, backup)
 	group := h.createGroup(phone, member)
@@ -165,7 +165,7 @@ func TestRestoredSiblingServesAnotherRestoredStore(t *testing.T) {
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
 	group, tablet := h.createGroup(phone, member), h.linkDevice(phone)
-	phoneBackup, tabletBackup := h.createStoreBackup(phone), h.createStoreBackup(tablet)
+	phoneBackup, tabletBackup := h.createBackupWithoutCatchUpKey(phone), h.createStoreBackup(tablet)
 	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
 	h.requireNoError(tablet.StartDerivationEpoch(h.ctx))
 	h.requireSuccess(tablet.UpdateLeaf(h.ctx, group))
@@ -178,7 +178,7 @@ func TestRestartContinuesTheWaitForATransfer(t *testing.T) {
 	h := newHarness(t)
 	phone := h.enrolUser()
 	h.requireNoError(h.linkDevice(phone).Close())
-	backup := h.createStoreBackup(phone)
+	backup := h.createBackupWithoutCatchUpKey(phone)
 	h.requireNoError(phone.StartDerivationEpoch(h.ctx))
 	phone = h.reopenDevice(phone, backup)
 	h.requireSuccess(phone.CreateGroup(h.ctx)) // This waits for the inner resync.

@@ -5,7 +5,7 @@ import "korvel.example/korvel/device/store"
 // Keys and key prefixes of the store. storepb describes the values.
 const (
 	// Each version only adds keys and fields, so an earlier store is raised by its next write.
-	storeFormatVersion = 3
+	storeFormatVersion = 4
 
 	accountKey          = "account"
 	pendingPrefix       = "pending/"

@@ -36,7 +36,11 @@ func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
 		// Every sibling deletes this inner epoch's transfer key, so the next transfer needs an inner commit.
 		a.stored.LacksCredential = true
 	}
-	a.applyEpochTransfer(transfer)
+	if a.stored.MissedEpochSequence != 0 {
+		a.holdTransfer(record.DeviceKey, transfer)
+	} else {
+		a.applyEpochTransfer(transfer)
+	}
 	if a.transferOpener != nil {
 		return nil
 	}

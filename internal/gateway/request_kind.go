@@ -64,6 +64,8 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "inner_commit", destination: destinationOwnAccount, maxBytes: linkRequestBytes, hasPriority: true, isStored: true},
 	{name: "inner_message", destination: destinationOwnAccount, maxBytes: largeRequestBytes, isStored: true},
 	{name: "get_inner_group", destination: destinationOwnAccount, hasPriority: true},
+	{name: "announce_catch_up_key", destination: destinationOwnAccount},
+	{name: "get_missed_secrets", destination: destinationOwnAccount, flowKind: traffic.KindRead},
 	{name: "sync_account", destination: destinationOwnAccount, hasPriority: true},
 	{name: "revoke", destination: destinationOwnAccount, maxBytes: mediumRequestBytes, hasPriority: true, outlivesSession: true},
 	{name: "get_revocation", destination: destinationOwnAccount, hasPriority: true},

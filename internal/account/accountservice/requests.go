@@ -62,6 +62,10 @@ func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Respon
 		return c.appendInnerMessage(body.InnerMessage)
 	case *korvelv1.Request_GetInnerGroup:
 		return c.getInnerGroup()
+	case *korvelv1.Request_AnnounceCatchUpKey:
+		return c.announceCatchUpKey(body.AnnounceCatchUpKey)
+	case *korvelv1.Request_GetMissedSecrets:
+		return c.getMissedSecrets(body.GetMissedSecrets)
 	case *korvelv1.Request_SyncAccount:
 		return c.syncAccount(body.SyncAccount)
 	case *korvelv1.Request_Revoke:

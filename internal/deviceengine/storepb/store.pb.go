@@ -78,10 +78,24 @@ type Account struct {
 	// The same for the latest further resync before that transfer.
 	LaterLostPrivateKey []byte `protobuf:"bytes,80,opt,name=later_lost_private_key,json=laterLostPrivateKey,proto3" json:"later_lost_private_key,omitempty"`
 	LaterLostPublicKey  []byte `protobuf:"bytes,81,opt,name=later_lost_public_key,json=laterLostPublicKey,proto3" json:"later_lost_public_key,omitempty"`
-	// The latest KeyPackage uploads of those epochs.
+	// Only format version 3 adds these: the latest KeyPackage uploads of those epochs.
 	SkippedUploads [][]byte `protobuf:"bytes,72,rep,name=skipped_uploads,json=skippedUploads,proto3" json:"skipped_uploads,omitempty"`
 	// The Ed25519 seeds of the escrow keys of deleted derivation epochs, oldest first.
 	RetiredSigningSeeds []byte `protobuf:"bytes,74,opt,name=retired_signing_seeds,json=retiredSigningSeeds,proto3" json:"retired_signing_seeds,omitempty"`
+	// The latest verified keys of the siblings and of this device.
+	CatchUpKeys []*CatchUpKey `protobuf:"bytes,160,rep,name=catch_up_keys,json=catchUpKeys,proto3" json:"catch_up_keys,omitempty"`
+	// The earliest undeleted position of the own ratchet, and its index.
+	CatchUpSecret []byte `protobuf:"bytes,161,opt,name=catch_up_secret,json=catchUpSecret,proto3" json:"catch_up_secret,omitempty"`
+	CatchUpIndex  uint32 `protobuf:"varint,162,opt,name=catch_up_index,json=catchUpIndex,proto3" json:"catch_up_index,omitempty"`
+	// The inner epoch after the one in which the device last announced a key.
+	CatchUpKeyEndEpoch uint64 `protobuf:"varint,163,opt,name=catch_up_key_end_epoch,json=catchUpKeyEndEpoch,proto3" json:"catch_up_key_end_epoch,omitempty"`
+	// The sequences of the account's log from which the device has yet to fetch sealed epochs and uploads, or zero.
+	MissedEpochSequence  uint64 `protobuf:"varint,164,opt,name=missed_epoch_sequence,json=missedEpochSequence,proto3" json:"missed_epoch_sequence,omitempty"`
+	MissedUploadSequence uint64 `protobuf:"varint,165,opt,name=missed_upload_sequence,json=missedUploadSequence,proto3" json:"missed_upload_sequence,omitempty"`
+	// The first missed sequence, or zero, for as long as a sibling's transfer may supply its epoch.
+	LostSequence uint64 `protobuf:"varint,166,opt,name=lost_sequence,json=lostSequence,proto3" json:"lost_sequence,omitempty"`
+	// By hexadecimal device key: the latest transfer of a sibling, while missed_epoch_sequence is set.
+	HeldTransfers map[string][]byte `protobuf:"bytes,167,rep,name=held_transfers,json=heldTransfers,proto3" json:"held_transfers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The group_id of the account's inner group, while inner_group is a fork to which the link's Welcome has led.
 	ExpectedInnerGroupId []byte `protobuf:"bytes,75,opt,name=expected_inner_group_id,json=expectedInnerGroupId,proto3" json:"expected_inner_group_id,omitempty"`
 	// An inner resync has made the pool's KeyPackages suspect, and no transfer or upload has followed.
@@ -364,6 +378,62 @@ func (x *Account) GetRetiredSigningSeeds() []byte {
 	return nil
 }
 
+func (x *Account) GetCatchUpKeys() []*CatchUpKey {
+	if x != nil {
+		return x.CatchUpKeys
+	}
+	return nil
+}
+
+func (x *Account) GetCatchUpSecret() []byte {
+	if x != nil {
+		return x.CatchUpSecret
+	}
+	return nil
+}
+
+func (x *Account) GetCatchUpIndex() uint32 {
+	if x != nil {
+		return x.CatchUpIndex
+	}
+	return 0
+}
+
+func (x *Account) GetCatchUpKeyEndEpoch() uint64 {
+	if x != nil {
+		return x.CatchUpKeyEndEpoch
+	}
+	return 0
+}
+
+func (x *Account) GetMissedEpochSequence() uint64 {
+	if x != nil {
+		return x.MissedEpochSequence
+	}
+	return 0
+}
+
+func (x *Account) GetMissedUploadSequence() uint64 {
+	if x != nil {
+		return x.MissedUploadSequence
+	}
+	return 0
+}
+
+func (x *Account) GetLostSequence() uint64 {
+	if x != nil {
+		return x.LostSequence
+	}
+	return 0
+}
+
+func (x *Account) GetHeldTransfers() map[string][]byte {
+	if x != nil {
+		return x.HeldTransfers
+	}
+	return nil
+}
+
 func (x *Account) GetExpectedInnerGroupId() []byte {
 	if x != nil {
 		return x.ExpectedInnerGroupId
@@ -399,6 +469,66 @@ func (x *Account) GetIsEnrolmentIncomplete() bool {
 	return false
 }
 
+type CatchUpKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey     []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpKey) Reset() {
+	*x = CatchUpKey{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpKey) ProtoMessage() {}
+
+func (x *CatchUpKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpKey.ProtoReflect.Descriptor instead.
+func (*CatchUpKey) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CatchUpKey) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *CatchUpKey) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CatchUpKey) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
 // ReplacedLeaf is an inner leaf that only an earlier copy of a sibling's store still holds.
 type ReplacedLeaf struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +547,7 @@ type ReplacedLeaf struct {
 
 func (x *ReplacedLeaf) Reset() {
 	*x = ReplacedLeaf{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +559,7 @@ func (x *ReplacedLeaf) String() string {
 func (*ReplacedLeaf) ProtoMessage() {}
 
 func (x *ReplacedLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[1]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +572,7 @@ func (x *ReplacedLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedLeaf.ProtoReflect.Descriptor instead.
 func (*ReplacedLeaf) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplacedLeaf) GetDeviceKey() []byte {
@@ -507,7 +637,7 @@ type ChainedEpoch struct {
 
 func (x *ChainedEpoch) Reset() {
 	*x = ChainedEpoch{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +649,7 @@ func (x *ChainedEpoch) String() string {
 func (*ChainedEpoch) ProtoMessage() {}
 
 func (x *ChainedEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[2]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +662,7 @@ func (x *ChainedEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainedEpoch.ProtoReflect.Descriptor instead.
 func (*ChainedEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChainedEpoch) GetPublicKey() []byte {
@@ -595,7 +725,7 @@ type SealedKey struct {
 
 func (x *SealedKey) Reset() {
 	*x = SealedKey{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +737,7 @@ func (x *SealedKey) String() string {
 func (*SealedKey) ProtoMessage() {}
 
 func (x *SealedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +750,7 @@ func (x *SealedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedKey.ProtoReflect.Descriptor instead.
 func (*SealedKey) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealedKey) GetDeviceKey() []byte {
@@ -651,7 +781,7 @@ type EpochTransfer struct {
 
 func (x *EpochTransfer) Reset() {
 	*x = EpochTransfer{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +793,7 @@ func (x *EpochTransfer) String() string {
 func (*EpochTransfer) ProtoMessage() {}
 
 func (x *EpochTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +806,7 @@ func (x *EpochTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochTransfer.ProtoReflect.Descriptor instead.
 func (*EpochTransfer) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EpochTransfer) GetReplacedLeaves() []*ReplacedLeaf {
@@ -729,7 +859,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +871,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[5]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +884,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetStatus() uint32 {
@@ -890,7 +1020,7 @@ type LastEpochs struct {
 
 func (x *LastEpochs) Reset() {
 	*x = LastEpochs{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1032,7 @@ func (x *LastEpochs) String() string {
 func (*LastEpochs) ProtoMessage() {}
 
 func (x *LastEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[6]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1045,7 @@ func (x *LastEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastEpochs.ProtoReflect.Descriptor instead.
 func (*LastEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LastEpochs) GetMessageKeys() map[uint64][]byte {
@@ -958,7 +1088,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1100,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[7]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1113,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupState) GetMlsState() []byte {
@@ -1047,7 +1177,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1189,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[8]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1202,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -1113,7 +1243,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1255,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1268,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -1214,7 +1344,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1356,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1369,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1275,7 +1405,7 @@ type TransferredGroup struct {
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1417,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1430,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -1371,7 +1501,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1513,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1526,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -1454,7 +1584,7 @@ type LostTree struct {
 
 func (x *LostTree) Reset() {
 	*x = LostTree{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1596,7 @@ func (x *LostTree) String() string {
 func (*LostTree) ProtoMessage() {}
 
 func (x *LostTree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1609,7 @@ func (x *LostTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTree.ProtoReflect.Descriptor instead.
 func (*LostTree) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LostTree) GetEpoch() uint64 {
@@ -1507,7 +1637,7 @@ var File_internal_deviceengine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\x97\x0e\n" +
+	")internal/deviceengine/storepb/store.proto\x12\x13korvel.device.store\"\x8f\x12\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1551,7 +1681,15 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x16later_lost_private_key\x18P \x01(\fR\x13laterLostPrivateKey\x121\n" +
 	"\x15later_lost_public_key\x18Q \x01(\fR\x12laterLostPublicKey\x12'\n" +
 	"\x0fskipped_uploads\x18H \x03(\fR\x0eskippedUploads\x122\n" +
-	"\x15retired_signing_seeds\x18J \x01(\fR\x13retiredSigningSeeds\x125\n" +
+	"\x15retired_signing_seeds\x18J \x01(\fR\x13retiredSigningSeeds\x12D\n" +
+	"\rcatch_up_keys\x18\xa0\x01 \x03(\v2\x1f.korvel.device.store.CatchUpKeyR\vcatchUpKeys\x12'\n" +
+	"\x0fcatch_up_secret\x18\xa1\x01 \x01(\fR\rcatchUpSecret\x12%\n" +
+	"\x0ecatch_up_index\x18\xa2\x01 \x01(\rR\fcatchUpIndex\x123\n" +
+	"\x16catch_up_key_end_epoch\x18\xa3\x01 \x01(\x04R\x12catchUpKeyEndEpoch\x123\n" +
+	"\x15missed_epoch_sequence\x18\xa4\x01 \x01(\x04R\x13missedEpochSequence\x125\n" +
+	"\x16missed_upload_sequence\x18\xa5\x01 \x01(\x04R\x14missedUploadSequence\x12$\n" +
+	"\rlost_sequence\x18\xa6\x01 \x01(\x04R\flostSequence\x12W\n" +
+	"\x0eheld_transfers\x18\xa7\x01 \x03(\v2/.korvel.device.store.Account.HeldTransfersEntryR\rheldTransfers\x125\n" +
 	"\x17expected_inner_group_id\x18K \x01(\fR\x14expectedInnerGroupId\x12-\n" +
 	"\x13may_lack_pool_seeds\x18L \x01(\bR\x10mayLackPoolSeeds\x12.\n" +
 	"\x13endorsed_escrow_key\x18M \x01(\fR\x11endorsedEscrowKey\x12(\n" +
@@ -1559,7 +1697,17 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x17is_enrolment_incomplete\x18O \x01(\bR\x15isEnrolmentIncomplete\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +
+	"\x12HeldTransfersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x12\x10\x13\"`\n" +
+	"\n" +
+	"CatchUpKey\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\"\xdf\x01\n" +
 	"\fReplacedLeaf\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12%\n" +
@@ -1689,47 +1837,51 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
-	(*ReplacedLeaf)(nil),     // 1: korvel.device.store.ReplacedLeaf
-	(*ChainedEpoch)(nil),     // 2: korvel.device.store.ChainedEpoch
-	(*SealedKey)(nil),        // 3: korvel.device.store.SealedKey
-	(*EpochTransfer)(nil),    // 4: korvel.device.store.EpochTransfer
-	(*Progress)(nil),         // 5: korvel.device.store.Progress
-	(*LastEpochs)(nil),       // 6: korvel.device.store.LastEpochs
-	(*GroupState)(nil),       // 7: korvel.device.store.GroupState
-	(*SentMessage)(nil),      // 8: korvel.device.store.SentMessage
-	(*Event)(nil),            // 9: korvel.device.store.Event
-	(*MemberChange)(nil),     // 10: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 11: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 12: korvel.device.store.IdempotentSend
-	(*LostTree)(nil),         // 13: korvel.device.store.LostTree
-	nil,                      // 14: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 15: korvel.device.store.LastEpochs.MessageKeysEntry
-	nil,                      // 16: korvel.device.store.LastEpochs.GroupContextsEntry
-	nil,                      // 17: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*CatchUpKey)(nil),       // 1: korvel.device.store.CatchUpKey
+	(*ReplacedLeaf)(nil),     // 2: korvel.device.store.ReplacedLeaf
+	(*ChainedEpoch)(nil),     // 3: korvel.device.store.ChainedEpoch
+	(*SealedKey)(nil),        // 4: korvel.device.store.SealedKey
+	(*EpochTransfer)(nil),    // 5: korvel.device.store.EpochTransfer
+	(*Progress)(nil),         // 6: korvel.device.store.Progress
+	(*LastEpochs)(nil),       // 7: korvel.device.store.LastEpochs
+	(*GroupState)(nil),       // 8: korvel.device.store.GroupState
+	(*SentMessage)(nil),      // 9: korvel.device.store.SentMessage
+	(*Event)(nil),            // 10: korvel.device.store.Event
+	(*MemberChange)(nil),     // 11: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 12: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 13: korvel.device.store.IdempotentSend
+	(*LostTree)(nil),         // 14: korvel.device.store.LostTree
+	nil,                      // 15: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 16: korvel.device.store.Account.HeldTransfersEntry
+	nil,                      // 17: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 18: korvel.device.store.LastEpochs.GroupContextsEntry
+	nil,                      // 19: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	14, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
-	1,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	2,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
-	3,  // 3: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
-	1,  // 4: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	1,  // 5: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	2,  // 6: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
-	15, // 7: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
-	8,  // 8: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
-	16, // 9: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
-	8,  // 10: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	5,  // 11: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
-	10, // 12: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	17, // 13: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	2,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	3,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	1,  // 3: korvel.device.store.Account.catch_up_keys:type_name -> korvel.device.store.CatchUpKey
+	16, // 4: korvel.device.store.Account.held_transfers:type_name -> korvel.device.store.Account.HeldTransfersEntry
+	4,  // 5: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
+	2,  // 6: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	2,  // 7: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	3,  // 8: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	17, // 9: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	9,  // 10: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	18, // 11: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
+	9,  // 12: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	6,  // 13: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
+	11, // 14: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	19, // 15: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -1737,14 +1889,14 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 	if File_internal_deviceengine_storepb_store_proto != nil {
 		return
 	}
-	file_internal_deviceengine_storepb_store_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_deviceengine_storepb_store_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -814,7 +814,7 @@ type Request struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	SessionId uint32                 `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	// Set in group requests, those numbered from 30 and send and commit.
+	// Set in group requests, those from create_group on, and send and commit.
 	GroupId []byte `protobuf:"bytes,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// If not zero, the service does not start the request later than this after receiving it.
 	TimeoutMs uint32 `protobuf:"varint,63,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -837,6 +837,8 @@ type Request struct {
 	//	*Request_InnerCommit
 	//	*Request_InnerMessage
 	//	*Request_GetInnerGroup
+	//	*Request_AnnounceCatchUpKey
+	//	*Request_GetMissedSecrets
 	//	*Request_SyncAccount
 	//	*Request_Revoke
 	//	*Request_GetRevocation
@@ -1054,6 +1056,24 @@ func (x *Request) GetGetInnerGroup() *GetInnerGroupRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetInnerGroup); ok {
 			return x.GetInnerGroup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAnnounceCatchUpKey() *AnnounceCatchUpKeyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AnnounceCatchUpKey); ok {
+			return x.AnnounceCatchUpKey
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetMissedSecrets() *GetMissedSecretsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetMissedSecrets); ok {
+			return x.GetMissedSecrets
 		}
 	}
 	return nil
@@ -1381,6 +1401,14 @@ type Request_GetInnerGroup struct {
 	GetInnerGroup *GetInnerGroupRequest `protobuf:"bytes,15,opt,name=get_inner_group,json=getInnerGroup,proto3,oneof"`
 }
 
+type Request_AnnounceCatchUpKey struct {
+	AnnounceCatchUpKey *AnnounceCatchUpKeyRequest `protobuf:"bytes,46,opt,name=announce_catch_up_key,json=announceCatchUpKey,proto3,oneof"`
+}
+
+type Request_GetMissedSecrets struct {
+	GetMissedSecrets *GetMissedSecretsRequest `protobuf:"bytes,47,opt,name=get_missed_secrets,json=getMissedSecrets,proto3,oneof"`
+}
+
 type Request_SyncAccount struct {
 	SyncAccount *SyncAccountRequest `protobuf:"bytes,16,opt,name=sync_account,json=syncAccount,proto3,oneof"`
 }
@@ -1525,6 +1553,10 @@ func (*Request_InnerMessage) isRequest_Body() {}
 
 func (*Request_GetInnerGroup) isRequest_Body() {}
 
+func (*Request_AnnounceCatchUpKey) isRequest_Body() {}
+
+func (*Request_GetMissedSecrets) isRequest_Body() {}
+
 func (*Request_SyncAccount) isRequest_Body() {}
 
 func (*Request_Revoke) isRequest_Body() {}
@@ -1602,6 +1634,7 @@ type Response struct {
 	//	*Response_Authenticate
 	//	*Response_Account
 	//	*Response_Link
+	//	*Response_MissedSecrets
 	//	*Response_Revocation
 	//	*Response_Devices
 	//	*Response_GenerationRange
@@ -1733,6 +1766,15 @@ func (x *Response) GetLink() *GetLinkResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Link); ok {
 			return x.Link
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetMissedSecrets() *GetMissedSecretsResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_MissedSecrets); ok {
+			return x.MissedSecrets
 		}
 	}
 	return nil
@@ -1937,6 +1979,10 @@ type Response_Link struct {
 	Link *GetLinkResponse `protobuf:"bytes,8,opt,name=link,proto3,oneof"`
 }
 
+type Response_MissedSecrets struct {
+	MissedSecrets *GetMissedSecretsResponse `protobuf:"bytes,46,opt,name=missed_secrets,json=missedSecrets,proto3,oneof"`
+}
+
 type Response_Revocation struct {
 	Revocation *RevocationStatus `protobuf:"bytes,9,opt,name=revocation,proto3,oneof"`
 }
@@ -2025,6 +2071,8 @@ func (*Response_Account) isResponse_Body() {}
 
 func (*Response_Link) isResponse_Body() {}
 
+func (*Response_MissedSecrets) isResponse_Body() {}
+
 func (*Response_Revocation) isResponse_Body() {}
 
 func (*Response_Devices) isResponse_Body() {}
@@ -2067,7 +2115,7 @@ var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1eproto/korvel/v1/eviction.proto\x1a\x1bproto/korvel/v1/group.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\"proto/korvel/v1/sent_message.proto\"\xa9\x02\n" +
+	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1eproto/korvel/v1/eviction.proto\x1a\x1bproto/korvel/v1/group.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\"proto/korvel/v1/sent_message.proto\"\xa9\x02\n" +
 	"\vClientFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\x12/\n" +
 	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\x12/\n" +
@@ -2130,7 +2178,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12,\n" +
 	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xa7\x18\n" +
+	"\vPingRequest\"\xd6\x19\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2152,7 +2200,9 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\bget_link\x18\f \x01(\v2\x19.korvel.v1.GetLinkRequestH\x00R\agetLink\x12B\n" +
 	"\finner_commit\x18\r \x01(\v2\x1d.korvel.v1.InnerCommitRequestH\x00R\vinnerCommit\x12E\n" +
 	"\rinner_message\x18\x0e \x01(\v2\x1e.korvel.v1.InnerMessageRequestH\x00R\finnerMessage\x12I\n" +
-	"\x0fget_inner_group\x18\x0f \x01(\v2\x1f.korvel.v1.GetInnerGroupRequestH\x00R\rgetInnerGroup\x12B\n" +
+	"\x0fget_inner_group\x18\x0f \x01(\v2\x1f.korvel.v1.GetInnerGroupRequestH\x00R\rgetInnerGroup\x12Y\n" +
+	"\x15announce_catch_up_key\x18. \x01(\v2$.korvel.v1.AnnounceCatchUpKeyRequestH\x00R\x12announceCatchUpKey\x12R\n" +
+	"\x12get_missed_secrets\x18/ \x01(\v2\".korvel.v1.GetMissedSecretsRequestH\x00R\x10getMissedSecrets\x12B\n" +
 	"\fsync_account\x18\x10 \x01(\v2\x1d.korvel.v1.SyncAccountRequestH\x00R\vsyncAccount\x122\n" +
 	"\x06revoke\x18\x11 \x01(\v2\x18.korvel.v1.RevokeRequestH\x00R\x06revoke\x12H\n" +
 	"\x0eget_revocation\x18\x12 \x01(\v2\x1f.korvel.v1.GetRevocationRequestH\x00R\rgetRevocation\x12B\n" +
@@ -2185,7 +2235,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x16report_verified_epochs\x18* \x01(\v2&.korvel.v1.ReportVerifiedEpochsRequestH\x00R\x14reportVerifiedEpochs\x12E\n" +
 	"\rget_evictions\x182 \x01(\v2\x1e.korvel.v1.GetEvictionsRequestH\x00R\fgetEvictions\x12R\n" +
 	"\x12get_commit_history\x183 \x01(\v2\".korvel.v1.GetCommitHistoryRequestH\x00R\x10getCommitHistoryB\x06\n" +
-	"\x04body\"\xaf\r\n" +
+	"\x04body\"\xfd\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12B\n" +
@@ -2195,7 +2245,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\v2\x19.korvel.v1.CommitResponseH\x00R\x06commit\x12E\n" +
 	"\fauthenticate\x18\x06 \x01(\v2\x1f.korvel.v1.AuthenticateResponseH\x00R\fauthenticate\x124\n" +
 	"\aaccount\x18\a \x01(\v2\x18.korvel.v1.AccountUpdateH\x00R\aaccount\x120\n" +
-	"\x04link\x18\b \x01(\v2\x1a.korvel.v1.GetLinkResponseH\x00R\x04link\x12=\n" +
+	"\x04link\x18\b \x01(\v2\x1a.korvel.v1.GetLinkResponseH\x00R\x04link\x12L\n" +
+	"\x0emissed_secrets\x18. \x01(\v2#.korvel.v1.GetMissedSecretsResponseH\x00R\rmissedSecrets\x12=\n" +
 	"\n" +
 	"revocation\x18\t \x01(\v2\x1b.korvel.v1.RevocationStatusH\x00R\n" +
 	"revocation\x12:\n" +
@@ -2263,58 +2314,61 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*InnerCommitRequest)(nil),            // 24: korvel.v1.InnerCommitRequest
 	(*InnerMessageRequest)(nil),           // 25: korvel.v1.InnerMessageRequest
 	(*GetInnerGroupRequest)(nil),          // 26: korvel.v1.GetInnerGroupRequest
-	(*SyncAccountRequest)(nil),            // 27: korvel.v1.SyncAccountRequest
-	(*RevokeRequest)(nil),                 // 28: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),          // 29: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),            // 30: korvel.v1.ListDevicesRequest
-	(*ReserveGenerationsRequest)(nil),     // 31: korvel.v1.ReserveGenerationsRequest
-	(*UploadKeyPackagesRequest)(nil),      // 32: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),        // 33: korvel.v1.ClaimKeyPackageRequest
-	(*CountKeyPackagesRequest)(nil),       // 34: korvel.v1.CountKeyPackagesRequest
-	(*PrepareLinkRequest)(nil),            // 35: korvel.v1.PrepareLinkRequest
-	(*ApproveRecoveryRequest)(nil),        // 36: korvel.v1.ApproveRecoveryRequest
-	(*ListMembershipChangesRequest)(nil),  // 37: korvel.v1.ListMembershipChangesRequest
-	(*UndoMembershipChangesRequest)(nil),  // 38: korvel.v1.UndoMembershipChangesRequest
-	(*ListSentMessagesRequest)(nil),       // 39: korvel.v1.ListSentMessagesRequest
-	(*GetReviewRequest)(nil),              // 40: korvel.v1.GetReviewRequest
-	(*DecideReviewRequest)(nil),           // 41: korvel.v1.DecideReviewRequest
-	(*CreateGroupRequest)(nil),            // 42: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),          // 43: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),                  // 44: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),                // 45: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),                // 46: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),           // 47: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),                  // 48: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),           // 49: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),            // 50: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),            // 51: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),          // 52: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),              // 53: korvel.v1.GetEscrowRequest
-	(*ReportVerifiedEpochsRequest)(nil),   // 54: korvel.v1.ReportVerifiedEpochsRequest
-	(*GetEvictionsRequest)(nil),           // 55: korvel.v1.GetEvictionsRequest
-	(*GetCommitHistoryRequest)(nil),       // 56: korvel.v1.GetCommitHistoryRequest
-	(*GenerationRange)(nil),               // 57: korvel.v1.GenerationRange
-	(*SendResponse)(nil),                  // 58: korvel.v1.SendResponse
-	(*CommitResponse)(nil),                // 59: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),               // 60: korvel.v1.GetLinkResponse
-	(*RevocationStatus)(nil),              // 61: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),           // 62: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),       // 63: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),      // 64: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),                 // 65: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),               // 66: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),               // 67: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),          // 68: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),           // 69: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),             // 70: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),           // 71: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),             // 72: korvel.v1.GetEscrowResponse
-	(*GetEvictionsResponse)(nil),          // 73: korvel.v1.GetEvictionsResponse
-	(*GetCommitHistoryResponse)(nil),      // 74: korvel.v1.GetCommitHistoryResponse
-	(*ListMembershipChangesResponse)(nil), // 75: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesResponse)(nil), // 76: korvel.v1.UndoMembershipChangesResponse
-	(*ListSentMessagesResponse)(nil),      // 77: korvel.v1.ListSentMessagesResponse
-	(*Review)(nil),                        // 78: korvel.v1.Review
+	(*AnnounceCatchUpKeyRequest)(nil),     // 27: korvel.v1.AnnounceCatchUpKeyRequest
+	(*GetMissedSecretsRequest)(nil),       // 28: korvel.v1.GetMissedSecretsRequest
+	(*SyncAccountRequest)(nil),            // 29: korvel.v1.SyncAccountRequest
+	(*RevokeRequest)(nil),                 // 30: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),          // 31: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),            // 32: korvel.v1.ListDevicesRequest
+	(*ReserveGenerationsRequest)(nil),     // 33: korvel.v1.ReserveGenerationsRequest
+	(*UploadKeyPackagesRequest)(nil),      // 34: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),        // 35: korvel.v1.ClaimKeyPackageRequest
+	(*CountKeyPackagesRequest)(nil),       // 36: korvel.v1.CountKeyPackagesRequest
+	(*PrepareLinkRequest)(nil),            // 37: korvel.v1.PrepareLinkRequest
+	(*ApproveRecoveryRequest)(nil),        // 38: korvel.v1.ApproveRecoveryRequest
+	(*ListMembershipChangesRequest)(nil),  // 39: korvel.v1.ListMembershipChangesRequest
+	(*UndoMembershipChangesRequest)(nil),  // 40: korvel.v1.UndoMembershipChangesRequest
+	(*ListSentMessagesRequest)(nil),       // 41: korvel.v1.ListSentMessagesRequest
+	(*GetReviewRequest)(nil),              // 42: korvel.v1.GetReviewRequest
+	(*DecideReviewRequest)(nil),           // 43: korvel.v1.DecideReviewRequest
+	(*CreateGroupRequest)(nil),            // 44: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),          // 45: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),                  // 46: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),                // 47: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),                // 48: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),           // 49: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),                  // 50: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),           // 51: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),            // 52: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),            // 53: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),          // 54: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),              // 55: korvel.v1.GetEscrowRequest
+	(*ReportVerifiedEpochsRequest)(nil),   // 56: korvel.v1.ReportVerifiedEpochsRequest
+	(*GetEvictionsRequest)(nil),           // 57: korvel.v1.GetEvictionsRequest
+	(*GetCommitHistoryRequest)(nil),       // 58: korvel.v1.GetCommitHistoryRequest
+	(*GenerationRange)(nil),               // 59: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 60: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 61: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 62: korvel.v1.GetLinkResponse
+	(*GetMissedSecretsResponse)(nil),      // 63: korvel.v1.GetMissedSecretsResponse
+	(*RevocationStatus)(nil),              // 64: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 65: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 66: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 67: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 68: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 69: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 70: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 71: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 72: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 73: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 74: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 75: korvel.v1.GetEscrowResponse
+	(*GetEvictionsResponse)(nil),          // 76: korvel.v1.GetEvictionsResponse
+	(*GetCommitHistoryResponse)(nil),      // 77: korvel.v1.GetCommitHistoryResponse
+	(*ListMembershipChangesResponse)(nil), // 78: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 79: korvel.v1.UndoMembershipChangesResponse
+	(*ListSentMessagesResponse)(nil),      // 80: korvel.v1.ListSentMessagesResponse
+	(*Review)(nil),                        // 81: korvel.v1.Review
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -2343,68 +2397,71 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	24, // 23: korvel.v1.Request.inner_commit:type_name -> korvel.v1.InnerCommitRequest
 	25, // 24: korvel.v1.Request.inner_message:type_name -> korvel.v1.InnerMessageRequest
 	26, // 25: korvel.v1.Request.get_inner_group:type_name -> korvel.v1.GetInnerGroupRequest
-	27, // 26: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
-	28, // 27: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
-	29, // 28: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
-	30, // 29: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
-	31, // 30: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	32, // 31: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
-	33, // 32: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
-	34, // 33: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
-	35, // 34: korvel.v1.Request.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
-	36, // 35: korvel.v1.Request.approve_recovery:type_name -> korvel.v1.ApproveRecoveryRequest
-	37, // 36: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
-	38, // 37: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
-	39, // 38: korvel.v1.Request.list_sent_messages:type_name -> korvel.v1.ListSentMessagesRequest
-	40, // 39: korvel.v1.Request.get_review:type_name -> korvel.v1.GetReviewRequest
-	41, // 40: korvel.v1.Request.decide_review:type_name -> korvel.v1.DecideReviewRequest
-	42, // 41: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	43, // 42: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	44, // 43: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	45, // 44: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	46, // 45: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	47, // 46: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	48, // 47: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	49, // 48: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	50, // 49: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	51, // 50: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	52, // 51: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	53, // 52: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	54, // 53: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
-	55, // 54: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
-	56, // 55: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
-	57, // 56: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	16, // 57: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	15, // 58: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	58, // 59: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	59, // 60: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 61: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 62: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	60, // 63: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	61, // 64: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	62, // 65: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	57, // 66: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	63, // 67: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	64, // 68: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	65, // 69: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	66, // 70: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	67, // 71: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	68, // 72: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	69, // 73: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	70, // 74: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	71, // 75: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	72, // 76: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	73, // 77: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
-	74, // 78: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
-	75, // 79: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
-	76, // 80: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
-	77, // 81: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
-	78, // 82: korvel.v1.Response.review:type_name -> korvel.v1.Review
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	27, // 26: korvel.v1.Request.announce_catch_up_key:type_name -> korvel.v1.AnnounceCatchUpKeyRequest
+	28, // 27: korvel.v1.Request.get_missed_secrets:type_name -> korvel.v1.GetMissedSecretsRequest
+	29, // 28: korvel.v1.Request.sync_account:type_name -> korvel.v1.SyncAccountRequest
+	30, // 29: korvel.v1.Request.revoke:type_name -> korvel.v1.RevokeRequest
+	31, // 30: korvel.v1.Request.get_revocation:type_name -> korvel.v1.GetRevocationRequest
+	32, // 31: korvel.v1.Request.list_devices:type_name -> korvel.v1.ListDevicesRequest
+	33, // 32: korvel.v1.Request.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	34, // 33: korvel.v1.Request.upload_key_packages:type_name -> korvel.v1.UploadKeyPackagesRequest
+	35, // 34: korvel.v1.Request.claim_key_package:type_name -> korvel.v1.ClaimKeyPackageRequest
+	36, // 35: korvel.v1.Request.count_key_packages:type_name -> korvel.v1.CountKeyPackagesRequest
+	37, // 36: korvel.v1.Request.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
+	38, // 37: korvel.v1.Request.approve_recovery:type_name -> korvel.v1.ApproveRecoveryRequest
+	39, // 38: korvel.v1.Request.list_membership_changes:type_name -> korvel.v1.ListMembershipChangesRequest
+	40, // 39: korvel.v1.Request.undo_membership_changes:type_name -> korvel.v1.UndoMembershipChangesRequest
+	41, // 40: korvel.v1.Request.list_sent_messages:type_name -> korvel.v1.ListSentMessagesRequest
+	42, // 41: korvel.v1.Request.get_review:type_name -> korvel.v1.GetReviewRequest
+	43, // 42: korvel.v1.Request.decide_review:type_name -> korvel.v1.DecideReviewRequest
+	44, // 43: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	45, // 44: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	46, // 45: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	47, // 46: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	48, // 47: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	49, // 48: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	50, // 49: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	51, // 50: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	52, // 51: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	53, // 52: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	54, // 53: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	55, // 54: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	56, // 55: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
+	57, // 56: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
+	58, // 57: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
+	59, // 58: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	16, // 59: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	15, // 60: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	60, // 61: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	61, // 62: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 63: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 64: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	62, // 65: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	63, // 66: korvel.v1.Response.missed_secrets:type_name -> korvel.v1.GetMissedSecretsResponse
+	64, // 67: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	65, // 68: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	59, // 69: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	66, // 70: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	67, // 71: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	68, // 72: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	69, // 73: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	70, // 74: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	71, // 75: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	72, // 76: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	73, // 77: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	74, // 78: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	75, // 79: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	76, // 80: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
+	77, // 81: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
+	78, // 82: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	79, // 83: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	80, // 84: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
+	81, // 85: korvel.v1.Response.review:type_name -> korvel.v1.Review
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -2413,6 +2470,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		return
 	}
 	file_proto_korvel_v1_account_proto_init()
+	file_proto_korvel_v1_catch_up_proto_init()
 	file_proto_korvel_v1_error_proto_init()
 	file_proto_korvel_v1_eviction_proto_init()
 	file_proto_korvel_v1_group_proto_init()
@@ -2432,6 +2490,8 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_InnerCommit)(nil),
 		(*Request_InnerMessage)(nil),
 		(*Request_GetInnerGroup)(nil),
+		(*Request_AnnounceCatchUpKey)(nil),
+		(*Request_GetMissedSecrets)(nil),
 		(*Request_SyncAccount)(nil),
 		(*Request_Revoke)(nil),
 		(*Request_GetRevocation)(nil),
@@ -2470,6 +2530,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Authenticate)(nil),
 		(*Response_Account)(nil),
 		(*Response_Link)(nil),
+		(*Response_MissedSecrets)(nil),
 		(*Response_Revocation)(nil),
 		(*Response_Devices)(nil),
 		(*Response_GenerationRange)(nil),

@@ -1,0 +1,184 @@
+package deviceengine
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/credential"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// A device passes the records of the account's log that have expired, are omitted or are unusable, so that no backlog
+// delays a revocation. It fetches their secrets afterwards: the epochs after its inner resync, and the uploads when a
+// group needs one (P7).
+
+// refreshUploadTimeout is how long a refresh waits for missed uploads. It then resyncs, and reads the backlog later.
+const refreshUploadTimeout = 2 * time.Second
+
+// lowerSequence sets *cursor, which is zero if unset, to at most sequence.
+func lowerSequence(cursor *uint64, sequence uint64) {
+	*cursor = min(cmp.Or(*cursor, sequence), sequence)
+}
+
+// noteMissedEpoch records that the device has not followed an inner commit at or after sequence. The caller holds the
+// mutex, as for all methods in this file that take no context.
+func (a *account) noteMissedEpoch(sequence uint64) {
+	lowerSequence(&a.stored.MissedEpochSequence, sequence)
+	lowerSequence(&a.stored.LostSequence, sequence)
+	a.missCount++
+}
+
+func (a *account) noteMissedUpload(sequence uint64) {
+	lowerSequence(&a.stored.MissedUploadSequence, sequence)
+	a.missCount++
+}
+
+// holdTransfer keeps the latest transfer of each sibling until the device has opened its sealed epochs. The keyring
+// keeps the first version of an epoch, and a transfer lacks the used operation secrets.
+func (a *account) holdTransfer(senderKey []byte, transfer *virtualclient.Transfer) {
+	if a.stored.HeldTransfers == nil {
+		a.stored.HeldTransfers = map[string][]byte{}
+	}
+	a.stored.HeldTransfers[hex.EncodeToString(senderKey)] = transfer.MarshalWithoutGroups()
+}
+
+func (a *account) applyHeldTransfers() {
+	held := a.stored.HeldTransfers
+	for _, sender := range slices.Sorted(maps.Keys(held)) {
+		if transfer, err := virtualclient.ParseTransferEpochs(held[sender], a.inner.Group().Epoch()); err == nil {
+			a.applyEpochTransfer(transfer)
+		}
+	}
+	a.stored.HeldTransfers = nil
+}
+
+// fetchMissedPage passes the page of kind at *cursor, a field of the stored account, to prepare. It runs the result
+// under the mutex, and advances the cursor. isDone reports that the device can fetch nothing more at present.
+func (a *account) fetchMissedPage(
+	ctx context.Context, kind korvelv1.GetMissedSecretsRequest_Kind, cursor *uint64,
+	prepare func(*korvelv1.GetMissedSecretsResponse) (apply func(), _ error),
+) (isDone bool, err error) {
+	request := &korvelv1.GetMissedSecretsRequest{Kind: kind}
+	isPending := func() bool { return *cursor != 0 && !a.stored.InnerIsLost }
+	if !readLocked(a, isPending) {
+		return true, nil
+	}
+	mutex := &a.missedEpochMutex
+	if kind == korvelv1.GetMissedSecretsRequest_UPLOADS {
+		mutex = &a.missedUploadMutex
+	}
+	if err := mutex.lock(ctx); err != nil {
+		return false, err
+	}
+	defer mutex.unlock()
+	a.mutex.Lock()
+	missCount, isDone := a.missCount, !isPending()
+	request.FirstSequence = *cursor
+	a.mutex.Unlock()
+	if isDone {
+		return true, nil
+	}
+	response, err := a.device.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetMissedSecrets{GetMissedSecrets: request}})
+	if err != nil {
+		return false, err
+	}
+	page := response.GetMissedSecrets()
+	if page == nil || page.NextSequence != 0 && page.NextSequence <= request.FirstSequence {
+		return false, fmt.Errorf("%w: no page of missed secrets after sequence %d", errInvalidResponse, request.FirstSequence)
+	}
+	apply, err := prepare(page)
+	if err != nil {
+		return false, err
+	}
+	defer a.changed.broadcast()
+	return false, a.update(func() error {
+		// The page may end before a record that the device has missed meanwhile.
+		if *cursor == request.FirstSequence && (page.NextSequence != 0 || a.missCount == missCount) {
+			*cursor = page.NextSequence
+		}
+		apply()
+		return nil
+	})
+}
+
+// fetchMissedEpochs opens the epochs that siblings, or later copies of this store, have sealed for the device.
+func (a *account) fetchMissedEpochs(ctx context.Context) (err error) {
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = a.fetchMissedPage(ctx, korvelv1.GetMissedSecretsRequest_SEALED_EPOCHS, &a.stored.MissedEpochSequence, a.openSealedEpochs)
+	}
+	return err
+}
+
+func (a *account) openSealedEpochs(page *korvelv1.GetMissedSecretsResponse) (apply func(), _ error) {
+	d, findKey := a.device, readLocked(a, a.buildCatchUpKeyLookup)
+	opened := &virtualclient.Transfer{}
+	for _, sealed := range page.SealedEpochs {
+		issued, err := credential.Parse(sealed.Credential)
+		key, hasKey := findKey(sealed.KeyIndex)
+		if err != nil || !hasKey || d.keyring.FindEpoch(issued.EpochID) != nil {
+			continue
+		}
+		epoch, err := virtualclient.OpenSealedEpoch(key, sealed.Ciphertext, sealed.Credential, sealed.InnerEpoch)
+		if err == nil {
+			_, err = d.verifyEpochCredential(epoch, sealed.Credential)
+		}
+		if isTransient(err) {
+			return nil, err
+		} else if err != nil {
+			d.config.Logger.Warn("sealed epoch is unusable", "credential_epoch", issued.Epoch, "error", err)
+			continue
+		}
+		opened.AddEpoch(epoch)
+	}
+	return func() {
+		// A rollback has made the inner group use the later numbers again.
+		opened.DeleteEpochs(func(epoch *virtualclient.Epoch) bool { return epoch.Number() >= a.inner.Group().Epoch() })
+		d.keyring.ApplyTransfer(opened)
+		a.hasCheckedEscrowKey = false
+		if a.stored.MissedEpochSequence == 0 {
+			a.applyHeldTransfers()
+		}
+	}, nil
+}
+
+// fetchMissedUploads follows waitForEpochs. It returns errLargeBacklog if mayContinue is false before a further page.
+func (a *account) fetchMissedUploads(ctx context.Context, mayContinue func() bool) error {
+	processUploads := func(page *korvelv1.GetMissedSecretsResponse) (func(), error) {
+		for _, upload := range page.Uploads {
+			_ = a.device.keyring.ProcessKeyPackageUpload(upload) // A Welcome that needs an unusable one leads to a resync.
+		}
+		return func() {}, nil
+	}
+	for {
+		isDone, err := a.fetchMissedPage(ctx, korvelv1.GetMissedSecretsRequest_UPLOADS, &a.stored.MissedUploadSequence, processUploads)
+		if isDone || err != nil {
+			return err
+		} else if !mayContinue() {
+			return errLargeBacklog
+		}
+	}
+}
+
+// syncSecrets obtains every derivation epoch and KeyPackage that the device can still get for a record of g.
+func (g *group) syncSecrets(ctx context.Context) error {
+	a := g.device.account
+	if err := a.syncEpochs(ctx); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(refreshUploadTimeout)
+	return a.fetchMissedUploads(ctx, func() bool { return !g.getView().IsRefreshing() || time.Now().Before(deadline) })
+}
+
+// completeKeyring precedes a link's transfer.
+func (a *account) completeKeyring(ctx context.Context) error {
+	if err := a.waitForEpochs(ctx); err != nil {
+		return err
+	}
+	return a.fetchMissedUploads(ctx, func() bool { return true })
+}
