@@ -176,7 +176,7 @@ type Account struct {
 	Binding *servicepb.Binding `protobuf:"bytes,43,opt,name=binding,proto3" json:"binding,omitempty"`
 	// As in DirectoryEntry.
 	IsNameReassigned bool `protobuf:"varint,44,opt,name=is_name_reassigned,json=isNameReassigned,proto3" json:"is_name_reassigned,omitempty"`
-	// The log holds the records in (trimmed_sequence, head_sequence].
+	// The log holds the records in (trimmed_sequence, head_sequence]. The rows of earlier uploads stay until their Expiry.
 	HeadSequence    uint64 `protobuf:"varint,7,opt,name=head_sequence,json=headSequence,proto3" json:"head_sequence,omitempty"`
 	TrimmedSequence uint64 `protobuf:"varint,8,opt,name=trimmed_sequence,json=trimmedSequence,proto3" json:"trimmed_sequence,omitempty"`
 	LogBytes        uint64 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
@@ -794,6 +794,85 @@ func (x *DeviceRow) GetPendingSignIn() *servicepb.VerifiedSignIn {
 	return nil
 }
 
+// CatchUpRow belongs to one active device.
+type CatchUpRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *v1.CatchUpKey         `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The sequence of its latest external commit in the inner group.
+	ResyncSequence uint64 `protobuf:"varint,2,opt,name=resync_sequence,json=resyncSequence,proto3" json:"resync_sequence,omitempty"`
+	// Its commits with sealed epochs at revocation_count, in the period that ends at period_end_clock_ms.
+	SealedCommitCount uint32 `protobuf:"varint,3,opt,name=sealed_commit_count,json=sealedCommitCount,proto3" json:"sealed_commit_count,omitempty"`
+	RevocationCount   uint64 `protobuf:"varint,4,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	PeriodEndClockMs  int64  `protobuf:"varint,5,opt,name=period_end_clock_ms,json=periodEndClockMs,proto3" json:"period_end_clock_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CatchUpRow) Reset() {
+	*x = CatchUpRow{}
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpRow) ProtoMessage() {}
+
+func (x *CatchUpRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpRow.ProtoReflect.Descriptor instead.
+func (*CatchUpRow) Descriptor() ([]byte, []int) {
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CatchUpRow) GetKey() *v1.CatchUpKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *CatchUpRow) GetResyncSequence() uint64 {
+	if x != nil {
+		return x.ResyncSequence
+	}
+	return 0
+}
+
+func (x *CatchUpRow) GetSealedCommitCount() uint32 {
+	if x != nil {
+		return x.SealedCommitCount
+	}
+	return 0
+}
+
+func (x *CatchUpRow) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+func (x *CatchUpRow) GetPeriodEndClockMs() int64 {
+	if x != nil {
+		return x.PeriodEndClockMs
+	}
+	return 0
+}
+
 type InnerGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An mls.PublicGroup state, its tree snapshot, and the signed GroupInfo.
@@ -806,7 +885,7 @@ type InnerGroup struct {
 
 func (x *InnerGroup) Reset() {
 	*x = InnerGroup{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +897,7 @@ func (x *InnerGroup) String() string {
 func (*InnerGroup) ProtoMessage() {}
 
 func (x *InnerGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[6]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +910,7 @@ func (x *InnerGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerGroup.ProtoReflect.Descriptor instead.
 func (*InnerGroup) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{6}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InnerGroup) GetPublicState() []byte {
@@ -867,7 +946,7 @@ type GenerationCounters struct {
 
 func (x *GenerationCounters) Reset() {
 	*x = GenerationCounters{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +958,7 @@ func (x *GenerationCounters) String() string {
 func (*GenerationCounters) ProtoMessage() {}
 
 func (x *GenerationCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[7]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +971,7 @@ func (x *GenerationCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCounters.ProtoReflect.Descriptor instead.
 func (*GenerationCounters) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{7}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationCounters) GetEpochId() []byte {
@@ -932,7 +1011,7 @@ type MembershipRow struct {
 
 func (x *MembershipRow) Reset() {
 	*x = MembershipRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1023,7 @@ func (x *MembershipRow) String() string {
 func (*MembershipRow) ProtoMessage() {}
 
 func (x *MembershipRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[8]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1036,7 @@ func (x *MembershipRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRow.ProtoReflect.Descriptor instead.
 func (*MembershipRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{8}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MembershipRow) GetMembership() *v1.Membership {
@@ -1008,7 +1087,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1099,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[9]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1112,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{9}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Intent) GetJoin() *servicepb.PrepareJoin {
@@ -1075,7 +1154,7 @@ type QuotaRow struct {
 
 func (x *QuotaRow) Reset() {
 	*x = QuotaRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1166,7 @@ func (x *QuotaRow) String() string {
 func (*QuotaRow) ProtoMessage() {}
 
 func (x *QuotaRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[10]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1179,7 @@ func (x *QuotaRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRow.ProtoReflect.Descriptor instead.
 func (*QuotaRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{10}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuotaRow) GetBytesPerDay() uint64 {
@@ -1169,7 +1248,7 @@ type KeyPackageRow struct {
 
 func (x *KeyPackageRow) Reset() {
 	*x = KeyPackageRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1260,7 @@ func (x *KeyPackageRow) String() string {
 func (*KeyPackageRow) ProtoMessage() {}
 
 func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[11]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1273,7 @@ func (x *KeyPackageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPackageRow.ProtoReflect.Descriptor instead.
 func (*KeyPackageRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{11}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyPackageRow) GetKeyPackage() []byte {
@@ -1247,6 +1326,8 @@ type Expiry struct {
 	LinkingKey     []byte                 `protobuf:"bytes,3,opt,name=linking_key,json=linkingKey,proto3" json:"linking_key,omitempty"`
 	WelcomedKey    []byte                 `protobuf:"bytes,4,opt,name=welcomed_key,json=welcomedKey,proto3" json:"welcomed_key,omitempty"`
 	Tombstone      *MembershipRow         `protobuf:"bytes,5,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// The sequence of an inner commit with sealed epochs, or of an upload that has left the log.
+	SecretSequence uint64 `protobuf:"varint,160,opt,name=secret_sequence,json=secretSequence,proto3" json:"secret_sequence,omitempty"`
 	// The wall-clock expiry of key_package_refs. If it is zero, the time in the key of the row is.
 	KeyPackageUnixMs int64 `protobuf:"varint,50,opt,name=key_package_unix_ms,json=keyPackageUnixMs,proto3" json:"key_package_unix_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1255,7 +1336,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1348,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[12]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1361,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{12}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Expiry) GetUser() string {
@@ -1318,6 +1399,13 @@ func (x *Expiry) GetTombstone() *MembershipRow {
 	return nil
 }
 
+func (x *Expiry) GetSecretSequence() uint64 {
+	if x != nil {
+		return x.SecretSequence
+	}
+	return 0
+}
+
 func (x *Expiry) GetKeyPackageUnixMs() int64 {
 	if x != nil {
 		return x.KeyPackageUnixMs
@@ -1348,6 +1436,7 @@ type Command struct {
 	//	*Command_PrepareLink
 	//	*Command_InnerCommit
 	//	*Command_InnerMessage
+	//	*Command_AnnounceCatchUpKey
 	//	*Command_Revoke
 	//	*Command_Deactivate
 	//	*Command_ReserveGenerations
@@ -1382,7 +1471,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1483,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[13]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1496,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{13}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetFormatVersion() uint32 {
@@ -1513,6 +1602,15 @@ func (x *Command) GetInnerMessage() *v1.InnerMessageRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Command_InnerMessage); ok {
 			return x.InnerMessage
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAnnounceCatchUpKey() *v1.CatchUpKey {
+	if x != nil {
+		if x, ok := x.Body.(*Command_AnnounceCatchUpKey); ok {
+			return x.AnnounceCatchUpKey
 		}
 	}
 	return nil
@@ -1785,6 +1883,10 @@ type Command_InnerMessage struct {
 	InnerMessage *v1.InnerMessageRequest `protobuf:"bytes,7,opt,name=inner_message,json=innerMessage,proto3,oneof"`
 }
 
+type Command_AnnounceCatchUpKey struct {
+	AnnounceCatchUpKey *v1.CatchUpKey `protobuf:"bytes,160,opt,name=announce_catch_up_key,json=announceCatchUpKey,proto3,oneof"`
+}
+
 type Command_Revoke struct {
 	Revoke *Revoke `protobuf:"bytes,8,opt,name=revoke,proto3,oneof"`
 }
@@ -1906,6 +2008,8 @@ func (*Command_InnerCommit) isCommand_Body() {}
 
 func (*Command_InnerMessage) isCommand_Body() {}
 
+func (*Command_AnnounceCatchUpKey) isCommand_Body() {}
+
 func (*Command_Revoke) isCommand_Body() {}
 
 func (*Command_Deactivate) isCommand_Body() {}
@@ -1978,13 +2082,16 @@ type InnerTransition struct {
 	// The escrow key of credential, if the request has named one. It becomes that of the committer's DeviceRow.
 	EscrowKey            []byte `protobuf:"bytes,10,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	EscrowKeyEndorsement []byte `protobuf:"bytes,30,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// They have no credential. The ledger omits them.
+	SealedEpochs  []*v1.SealedEpoch `protobuf:"bytes,160,rep,name=sealed_epochs,json=sealedEpochs,proto3" json:"sealed_epochs,omitempty"`
+	IsResync      bool              `protobuf:"varint,161,opt,name=is_resync,json=isResync,proto3" json:"is_resync,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InnerTransition) Reset() {
 	*x = InnerTransition{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2103,7 @@ func (x *InnerTransition) String() string {
 func (*InnerTransition) ProtoMessage() {}
 
 func (x *InnerTransition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[14]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2116,7 @@ func (x *InnerTransition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerTransition.ProtoReflect.Descriptor instead.
 func (*InnerTransition) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{14}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InnerTransition) GetCredentialEpoch() uint64 {
@@ -2089,6 +2196,20 @@ func (x *InnerTransition) GetEscrowKeyEndorsement() []byte {
 	return nil
 }
 
+func (x *InnerTransition) GetSealedEpochs() []*v1.SealedEpoch {
+	if x != nil {
+		return x.SealedEpochs
+	}
+	return nil
+}
+
+func (x *InnerTransition) GetIsResync() bool {
+	if x != nil {
+		return x.IsResync
+	}
+	return false
+}
+
 type Enrol struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
@@ -2103,7 +2224,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2236,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[15]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2249,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{15}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Enrol) GetSignInRevocationCount() uint64 {
@@ -2180,7 +2301,7 @@ type RequestLink struct {
 
 func (x *RequestLink) Reset() {
 	*x = RequestLink{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2313,7 @@ func (x *RequestLink) String() string {
 func (*RequestLink) ProtoMessage() {}
 
 func (x *RequestLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[16]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2326,7 @@ func (x *RequestLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLink.ProtoReflect.Descriptor instead.
 func (*RequestLink) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{16}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RequestLink) GetSignInRevocationCount() uint64 {
@@ -2254,7 +2375,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2387,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[17]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2400,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{17}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Revoke) GetSignInRevocationCount() uint64 {
@@ -2317,7 +2438,7 @@ type ApproveRecovery struct {
 
 func (x *ApproveRecovery) Reset() {
 	*x = ApproveRecovery{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2450,7 @@ func (x *ApproveRecovery) String() string {
 func (*ApproveRecovery) ProtoMessage() {}
 
 func (x *ApproveRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[18]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2463,7 @@ func (x *ApproveRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRecovery.ProtoReflect.Descriptor instead.
 func (*ApproveRecovery) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{18}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApproveRecovery) GetSignInRevocationCount() uint64 {
@@ -2385,7 +2506,7 @@ type DecideReview struct {
 
 func (x *DecideReview) Reset() {
 	*x = DecideReview{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2518,7 @@ func (x *DecideReview) String() string {
 func (*DecideReview) ProtoMessage() {}
 
 func (x *DecideReview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[19]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2531,7 @@ func (x *DecideReview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideReview.ProtoReflect.Descriptor instead.
 func (*DecideReview) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{19}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DecideReview) GetDeviceKey() []byte {
@@ -2444,7 +2565,7 @@ type ReviewRow struct {
 
 func (x *ReviewRow) Reset() {
 	*x = ReviewRow{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2577,7 @@ func (x *ReviewRow) String() string {
 func (*ReviewRow) ProtoMessage() {}
 
 func (x *ReviewRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[20]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2590,7 @@ func (x *ReviewRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewRow.ProtoReflect.Descriptor instead.
 func (*ReviewRow) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{20}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReviewRow) GetDecisions() []*v1.ReviewDecision {
@@ -2487,7 +2608,7 @@ type Deactivate struct {
 
 func (x *Deactivate) Reset() {
 	*x = Deactivate{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2620,7 @@ func (x *Deactivate) String() string {
 func (*Deactivate) ProtoMessage() {}
 
 func (x *Deactivate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[21]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2633,7 @@ func (x *Deactivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deactivate.ProtoReflect.Descriptor instead.
 func (*Deactivate) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{21}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
 }
 
 type Upload struct {
@@ -2530,7 +2651,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2663,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2676,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Upload) GetUpload() []byte {
@@ -2605,7 +2726,7 @@ type ConfirmLeases struct {
 
 func (x *ConfirmLeases) Reset() {
 	*x = ConfirmLeases{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2738,7 @@ func (x *ConfirmLeases) String() string {
 func (*ConfirmLeases) ProtoMessage() {}
 
 func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2751,7 @@ func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeases.ProtoReflect.Descriptor instead.
 func (*ConfirmLeases) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmLeases) GetCursor() uint64 {
@@ -2658,7 +2779,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2791,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2804,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseHolder) GetGatewayId() uint64 {
@@ -2711,7 +2832,7 @@ type ChangeLeaseHolders struct {
 
 func (x *ChangeLeaseHolders) Reset() {
 	*x = ChangeLeaseHolders{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2844,7 @@ func (x *ChangeLeaseHolders) String() string {
 func (*ChangeLeaseHolders) ProtoMessage() {}
 
 func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2857,7 @@ func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLeaseHolders.ProtoReflect.Descriptor instead.
 func (*ChangeLeaseHolders) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{25}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeLeaseHolders) GetAdded() *LeaseHolder {
@@ -2766,7 +2887,7 @@ type RecordEviction struct {
 
 func (x *RecordEviction) Reset() {
 	*x = RecordEviction{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2899,7 @@ func (x *RecordEviction) String() string {
 func (*RecordEviction) ProtoMessage() {}
 
 func (x *RecordEviction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2912,7 @@ func (x *RecordEviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEviction.ProtoReflect.Descriptor instead.
 func (*RecordEviction) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{26}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecordEviction) GetUser() string {
@@ -2832,7 +2953,7 @@ type RecordUndo struct {
 
 func (x *RecordUndo) Reset() {
 	*x = RecordUndo{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2965,7 @@ func (x *RecordUndo) String() string {
 func (*RecordUndo) ProtoMessage() {}
 
 func (x *RecordUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2978,7 @@ func (x *RecordUndo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordUndo.ProtoReflect.Descriptor instead.
 func (*RecordUndo) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{27}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecordUndo) GetDeviceKey() []byte {
@@ -2911,7 +3032,7 @@ type Authentications struct {
 
 func (x *Authentications) Reset() {
 	*x = Authentications{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3044,7 @@ func (x *Authentications) String() string {
 func (*Authentications) ProtoMessage() {}
 
 func (x *Authentications) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3057,7 @@ func (x *Authentications) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentications.ProtoReflect.Descriptor instead.
 func (*Authentications) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{28}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Authentications) GetEntries() []*Authentication {
@@ -2959,7 +3080,7 @@ type Authentication struct {
 
 func (x *Authentication) Reset() {
 	*x = Authentication{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3092,7 @@ func (x *Authentication) String() string {
 func (*Authentication) ProtoMessage() {}
 
 func (x *Authentication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3105,7 @@ func (x *Authentication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentication.ProtoReflect.Descriptor instead.
 func (*Authentication) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{29}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Authentication) GetUser() string {
@@ -3032,7 +3153,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3165,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3178,7 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{30}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExpireRows) GetRetentionClockMs() int64 {
@@ -3075,7 +3196,7 @@ type IndexAccounts struct {
 
 func (x *IndexAccounts) Reset() {
 	*x = IndexAccounts{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3208,7 @@ func (x *IndexAccounts) String() string {
 func (*IndexAccounts) ProtoMessage() {}
 
 func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3221,7 @@ func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAccounts.ProtoReflect.Descriptor instead.
 func (*IndexAccounts) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{31}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{32}
 }
 
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
@@ -3119,7 +3240,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3252,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3265,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{32}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Replay) GetUser() string {
@@ -3186,7 +3307,7 @@ type SubjectReservation struct {
 
 func (x *SubjectReservation) Reset() {
 	*x = SubjectReservation{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3319,7 @@ func (x *SubjectReservation) String() string {
 func (*SubjectReservation) ProtoMessage() {}
 
 func (x *SubjectReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[33]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3332,7 @@ func (x *SubjectReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubjectReservation.ProtoReflect.Descriptor instead.
 func (*SubjectReservation) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{33}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SubjectReservation) GetName() string {
@@ -3238,7 +3359,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[34]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3371,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[34]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3411,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[35]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3423,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_account_accountpb_account_proto_msgTypes[35]
+	mi := &file_internal_account_accountpb_account_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3436,7 @@ func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload_Entry.ProtoReflect.Descriptor instead.
 func (*Upload_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_account_accountpb_account_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Upload_Entry) GetRef() []byte {
@@ -3336,7 +3457,7 @@ var File_internal_account_accountpb_account_proto protoreflect.FileDescriptor
 
 const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a!proto/korvel/v1/replacement.proto\"\xc3\x03\n" +
+	"(internal/account/accountpb/account.proto\x12\x0ekorvel.account\x1a\"internal/servicepb/directory.proto\x1a\x1einternal/servicepb/quota.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xc3\x03\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -3417,7 +3538,14 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
 	"escrow_key\x18\x03 \x01(\fR\tescrowKey\x12,\n" +
 	"\x12accepts_escrow_key\x18\x04 \x01(\bR\x10acceptsEscrowKey\x12F\n" +
-	"\x0fpending_sign_in\x18\x05 \x01(\v2\x1e.korvel.service.VerifiedSignInR\rpendingSignIn\"s\n" +
+	"\x0fpending_sign_in\x18\x05 \x01(\v2\x1e.korvel.service.VerifiedSignInR\rpendingSignIn\"\xe8\x01\n" +
+	"\n" +
+	"CatchUpRow\x12'\n" +
+	"\x03key\x18\x01 \x01(\v2\x15.korvel.v1.CatchUpKeyR\x03key\x12'\n" +
+	"\x0fresync_sequence\x18\x02 \x01(\x04R\x0eresyncSequence\x12.\n" +
+	"\x13sealed_commit_count\x18\x03 \x01(\rR\x11sealedCommitCount\x12)\n" +
+	"\x10revocation_count\x18\x04 \x01(\x04R\x0frevocationCount\x12-\n" +
+	"\x13period_end_clock_ms\x18\x05 \x01(\x03R\x10periodEndClockMs\"s\n" +
 	"\n" +
 	"InnerGroup\x12!\n" +
 	"\fpublic_state\x18\x01 \x01(\fR\vpublicState\x12#\n" +
@@ -3460,15 +3588,16 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\x12!\n" +
 	"\fclaim_digest\x18\x04 \x01(\fR\vclaimDigest\x127\n" +
 	"\battempts\x18\x05 \x03(\v2\x1b.korvel.service.JoinAttemptR\battempts\x12)\n" +
-	"\x10credential_epoch\x18\x06 \x01(\x04R\x0fcredentialEpoch\"\xf6\x01\n" +
+	"\x10credential_epoch\x18\x06 \x01(\x04R\x0fcredentialEpoch\"\xa0\x02\n" +
 	"\x06Expiry\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12(\n" +
 	"\x10key_package_refs\x18\x02 \x03(\fR\x0ekeyPackageRefs\x12\x1f\n" +
 	"\vlinking_key\x18\x03 \x01(\fR\n" +
 	"linkingKey\x12!\n" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
-	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xa4\x13\n" +
+	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12(\n" +
+	"\x0fsecret_sequence\x18\xa0\x01 \x01(\x04R\x0esecretSequence\x12-\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xf1\x13\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3483,7 +3612,8 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\frequest_link\x18\x05 \x01(\v2\x1b.korvel.account.RequestLinkH\x00R\vrequestLink\x12C\n" +
 	"\fprepare_link\x18\x8c\x01 \x01(\v2\x1d.korvel.v1.PrepareLinkRequestH\x00R\vprepareLink\x12D\n" +
 	"\finner_commit\x18\x06 \x01(\v2\x1f.korvel.account.InnerTransitionH\x00R\vinnerCommit\x12E\n" +
-	"\rinner_message\x18\a \x01(\v2\x1e.korvel.v1.InnerMessageRequestH\x00R\finnerMessage\x120\n" +
+	"\rinner_message\x18\a \x01(\v2\x1e.korvel.v1.InnerMessageRequestH\x00R\finnerMessage\x12K\n" +
+	"\x15announce_catch_up_key\x18\xa0\x01 \x01(\v2\x15.korvel.v1.CatchUpKeyH\x00R\x12announceCatchUpKey\x120\n" +
 	"\x06revoke\x18\b \x01(\v2\x16.korvel.account.RevokeH\x00R\x06revoke\x12<\n" +
 	"\n" +
 	"deactivate\x18\t \x01(\v2\x1a.korvel.account.DeactivateH\x00R\n" +
@@ -3517,7 +3647,7 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeys\x12B\n" +
 	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubject\x12O\n" +
 	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivationsB\x06\n" +
-	"\x04body\"\xa7\x03\n" +
+	"\x04body\"\x83\x04\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x19\n" +
@@ -3533,7 +3663,9 @@ const file_internal_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
 	"escrow_key\x18\n" +
 	" \x01(\fR\tescrowKey\x124\n" +
-	"\x16escrow_key_endorsement\x18\x1e \x01(\fR\x14escrowKeyEndorsement\"\xdc\x01\n" +
+	"\x16escrow_key_endorsement\x18\x1e \x01(\fR\x14escrowKeyEndorsement\x12<\n" +
+	"\rsealed_epochs\x18\xa0\x01 \x03(\v2\x16.korvel.v1.SealedEpochR\fsealedEpochs\x12\x1c\n" +
+	"\tis_resync\x18\xa1\x01 \x01(\bR\bisResync\"\xdc\x01\n" +
 	"\x05Enrol\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +
@@ -3635,7 +3767,7 @@ func file_internal_account_accountpb_account_proto_rawDescGZIP() []byte {
 	return file_internal_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -3643,126 +3775,132 @@ var file_internal_account_accountpb_account_proto_goTypes = []any{
 	(*SealProgress)(nil),                 // 3: korvel.account.SealProgress
 	(*Bucket)(nil),                       // 4: korvel.account.Bucket
 	(*DeviceRow)(nil),                    // 5: korvel.account.DeviceRow
-	(*InnerGroup)(nil),                   // 6: korvel.account.InnerGroup
-	(*GenerationCounters)(nil),           // 7: korvel.account.GenerationCounters
-	(*MembershipRow)(nil),                // 8: korvel.account.MembershipRow
-	(*Intent)(nil),                       // 9: korvel.account.Intent
-	(*QuotaRow)(nil),                     // 10: korvel.account.QuotaRow
-	(*KeyPackageRow)(nil),                // 11: korvel.account.KeyPackageRow
-	(*Expiry)(nil),                       // 12: korvel.account.Expiry
-	(*Command)(nil),                      // 13: korvel.account.Command
-	(*InnerTransition)(nil),              // 14: korvel.account.InnerTransition
-	(*Enrol)(nil),                        // 15: korvel.account.Enrol
-	(*RequestLink)(nil),                  // 16: korvel.account.RequestLink
-	(*Revoke)(nil),                       // 17: korvel.account.Revoke
-	(*ApproveRecovery)(nil),              // 18: korvel.account.ApproveRecovery
-	(*DecideReview)(nil),                 // 19: korvel.account.DecideReview
-	(*ReviewRow)(nil),                    // 20: korvel.account.ReviewRow
-	(*Deactivate)(nil),                   // 21: korvel.account.Deactivate
-	(*Upload)(nil),                       // 22: korvel.account.Upload
-	(*ConfirmLeases)(nil),                // 23: korvel.account.ConfirmLeases
-	(*LeaseHolder)(nil),                  // 24: korvel.account.LeaseHolder
-	(*ChangeLeaseHolders)(nil),           // 25: korvel.account.ChangeLeaseHolders
-	(*RecordEviction)(nil),               // 26: korvel.account.RecordEviction
-	(*RecordUndo)(nil),                   // 27: korvel.account.RecordUndo
-	(*Authentications)(nil),              // 28: korvel.account.Authentications
-	(*Authentication)(nil),               // 29: korvel.account.Authentication
-	(*ExpireRows)(nil),                   // 30: korvel.account.ExpireRows
-	(*IndexAccounts)(nil),                // 31: korvel.account.IndexAccounts
-	(*Replay)(nil),                       // 32: korvel.account.Replay
-	(*SubjectReservation)(nil),           // 33: korvel.account.SubjectReservation
-	(*SealProgress_Shard)(nil),           // 34: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 35: korvel.account.Upload.Entry
-	(*servicepb.Binding)(nil),            // 36: korvel.service.Binding
-	(*v1.RevocationStatus)(nil),          // 37: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 38: korvel.v1.Device
-	(*servicepb.VerifiedSignIn)(nil),     // 39: korvel.service.VerifiedSignIn
-	(*v1.Membership)(nil),                // 40: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 41: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 42: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 43: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 44: korvel.service.Quota
-	(*v1.PrepareLinkRequest)(nil),        // 45: korvel.v1.PrepareLinkRequest
-	(*v1.InnerMessageRequest)(nil),       // 46: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 47: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 48: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 49: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 50: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 51: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 52: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 53: korvel.service.SetQuotaRequest
-	(*servicepb.ProviderKeys)(nil),       // 54: korvel.service.ProviderKeys
-	(*servicepb.LookupResponse)(nil),     // 55: korvel.service.LookupResponse
-	(*v1.GetLinkResponse)(nil),           // 56: korvel.v1.GetLinkResponse
-	(*v1.ReviewDecision)(nil),            // 57: korvel.v1.ReviewDecision
-	(*v1.Replacement)(nil),               // 58: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 59: korvel.v1.AuditEntry
+	(*CatchUpRow)(nil),                   // 6: korvel.account.CatchUpRow
+	(*InnerGroup)(nil),                   // 7: korvel.account.InnerGroup
+	(*GenerationCounters)(nil),           // 8: korvel.account.GenerationCounters
+	(*MembershipRow)(nil),                // 9: korvel.account.MembershipRow
+	(*Intent)(nil),                       // 10: korvel.account.Intent
+	(*QuotaRow)(nil),                     // 11: korvel.account.QuotaRow
+	(*KeyPackageRow)(nil),                // 12: korvel.account.KeyPackageRow
+	(*Expiry)(nil),                       // 13: korvel.account.Expiry
+	(*Command)(nil),                      // 14: korvel.account.Command
+	(*InnerTransition)(nil),              // 15: korvel.account.InnerTransition
+	(*Enrol)(nil),                        // 16: korvel.account.Enrol
+	(*RequestLink)(nil),                  // 17: korvel.account.RequestLink
+	(*Revoke)(nil),                       // 18: korvel.account.Revoke
+	(*ApproveRecovery)(nil),              // 19: korvel.account.ApproveRecovery
+	(*DecideReview)(nil),                 // 20: korvel.account.DecideReview
+	(*ReviewRow)(nil),                    // 21: korvel.account.ReviewRow
+	(*Deactivate)(nil),                   // 22: korvel.account.Deactivate
+	(*Upload)(nil),                       // 23: korvel.account.Upload
+	(*ConfirmLeases)(nil),                // 24: korvel.account.ConfirmLeases
+	(*LeaseHolder)(nil),                  // 25: korvel.account.LeaseHolder
+	(*ChangeLeaseHolders)(nil),           // 26: korvel.account.ChangeLeaseHolders
+	(*RecordEviction)(nil),               // 27: korvel.account.RecordEviction
+	(*RecordUndo)(nil),                   // 28: korvel.account.RecordUndo
+	(*Authentications)(nil),              // 29: korvel.account.Authentications
+	(*Authentication)(nil),               // 30: korvel.account.Authentication
+	(*ExpireRows)(nil),                   // 31: korvel.account.ExpireRows
+	(*IndexAccounts)(nil),                // 32: korvel.account.IndexAccounts
+	(*Replay)(nil),                       // 33: korvel.account.Replay
+	(*SubjectReservation)(nil),           // 34: korvel.account.SubjectReservation
+	(*SealProgress_Shard)(nil),           // 35: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 36: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 37: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 38: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 39: korvel.v1.Device
+	(*servicepb.VerifiedSignIn)(nil),     // 40: korvel.service.VerifiedSignIn
+	(*v1.CatchUpKey)(nil),                // 41: korvel.v1.CatchUpKey
+	(*v1.Membership)(nil),                // 42: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 43: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 44: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 45: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 46: korvel.service.Quota
+	(*v1.PrepareLinkRequest)(nil),        // 47: korvel.v1.PrepareLinkRequest
+	(*v1.InnerMessageRequest)(nil),       // 48: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 49: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 50: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 51: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 52: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 53: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 54: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 55: korvel.service.SetQuotaRequest
+	(*servicepb.ProviderKeys)(nil),       // 56: korvel.service.ProviderKeys
+	(*servicepb.LookupResponse)(nil),     // 57: korvel.service.LookupResponse
+	(*v1.GetLinkResponse)(nil),           // 58: korvel.v1.GetLinkResponse
+	(*v1.SealedEpoch)(nil),               // 59: korvel.v1.SealedEpoch
+	(*v1.ReviewDecision)(nil),            // 60: korvel.v1.ReviewDecision
+	(*v1.Replacement)(nil),               // 61: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 62: korvel.v1.AuditEntry
 }
 var file_internal_account_accountpb_account_proto_depIdxs = []int32{
-	36, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	37, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
 	4,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	4,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	37, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	38, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	3,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
 	2,  // 5: korvel.account.Account.recovery_approvals:type_name -> korvel.account.RecoveryApproval
-	34, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	38, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	37, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	39, // 9: korvel.account.DeviceRow.pending_sign_in:type_name -> korvel.service.VerifiedSignIn
-	40, // 10: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	41, // 11: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	42, // 12: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
-	8,  // 13: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	43, // 14: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	44, // 15: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	39, // 16: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
-	15, // 17: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
-	16, // 18: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	45, // 19: korvel.account.Command.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
-	14, // 20: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	46, // 21: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	17, // 22: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	21, // 23: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	47, // 24: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	22, // 25: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	48, // 26: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	49, // 27: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	50, // 28: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	23, // 29: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	26, // 30: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	30, // 31: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	25, // 32: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	51, // 33: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	32, // 34: korvel.account.Command.replay:type_name -> korvel.account.Replay
-	3,  // 35: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	52, // 36: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	53, // 37: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	31, // 38: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
-	27, // 39: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
-	28, // 40: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
-	18, // 41: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
-	19, // 42: korvel.account.Command.decide_review:type_name -> korvel.account.DecideReview
-	54, // 43: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
-	36, // 44: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
-	55, // 45: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
-	6,  // 46: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	56, // 47: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	14, // 48: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	14, // 49: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	57, // 50: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
-	35, // 51: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	58, // 52: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	24, // 53: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	29, // 54: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	13, // 55: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 56: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	59, // 57: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	11, // 58: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	35, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	39, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	38, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	40, // 9: korvel.account.DeviceRow.pending_sign_in:type_name -> korvel.service.VerifiedSignIn
+	41, // 10: korvel.account.CatchUpRow.key:type_name -> korvel.v1.CatchUpKey
+	42, // 11: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	43, // 12: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	44, // 13: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	9,  // 14: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
+	45, // 15: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	46, // 16: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	40, // 17: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	16, // 18: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
+	17, // 19: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
+	47, // 20: korvel.account.Command.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
+	15, // 21: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
+	48, // 22: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	41, // 23: korvel.account.Command.announce_catch_up_key:type_name -> korvel.v1.CatchUpKey
+	18, // 24: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
+	22, // 25: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	49, // 26: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	23, // 27: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	50, // 28: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	51, // 29: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	52, // 30: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	24, // 31: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	27, // 32: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	31, // 33: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	26, // 34: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	53, // 35: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	33, // 36: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	3,  // 37: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
+	54, // 38: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	55, // 39: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	32, // 40: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	28, // 41: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
+	29, // 42: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
+	19, // 43: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
+	20, // 44: korvel.account.Command.decide_review:type_name -> korvel.account.DecideReview
+	56, // 45: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
+	37, // 46: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
+	57, // 47: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
+	7,  // 48: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	58, // 49: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	59, // 50: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
+	15, // 51: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	15, // 52: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	60, // 53: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
+	36, // 54: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	61, // 55: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	25, // 56: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	30, // 57: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	14, // 58: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 59: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	62, // 60: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	12, // 61: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_account_accountpb_account_proto_init() }
@@ -3770,12 +3908,13 @@ func file_internal_account_accountpb_account_proto_init() {
 	if File_internal_account_accountpb_account_proto != nil {
 		return
 	}
-	file_internal_account_accountpb_account_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_account_accountpb_account_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_Enrol)(nil),
 		(*Command_RequestLink)(nil),
 		(*Command_PrepareLink)(nil),
 		(*Command_InnerCommit)(nil),
 		(*Command_InnerMessage)(nil),
+		(*Command_AnnounceCatchUpKey)(nil),
 		(*Command_Revoke)(nil),
 		(*Command_Deactivate)(nil),
 		(*Command_ReserveGenerations)(nil),
@@ -3810,7 +3949,7 @@ func file_internal_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_account_accountpb_account_proto_rawDesc), len(file_internal_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

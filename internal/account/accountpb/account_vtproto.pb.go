@@ -317,6 +317,33 @@ func (m *DeviceRow) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *CatchUpRow) CloneVT() *CatchUpRow {
+	if m == nil {
+		return (*CatchUpRow)(nil)
+	}
+	r := new(CatchUpRow)
+	r.ResyncSequence = m.ResyncSequence
+	r.SealedCommitCount = m.SealedCommitCount
+	r.RevocationCount = m.RevocationCount
+	r.PeriodEndClockMs = m.PeriodEndClockMs
+	if rhs := m.Key; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.CatchUpKey }); ok {
+			r.Key = vtpb.CloneVT()
+		} else {
+			r.Key = proto.Clone(rhs).(*v1.CatchUpKey)
+		}
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CatchUpRow) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *InnerGroup) CloneVT() *InnerGroup {
 	if m == nil {
 		return (*InnerGroup)(nil)
@@ -501,6 +528,7 @@ func (m *Expiry) CloneVT() *Expiry {
 	r := new(Expiry)
 	r.User = m.User
 	r.Tombstone = m.Tombstone.CloneVT()
+	r.SecretSequence = m.SecretSequence
 	r.KeyPackageUnixMs = m.KeyPackageUnixMs
 	if rhs := m.KeyPackageRefs; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -633,6 +661,21 @@ func (m *Command_InnerMessage) CloneVT() isCommand_Body {
 			r.InnerMessage = vtpb.CloneVT()
 		} else {
 			r.InnerMessage = proto.Clone(rhs).(*v1.InnerMessageRequest)
+		}
+	}
+	return r
+}
+
+func (m *Command_AnnounceCatchUpKey) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_AnnounceCatchUpKey)(nil)
+	}
+	r := new(Command_AnnounceCatchUpKey)
+	if rhs := m.AnnounceCatchUpKey; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.CatchUpKey }); ok {
+			r.AnnounceCatchUpKey = vtpb.CloneVT()
+		} else {
+			r.AnnounceCatchUpKey = proto.Clone(rhs).(*v1.CatchUpKey)
 		}
 	}
 	return r
@@ -965,6 +1008,7 @@ func (m *InnerTransition) CloneVT() *InnerTransition {
 	r.CredentialEpoch = m.CredentialEpoch
 	r.RevocationCount = m.RevocationCount
 	r.Group = m.Group.CloneVT()
+	r.IsResync = m.IsResync
 	if rhs := m.EpochId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1010,6 +1054,17 @@ func (m *InnerTransition) CloneVT() *InnerTransition {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.EscrowKeyEndorsement = tmpBytes
+	}
+	if rhs := m.SealedEpochs; rhs != nil {
+		tmpContainer := make([]*v1.SealedEpoch, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.SealedEpoch }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.SealedEpoch)
+			}
+		}
+		r.SealedEpochs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2290,6 +2345,81 @@ func (m *DeviceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *CatchUpRow) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CatchUpRow) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CatchUpRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeriodEndClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeriodEndClockMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.RevocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SealedCommitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedCommitCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ResyncSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResyncSequence))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Key != nil {
+		if vtmsg, ok := interface{}(m.Key).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Key)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *InnerGroup) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2740,6 +2870,13 @@ func (m *Expiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SecretSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecretSequence))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.KeyPackageUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyPackageUnixMs))
@@ -3714,6 +3851,39 @@ func (m *Command_PrepareLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_AnnounceCatchUpKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AnnounceCatchUpKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AnnounceCatchUpKey != nil {
+		if vtmsg, ok := interface{}(m.AnnounceCatchUpKey).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.AnnounceCatchUpKey)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *InnerTransition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3743,6 +3913,44 @@ func (m *InnerTransition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsResync {
+		i--
+		if m.IsResync {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.SealedEpochs) > 0 {
+		for iNdEx := len(m.SealedEpochs) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.SealedEpochs[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.SealedEpochs[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.EscrowKeyEndorsement) > 0 {
 		i -= len(m.EscrowKeyEndorsement)
@@ -5322,6 +5530,38 @@ func (m *DeviceRow) SizeVT() (n int) {
 	return n
 }
 
+func (m *CatchUpRow) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Key != nil {
+		if size, ok := interface{}(m.Key).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Key)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResyncSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResyncSequence))
+	}
+	if m.SealedCommitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SealedCommitCount))
+	}
+	if m.RevocationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationCount))
+	}
+	if m.PeriodEndClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeriodEndClockMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *InnerGroup) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5527,6 +5767,9 @@ func (m *Expiry) SizeVT() (n int) {
 	}
 	if m.KeyPackageUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyPackageUnixMs))
+	}
+	if m.SecretSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SecretSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6039,6 +6282,24 @@ func (m *Command_PrepareLink) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_AnnounceCatchUpKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AnnounceCatchUpKey != nil {
+		if size, ok := interface{}(m.AnnounceCatchUpKey).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.AnnounceCatchUpKey)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *InnerTransition) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6094,6 +6355,21 @@ func (m *InnerTransition) SizeVT() (n int) {
 	l = len(m.EscrowKeyEndorsement)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SealedEpochs) > 0 {
+		for _, e := range m.SealedEpochs {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsResync {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8516,6 +8792,177 @@ func (m *DeviceRow) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *CatchUpRow) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CatchUpRow: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CatchUpRow: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Key == nil {
+				m.Key = &v1.CatchUpKey{}
+			}
+			if unmarshal, ok := interface{}(m.Key).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Key); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResyncSequence", wireType)
+			}
+			m.ResyncSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResyncSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedCommitCount", wireType)
+			}
+			m.SealedCommitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedCommitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationCount", wireType)
+			}
+			m.RevocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeriodEndClockMs", wireType)
+			}
+			m.PeriodEndClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeriodEndClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *InnerGroup) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -9752,6 +10199,25 @@ func (m *Expiry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeyPackageUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretSequence", wireType)
+			}
+			m.SecretSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecretSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11501,6 +11967,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnounceCatchUpKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_AnnounceCatchUpKey); ok {
+				if unmarshal, ok := interface{}(oneof.AnnounceCatchUpKey).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.AnnounceCatchUpKey); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.CatchUpKey{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Command_AnnounceCatchUpKey{AnnounceCatchUpKey: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11906,6 +12429,68 @@ func (m *InnerTransition) UnmarshalVT(dAtA []byte) error {
 				m.EscrowKeyEndorsement = []byte{}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedEpochs = append(m.SealedEpochs, &v1.SealedEpoch{})
+			if unmarshal, ok := interface{}(m.SealedEpochs[len(m.SealedEpochs)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SealedEpochs[len(m.SealedEpochs)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsResync", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsResync = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -155,6 +155,8 @@ const (
 	AccountRecord_REVOCATION AccountRecord_Kind = 5
 	// The account was rolled back. body is the confirmed transcript hash of its inner group.
 	AccountRecord_RESTORE AccountRecord_Kind = 10
+	// The sender has a new CatchUpKey. body is its public_key.
+	AccountRecord_CATCH_UP_KEY AccountRecord_Kind = 11
 )
 
 // Enum value maps for AccountRecord_Kind.
@@ -167,6 +169,7 @@ var (
 		4:  "KEY_PACKAGE_UPLOAD",
 		5:  "REVOCATION",
 		10: "RESTORE",
+		11: "CATCH_UP_KEY",
 	}
 	AccountRecord_Kind_value = map[string]int32{
 		"UNSPECIFIED":        0,
@@ -176,6 +179,7 @@ var (
 		"KEY_PACKAGE_UPLOAD": 4,
 		"REVOCATION":         5,
 		"RESTORE":            10,
+		"CATCH_UP_KEY":       11,
 	}
 )
 
@@ -1444,8 +1448,10 @@ type AccountUpdate struct {
 	UnattendedGroupIds [][]byte `protobuf:"bytes,21,rep,name=unattended_group_ids,json=unattendedGroupIds,proto3" json:"unattended_group_ids,omitempty"`
 	// Set in a push. A reply has Response.history_receipt instead.
 	HistoryReceipt *HistoryReceipt `protobuf:"bytes,50,opt,name=history_receipt,json=historyReceipt,proto3" json:"history_receipt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With records, and in the reply to a write: the keys of the active devices.
+	CatchUpKeys   []*CatchUpKey `protobuf:"bytes,160,rep,name=catch_up_keys,json=catchUpKeys,proto3" json:"catch_up_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountUpdate) Reset() {
@@ -1579,6 +1585,13 @@ func (x *AccountUpdate) GetUnattendedGroupIds() [][]byte {
 func (x *AccountUpdate) GetHistoryReceipt() *HistoryReceipt {
 	if x != nil {
 		return x.HistoryReceipt
+	}
+	return nil
+}
+
+func (x *AccountUpdate) GetCatchUpKeys() []*CatchUpKey {
+	if x != nil {
+		return x.CatchUpKeys
 	}
 	return nil
 }
@@ -2087,7 +2100,9 @@ type InnerCommitRequest struct {
 	Welcome    []byte                 `protobuf:"bytes,3,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	Credential *CredentialRequest     `protobuf:"bytes,4,opt,name=credential,proto3" json:"credential,omitempty"`
 	// With an Add: encrypted application state for the new device.
-	LinkData      []byte `protobuf:"bytes,5,opt,name=link_data,json=linkData,proto3" json:"link_data,omitempty"`
+	LinkData []byte `protobuf:"bytes,5,opt,name=link_data,json=linkData,proto3" json:"link_data,omitempty"`
+	// Optional: the new derivation epoch for each member that has a CatchUpKey.
+	SealedEpochs  []*SealedEpoch `protobuf:"bytes,160,rep,name=sealed_epochs,json=sealedEpochs,proto3" json:"sealed_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,6 +2168,13 @@ func (x *InnerCommitRequest) GetCredential() *CredentialRequest {
 func (x *InnerCommitRequest) GetLinkData() []byte {
 	if x != nil {
 		return x.LinkData
+	}
+	return nil
+}
+
+func (x *InnerCommitRequest) GetSealedEpochs() []*SealedEpoch {
+	if x != nil {
+		return x.SealedEpochs
 	}
 	return nil
 }
@@ -3002,7 +3024,7 @@ var File_proto_korvel_v1_account_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a!proto/korvel/v1/replacement.proto\"\xd7\x01\n" +
+	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xd7\x01\n" +
 	"\x06SignIn\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x12\n" +
@@ -3042,7 +3064,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\aLINKING\x10\x01\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x02\x12\v\n" +
-	"\aREVOKED\x10\x03\"\x91\x03\n" +
+	"\aREVOKED\x10\x03\"\xa3\x03\n" +
 	"\rAccountRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.korvel.v1.AccountRecord.KindR\x04kind\x12\x1d\n" +
@@ -3053,7 +3075,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"credential\x18\x05 \x01(\fR\n" +
 	"credential\x12)\n" +
 	"\x10revocation_count\x18\x06 \x01(\x04R\x0frevocationCount\x12+\n" +
-	"\x11previous_sequence\x18\x0f \x01(\x04R\x10previousSequence\"\x85\x01\n" +
+	"\x11previous_sequence\x18\x0f \x01(\x04R\x10previousSequence\"\x97\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eINNER_CREATION\x10\x01\x12\x10\n" +
@@ -3063,7 +3085,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"REVOCATION\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\n" +
-	"\"\xe7\x02\n" +
+	"\x12\x10\n" +
+	"\fCATCH_UP_KEY\x10\v\"\xe7\x02\n" +
 	"\n" +
 	"Membership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x121\n" +
@@ -3159,7 +3182,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"SUPERSEDED\x10\x03\x12\r\n" +
 	"\tNEEDS_ADD\x10\x04\x12\x0f\n" +
 	"\vGROUP_EMPTY\x10\x05\x12\x17\n" +
-	"\x13NEEDS_ADMINISTRATOR\x10\x06\"\xe6\x05\n" +
+	"\x13NEEDS_ADMINISTRATOR\x10\x06\"\xa2\x06\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -3176,7 +3199,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x1ais_last_resort_short_lived\x18\x0f \x01(\bR\x16isLastResortShortLived\x12(\n" +
 	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\x120\n" +
 	"\x14unattended_group_ids\x18\x15 \x03(\fR\x12unattendedGroupIds\x12B\n" +
-	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceiptJ\x04\b\x16\x10\x17\"u\n" +
+	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12:\n" +
+	"\rcatch_up_keys\x18\xa0\x01 \x03(\v2\x15.korvel.v1.CatchUpKeyR\vcatchUpKeysJ\x04\b\x16\x10\x17\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x128\n" +
 	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"\xa4\x01\n" +
@@ -3218,7 +3242,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x14is_recovery_approved\x18P \x01(\bR\x12isRecoveryApproved\"m\n" +
 	"\x16ApproveRecoveryRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12'\n" +
-	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\"\xc0\x01\n" +
+	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\"\xfe\x01\n" +
 	"\x12InnerCommitRequest\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
@@ -3227,7 +3251,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x04 \x01(\v2\x1c.korvel.v1.CredentialRequestR\n" +
 	"credential\x12\x1b\n" +
-	"\tlink_data\x18\x05 \x01(\fR\blinkData\"/\n" +
+	"\tlink_data\x18\x05 \x01(\fR\blinkData\x12<\n" +
+	"\rsealed_epochs\x18\xa0\x01 \x03(\v2\x16.korvel.v1.SealedEpochR\fsealedEpochs\"/\n" +
 	"\x13InnerMessageRequest\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\"\x16\n" +
 	"\x14GetInnerGroupRequest\"\xcf\x01\n" +
@@ -3342,7 +3367,9 @@ var file_proto_korvel_v1_account_proto_goTypes = []any{
 	(*CountKeyPackagesRequest)(nil),   // 37: korvel.v1.CountKeyPackagesRequest
 	(*CountKeyPackagesResponse)(nil),  // 38: korvel.v1.CountKeyPackagesResponse
 	(*HistoryReceipt)(nil),            // 39: korvel.v1.HistoryReceipt
-	(*Replacement)(nil),               // 40: korvel.v1.Replacement
+	(*CatchUpKey)(nil),                // 40: korvel.v1.CatchUpKey
+	(*SealedEpoch)(nil),               // 41: korvel.v1.SealedEpoch
+	(*Replacement)(nil),               // 42: korvel.v1.Replacement
 }
 var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	1,  // 0: korvel.v1.Device.state:type_name -> korvel.v1.Device.State
@@ -3360,22 +3387,24 @@ var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	10, // 12: korvel.v1.AccountUpdate.memberships:type_name -> korvel.v1.Membership
 	12, // 13: korvel.v1.AccountUpdate.revocations:type_name -> korvel.v1.RevocationStatus
 	39, // 14: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	7,  // 15: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
-	18, // 16: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
-	7,  // 17: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
-	9,  // 18: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
-	7,  // 19: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
-	18, // 20: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
-	7,  // 21: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
-	25, // 22: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	17, // 23: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
-	8,  // 24: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
-	40, // 25: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	40, // 15: korvel.v1.AccountUpdate.catch_up_keys:type_name -> korvel.v1.CatchUpKey
+	7,  // 16: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
+	18, // 17: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
+	7,  // 18: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
+	9,  // 19: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
+	7,  // 20: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
+	18, // 21: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
+	41, // 22: korvel.v1.InnerCommitRequest.sealed_epochs:type_name -> korvel.v1.SealedEpoch
+	7,  // 23: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
+	25, // 24: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	17, // 25: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
+	8,  // 26: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
+	42, // 27: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_account_proto_init() }
@@ -3383,6 +3412,7 @@ func file_proto_korvel_v1_account_proto_init() {
 	if File_proto_korvel_v1_account_proto != nil {
 		return
 	}
+	file_proto_korvel_v1_catch_up_proto_init()
 	file_proto_korvel_v1_replacement_proto_init()
 	file_proto_korvel_v1_account_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
