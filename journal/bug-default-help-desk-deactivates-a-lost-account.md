@@ -1,4 +1,4 @@
-# The help desk of `default` can deactivate a lost account (open)
+# The help desk of `default` can deactivate a lost account
 
 **Found by** a model that read the code. Another reproduced it.
 
@@ -6,9 +6,9 @@
 
 **Cause.** An account without an organization counts as one of `default`, as those of release 0.1.0 must.
 
-**Not fixed.** [Nothing that survives](bug-foreign-help-desk-approved-a-lost-account.md) has the owner's organization. Refusing every help desk would leave a deployment with one organization unable to deactivate such a user,
+**Not fixed in 0.3.0.** [Nothing that survives](bug-foreign-help-desk-approved-a-lost-account.md) has the owner's organization. Refusing every help desk would leave a deployment with one organization unable to deactivate such a user,
 and admitting every one widens the bug. Neither was built.
 
-**Cost.** None, since nothing has changed.
+**Fix.** Groups now [record the organization](member-organizations.md).
 
-**Test.** `TestFaultDefaultHelpDeskDeactivatesALostAccount` is an expected failure.
+**Test.** `TestFaultDefaultHelpDeskDeactivatesALostAccount`.

@@ -27,7 +27,7 @@ The undo now looks up first, and under the lock only the users who have been add
 **Cost.** An administrator's list or undo replays each group's change log once more. In the checked groups it needs the account shards of the traced users,
 and members must remove the foreign ones.
 
-**Open.** Each of these has an expected failure.
+**Open in 0.3.0.** [Organizations in the member rows](member-organizations.md) have since addressed each of these.
 
 - If the former partner's user is still a member, or has left, the help desk can undo (`TestFaultFormerPartnersHelpDeskExpelsUsersAfterALeave`, `TestFaultFormerPartnerExpelsUsersAfterALeaveOnTheSameDevice`).
   No rule separates that from a theft. "A's device added a user of B and left, and the partnership ended" is also the log of a thief with an accomplice in B, and ending the partnership is a likely response to that theft.

@@ -165,6 +165,11 @@ func (s *adminSession) newAuditCommand() *cobra.Command {
 				} else if len(entry.ActorDeviceKey) > 0 {
 					actor = "device " + formatNamedDevice(entry.ActorDeviceName, entry.ActorDeviceKey)
 				}
+				if entry.ForeignUser != "" && entry.Administrator == "" {
+					actor = fmt.Sprintf("user %s of %s", entry.ForeignUser, entry.ForeignOrganization)
+				} else if entry.ForeignUser != "" {
+					actor += fmt.Sprintf(" of %s, for user %s", entry.ForeignOrganization, entry.ForeignUser)
+				}
 				action := formatEnumValue(entry.Action)
 				if userCount := entry.RemovedUserCount + entry.ReinstatedUserCount; userCount > 0 {
 					action += fmt.Sprintf(": %d in group %x", userCount, entry.GroupId)

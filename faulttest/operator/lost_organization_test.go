@@ -81,7 +81,7 @@ func TestFaultNewHolderInAnotherOrganizationRecoversALostAccount(t *testing.T) {
 	}
 }
 
-// S14. The account of a user of home counts as one of the organization default until it is recovered.
+// S14. The lost account of a user of home keeps its organization, which its group has recorded.
 func TestFaultDefaultHelpDeskDeactivatesALostAccount(t *testing.T) {
 	s := startLostAccountScenario(t)
 	deactivateAs := func(organization string) error {
@@ -96,4 +96,5 @@ func TestFaultDefaultHelpDeskDeactivatesALostAccount(t *testing.T) {
 	if deactivateAs("default") == nil {
 		t.Error("the help desk of default has deactivated a user of home")
 	}
+	harness.ExpectSuccess(t, "deactivate as the help desk of home", deactivateAs("home"))
 }

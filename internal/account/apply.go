@@ -19,7 +19,9 @@ type Result struct {
 	// BlockingAttempts are the open intents because of which joins were refused. Resolving them
 	// may release the KeyPackages.
 	BlockingAttempts []*servicepb.JoinAttempt
-	Changes          []*Change
+	// Organizations has that of each prepared join's account.
+	Organizations []string
+	Changes       []*Change
 	// ReservedUser is the user ID because of which a reservation of a subject was refused.
 	ReservedUser string
 	// NeedsLedger means that the reply must wait for ledger.WaitForReplication.

@@ -57,11 +57,29 @@ func (e *editor) selectUnrecorded(undoID []byte, action korvelv1.AuditEntry_Acti
 func (e *editor) recordUndoReport(undo *servicepb.UndoReport) {
 	reporter := e.caller
 	e.caller = &servicepb.Caller{DeviceKey: undo.ActorDeviceKey, Administrator: undo.Administrator}
-	e.recordUndo(&accountpb.RecordUndo{
-		UndoId: undo.UndoId, DeviceKey: undo.DeviceKey, GroupId: undo.GroupId,
-		RemovedUsers: undo.RemovedUsers, ReinstatedUsers: undo.ReinstatedUsers,
-	})
+	if undo.Owner == "" {
+		e.recordUndo(&accountpb.RecordUndo{
+			UndoId: undo.UndoId, DeviceKey: undo.DeviceKey, GroupId: undo.GroupId,
+			RemovedUsers: undo.RemovedUsers, ReinstatedUsers: undo.ReinstatedUsers,
+		})
+	} else if e.HeadSequence > 0 && undo.Organization != GetOrganization(e.Account) {
+		e.recordForeignUndo(undo)
+	}
 	e.caller = reporter
+}
+
+// recordForeignUndo follows the removal or reinstatement of this user by an undo in another organization.
+func (e *editor) recordForeignUndo(undo *servicepb.UndoReport) {
+	entry := &korvelv1.AuditEntry{
+		Action: korvelv1.AuditEntry_ADDITIONS_UNDONE, GroupId: undo.GroupId, ForeignUser: undo.Owner, ForeignOrganization: undo.Organization,
+		RemovedUserCount: uint32(len(undo.RemovedUsers)), ReinstatedUserCount: uint32(len(undo.ReinstatedUsers)),
+	}
+	if entry.RemovedUserCount == 0 {
+		entry.Action = korvelv1.AuditEntry_REMOVALS_UNDONE
+	}
+	if entry.AffectedUsers = e.selectUnrecorded(undo.UndoId, entry.Action, []string{e.user}); entry.AffectedUsers != nil {
+		e.storeAuditEntry(entry)
+	}
 }
 
 // storeAuditEntry completes entry and stores it for good. Its cursor is the time, the shard's entry count

@@ -140,6 +140,9 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 	case e.HeadSequence > 0 && !command.Recover:
 		return korvelv1.Errorf(korvelv1.Error_ALREADY_EXISTS,
 			"user %q already has an account: link the device or recover the account", e.user)
+	case e.CredentialEpoch == 0 && e.Organization != "" && e.Organization != command.Organization: // Its creation is lost.
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"the account %q belongs to another organization than %q", e.user, command.Organization)
 	}
 	count := e.RevocationCount + uint64(len(e.ActiveKeys))
 	err := cmp.Or(e.authorizeEnrolment(command.SignInRevocationCount), e.checkTransition(command.Creation, count, [][]byte{key}))

@@ -17,6 +17,12 @@ func GetOrganization(account *accountpb.Account) string {
 	return cmp.Or(account.GetOrganization(), korvelv1.DefaultOrganization)
 }
 
+// hasKnownOrganization is false only if a restore has lost the creation of account, and no group has recorded the
+// organization.
+func hasKnownOrganization(account *accountpb.Account) bool {
+	return account.GetCredentialEpoch() > 0 || account.GetOrganization() != ""
+}
+
 // Partners maps an organization to those with which it allows invitations.
 type Partners map[string][]string
 

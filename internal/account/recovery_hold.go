@@ -90,7 +90,7 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 		err = cmp.Or[error](err, newDeactivatedError(e.user))
 	} else if e.caller.Administrator == "" {
 		err = cmp.Or(err, e.checkSignInCount(command.SignInRevocationCount))
-	} else if command.AcceptsUnknownOrganization && e.CredentialEpoch == 0 {
+	} else if command.AcceptsUnknownOrganization && !hasKnownOrganization(e.Account) {
 		err = checkAccountExists(e.Account, e.user)
 		if command.RecordsOrganization {
 			organization = e.caller.Organization
@@ -151,10 +151,10 @@ func HasApproved(reader shard.Reader, caller *servicepb.Caller, fingerprint []by
 }
 
 // isFromOtherOrganization reports that the help desk of approval is not responsible for the recovering user (S14). An
-// account whose creation a restore has lost takes the organization of the sign-in that recovers it.
+// account of unknown organization takes that of the sign-in that recovers it.
 func (e *editor) isFromOtherOrganization(approval *accountpb.RecoveryApproval) bool {
 	organization := e.signInOrganization
-	if e.CredentialEpoch > 0 {
+	if hasKnownOrganization(e.Account) {
 		organization = GetOrganization(e.Account)
 	}
 	return approval.Organization != "" && approval.Organization != organization

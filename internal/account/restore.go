@@ -99,6 +99,9 @@ func (e *editor) restoreMembership(report *servicepb.MembershipReport) {
 	if row != nil && isNewer(next, row.Membership) || row == nil && next.State != korvelv1.Membership_REMOVED {
 		e.replaceMembership(row, next, nil)
 	}
+	if !hasKnownOrganization(e.Account) && report.Organization != "" && e.HeadSequence+e.MembershipVersion > 0 {
+		e.Organization, e.isModified = report.Organization, true
+	}
 	// The group proves that the ledger lacks a revocation or the account's creation.
 	if report.KnownRevocationCount > e.RevocationCount || e.HeadSequence == 0 && e.MembershipVersion > 0 {
 		e.revokeUnverifiedDevices()

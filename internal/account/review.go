@@ -96,8 +96,9 @@ func (t approvalTree) findDecidedCount(device *korvelv1.Device) (count uint64) {
 // ReviewScope is the part of a review that the account knows.
 type ReviewScope struct {
 	// Review lacks the additions. IsComplete covers only the acknowledgements, and IsOpen is not set.
-	Review    *korvelv1.Review
-	IsDecided bool
+	Review       *korvelv1.Review
+	IsDecided    bool
+	Organization string
 	// RevocationCount is that of the revoked device.
 	RevocationCount uint64
 	// SourceKeys are the revoked devices whose additions await a decision, in ascending order.
@@ -116,7 +117,7 @@ func ReadReviewScope(reader shard.Reader, caller *servicepb.Caller, deviceKey []
 		approvedDevices[string(device.ApprovedBy)] = append(approvedDevices[string(device.ApprovedBy)], device)
 	}
 	root, state := tree.devices[string(deviceKey)], GetAccount(reader, caller.User)
-	scope := &ReviewScope{RevocationCount: root.RevocationCount, Review: &korvelv1.Review{
+	scope := &ReviewScope{Organization: GetOrganization(state), RevocationCount: root.RevocationCount, Review: &korvelv1.Review{
 		DeviceKey: deviceKey, IsComplete: true, Decisions: tree.listDecisions(deviceKey),
 		ReporterKey: root.ReportedBy, RevocationCount: state.RevocationCount,
 	}}

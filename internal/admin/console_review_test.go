@@ -7,13 +7,13 @@ import (
 )
 
 func testDecisionRevokesAndRemovesTheSelection(p consolePage) {
-	laptop, accomplice := p.enrolUser("reviewed"), p.enrolUser("oscar")
-	phone, implant := p.startDevice(laptop.LinkSibling, "reviewed", "phone"), p.startDevice(laptop.LinkSibling, "reviewed", "implant")
+	laptop, accomplice := p.enrolUser("victim"), p.enrolUser("oscar")
+	phone, implant := p.startDevice(laptop.LinkSibling, "victim", "phone"), p.startDevice(laptop.LinkSibling, "victim", "implant")
 	group, err := laptop.CreateGroupWith(p.ctx, p.enrolUser("kept").User(), "oscar")
 	requireNoError(p.TB, errors.Join(err, accomplice.SyncGroup(p.ctx, group)))
 	p.requireSuccess(phone.Revoke(p.ctx, laptop.ID()))
 
-	p.openUser("reviewed")
+	p.openUser("victim")
 	p.WaitForText("#revocations", "A review is open. Active devices that this one approved: 2. Members that it added: 2.")
 	p.ClickElement("#revocations a")
 	p.WaitForText("#access", "reported the theft")

@@ -48,6 +48,10 @@ type changeTrace struct {
 	isOwnerAddedByTrace, isOwnerRemovedByColleague bool
 	// foreignChanges are listed as the excluded owner sees them, and are never undone.
 	foreignChanges []*korvelv1.MembershipChange
+	// isFormerPartner makes every end of the owner's membership an exclusion. See [View.isFormerPartnersGroup].
+	isFormerPartner bool
+	// coversAllDevices traces each device of the query's user.
+	coversAllDevices bool
 }
 
 // ListChanges answers servicepb.ListChanges.
@@ -179,11 +183,17 @@ func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []s
 }
 
 // replayChanges gives an administrator only the owner's rights over the foreign users of a group from which a colleague
-// has removed the owner. A user is foreign unless query.ForeignUsers is false for that user.
+// has removed the owner. A user of unknown organization is foreign. In a former partner's group nobody can undo.
 func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
+	if v.isFormerPartnersGroup(first.id, query) {
+		trace := newChangeTrace(first.id, query.CloneVT())
+		trace.query.IsAdministrator, trace.isFormerPartner = false, true
+		trace.replayLog(v, first.number)
+		return trace
+	}
 	trace, foreignUsers := v.replayEntries(query, first), map[string]bool{}
 	for _, user := range trace.listUsersToAuthorize(v) {
-		if isForeign, isKnown := query.ForeignUsers[user]; isForeign || !isKnown {
+		if isForeign, isKnown := v.isForeignUser(first.id, user, query); isForeign || !isKnown {
 			foreignUsers[user] = true
 			delete(trace.addedUsers, user) // While that user is a member, the group is not emptied.
 			if trace.reinstatedUsers[user] {
@@ -207,10 +217,10 @@ func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow)
 	return trace
 }
 
-// ListUsersToLookUp returns the users whom query.ForeignUsers lacks, for the group of query.Undo or else for all groups
+// ListUsersToLookUp returns the users of unknown organization, for the group of query.Undo or else for all groups
 // from query.Cursor on.
 func (v *View) ListUsersToLookUp(query *servicepb.ChangeQuery) (users []string) {
-	if len(query.Organizations) == 0 {
+	if len(query.Organizations) == 0 || !query.IsAdministrator {
 		return nil
 	}
 	firstGroupID := query.Cursor[:min(len(query.Cursor), len(ID{}))]
@@ -224,7 +234,7 @@ func (v *View) ListUsersToLookUp(query *servicepb.ChangeQuery) (users []string) 
 			return slices.Compact(users)
 		}
 		for _, user := range v.replayEntries(query, row).listUsersToAuthorize(v) {
-			if _, isKnown := query.ForeignUsers[user]; !isKnown {
+			if _, isKnown := v.isForeignUser(row.id, user, query); !isKnown {
 				users = append(users, user)
 			}
 		}
@@ -235,7 +245,7 @@ func (v *View) ListUsersToLookUp(query *servicepb.ChangeQuery) (users []string) 
 // listUsersToAuthorize returns the users of an administrator's trace if a colleague has excluded the owner. It ignores
 // the exclusions that an added user can cause, and the owner's own leave, so that adding a foreign user evades no undo.
 func (t *changeTrace) listUsersToAuthorize(v *View) (users []string) {
-	if len(t.query.Organizations) == 0 {
+	if len(t.query.Organizations) == 0 || !t.query.IsAdministrator {
 		return nil
 	}
 	owner := v.GetMember(t.id, t.query.User)
@@ -251,22 +261,30 @@ func (t *changeTrace) listUsersToAuthorize(v *View) (users []string) {
 }
 
 func (v *View) replayEntries(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
-	trace := &changeTrace{
-		query: query, id: first.id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
+	trace := newChangeTrace(first.id, query)
+	trace.replayLog(v, first.number)
+	return trace
+}
+
+func newChangeTrace(id ID, query *servicepb.ChangeQuery) *changeTrace {
+	return &changeTrace{
+		query: query, id: id, addedUsers: map[string]bool{}, reinstatedUsers: map[string]bool{},
 		changes: map[changeKey]*korvelv1.MembershipChange{}, firstAdditions: map[string]uint64{},
 		earlierRanges: map[string][]*servicepb.UndoneRange{}, readditions: map[string][]*servicepb.ChangeLogEntry{},
 		firstReadditions: map[string]uint64{}, lostReadditions: map[string]bool{},
 	}
-	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(first.id))
-	v.reader.Scan(changeLogTable.buildNumberKey(first.id, first.number), end, func(_, value []byte) bool {
-		trace.applyEntry(decodeRow[servicepb.ChangeLogEntry](v, value))
+}
+
+func (t *changeTrace) replayLog(v *View, firstNumber uint64) {
+	end := shard.ComputePrefixEnd(changeLogTable.buildPrefix(t.id))
+	v.reader.Scan(changeLogTable.buildNumberKey(t.id, firstNumber), end, func(_, value []byte) bool {
+		t.applyEntry(decodeRow[servicepb.ChangeLogEntry](v, value))
 		return true
 	})
-	return trace
 }
 
 func (t *changeTrace) isDevice(actor *servicepb.Actor) bool {
-	return actor.GetUser() == t.query.User && bytes.Equal(actor.GetDeviceKey(), t.query.DeviceKey)
+	return actor.GetUser() == t.query.User && (t.coversAllDevices || bytes.Equal(actor.GetDeviceKey(), t.query.DeviceKey))
 }
 
 func (t *changeTrace) applyEntry(entry *servicepb.ChangeLogEntry) {
@@ -406,6 +424,9 @@ func (t *changeTrace) applyRemoval(actor *servicepb.Actor, user string, isTraced
 			t.changesAtExclusion = maps.Clone(t.changes)
 		}
 	}
+	if user == t.query.User && t.isFormerPartner {
+		t.changesAtExclusion = maps.Clone(t.changes)
+	}
 }
 
 // retractsReaddition reports that the latest addition of user is among readditions, and that actor is the device which
@@ -457,7 +478,7 @@ func (t *changeTrace) isExcluded(v *View) bool {
 	owner := v.GetMember(t.id, t.query.User)
 	spans := owner.GetSpans()
 	isUndone := len(spans) > 0 && spans[len(spans)-1].IsUndone && !t.query.IsAdministrator
-	return (t.changesAtExclusion != nil || isUndone) && !hasMembership(owner)
+	return (t.changesAtExclusion != nil || isUndone || t.isFormerPartner) && !hasMembership(owner)
 }
 
 // compareWithMembers corrects the states by what the log omits, such as a deactivation or a cancelled leave.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -160,6 +161,7 @@ func (t *transaction) changeCommitter(
 			EvictionSequence: evictionSequence, IsReplacement: isReplacement(change),
 		})
 	}
+	member.Organization = cmp.Or(change.Organization, member.Organization)
 	member.IsDelegated, member.IsReinstated, member.EscrowKey, member.FallbackKey = change.IsDelegated, change.IsReinstated, nil, nil
 	if isEvicted(member) {
 		member.EscrowKey, member.FallbackKey = change.EscrowKey, change.FallbackKey

@@ -34,7 +34,7 @@ func BuildLeaveReport(id ID, user string, member *grouppb.Member) *servicepb.Mem
 // queueReports stores all reports of the command as one outbox row.
 func (t *transaction) queueReports(reports ...*servicepb.MembershipReport) {
 	if t.undoReport != nil {
-		reports, t.undoReport = append(slices.Clip(reports), t.undoReport), nil
+		reports, t.undoReport = append(slices.Concat(reports, t.buildAffectedReports(t.undoReport)), t.undoReport), nil
 	}
 	if len(reports) == 0 {
 		return

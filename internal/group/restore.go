@@ -136,7 +136,9 @@ func (v *View) ListRestoredMembers(cursor []byte) *servicepb.RestoreResult {
 	result.NextCursor = v.visitGroups(cursor, func(id ID) (rowCount int) {
 		prefix := memberTable.buildPrefix(id)
 		v.scanPrefix(prefix, func(key, value []byte) {
-			report := buildReport(id, string(key[len(prefix):]), decodeRow[grouppb.Member](v, value))
+			member := decodeRow[grouppb.Member](v, value)
+			report := buildReport(id, string(key[len(prefix):]), member)
+			report.Organization = member.Organization
 			report.Membership.Sequence = max(report.Membership.Sequence, start)
 			report.KnownRevocationCount = max(report.Membership.RevocationCount, v.GetMinimum(report.User).GetRevocationCount())
 			result.Reports = append(result.Reports, report)

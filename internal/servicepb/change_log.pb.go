@@ -297,7 +297,7 @@ type ChangeQuery struct {
 	Administrator  string `protobuf:"bytes,22,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// The account's revocation count, at which actor_device_key was active.
 	ActiveRevocationCount uint64 `protobuf:"varint,23,opt,name=active_revocation_count,json=activeRevocationCount,proto3" json:"active_revocation_count,omitempty"`
-	// The administrator's organization and its partners.
+	// The user's organization, followed by its partners.
 	Organizations []string `protobuf:"bytes,24,rep,name=organizations,proto3" json:"organizations,omitempty"`
 	// Set by the group shard, for the users whom it has looked up: true if the user belongs to none of organizations.
 	ForeignUsers map[string]bool `protobuf:"bytes,25,rep,name=foreign_users,json=foreignUsers,proto3" json:"foreign_users,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

@@ -338,7 +338,9 @@ type PrepareJoin struct {
 	// For a creation: as in korvel.v1.Membership.
 	CreatorTag uint32 `protobuf:"fixed32,10,opt,name=creator_tag,json=creatorTag,proto3" json:"creator_tag,omitempty"`
 	// Another user adds a user who has no leaf in the group.
-	IsInvitation  bool `protobuf:"varint,11,opt,name=is_invitation,json=isInvitation,proto3" json:"is_invitation,omitempty"`
+	IsInvitation bool `protobuf:"varint,11,opt,name=is_invitation,json=isInvitation,proto3" json:"is_invitation,omitempty"`
+	// The group's leader sets it from the response.
+	Organization  string `protobuf:"bytes,45,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +410,13 @@ func (x *PrepareJoin) GetIsInvitation() bool {
 	return false
 }
 
+func (x *PrepareJoin) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
+}
+
 // PrepareJoinRequest holds joins whose users share an account shard.
 type PrepareJoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -463,8 +472,10 @@ func (x *PrepareJoinRequest) GetInviter() *Inviter {
 }
 
 type PrepareJoinResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *v1.Error              `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *v1.Error              `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// Without an error: that of each join's account.
+	Organizations []string `protobuf:"bytes,45,rep,name=organizations,proto3" json:"organizations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +517,13 @@ func (x *PrepareJoinResponse) GetError() *v1.Error {
 	return nil
 }
 
+func (x *PrepareJoinResponse) GetOrganizations() []string {
+	if x != nil {
+		return x.Organizations
+	}
+	return nil
+}
+
 // MembershipReport is a group's statement about one user, from its outbox or from ResolveJoin.
 type MembershipReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +537,9 @@ type MembershipReport struct {
 	// In a restore: the highest revocation count of user that the group's shard has seen.
 	KnownRevocationCount uint64 `protobuf:"varint,15,opt,name=known_revocation_count,json=knownRevocationCount,proto3" json:"known_revocation_count,omitempty"`
 	// Set instead of membership: the group has undone changes by a device of user.
-	Undo          *UndoReport `protobuf:"bytes,30,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo *UndoReport `protobuf:"bytes,30,opt,name=undo,proto3" json:"undo,omitempty"`
+	// In a restore: as in korvel.group.Member.
+	Organization  string `protobuf:"bytes,45,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +616,13 @@ func (x *MembershipReport) GetUndo() *UndoReport {
 	return nil
 }
 
+func (x *MembershipReport) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
+}
+
 // UndoReport lets the audit log have an undo even if the request's reply is lost.
 type UndoReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -607,8 +634,12 @@ type UndoReport struct {
 	GroupId         []byte   `protobuf:"bytes,5,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	RemovedUsers    []string `protobuf:"bytes,6,rep,name=removed_users,json=removedUsers,proto3" json:"removed_users,omitempty"`
 	ReinstatedUsers []string `protobuf:"bytes,7,rep,name=reinstated_users,json=reinstatedUsers,proto3" json:"reinstated_users,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the device's user.
+	Organization string `protobuf:"bytes,8,opt,name=organization,proto3" json:"organization,omitempty"`
+	// The device's user, if the report is for the account of an affected user. It then names no device.
+	Owner         string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UndoReport) Reset() {
@@ -688,6 +719,20 @@ func (x *UndoReport) GetReinstatedUsers() []string {
 		return x.ReinstatedUsers
 	}
 	return nil
+}
+
+func (x *UndoReport) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
+}
+
+func (x *UndoReport) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type MembershipReports struct {
@@ -1933,7 +1978,7 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vcommit_hash\x18\x04 \x01(\fR\n" +
-	"commitHash\"\xdd\x01\n" +
+	"commitHash\"\x81\x02\n" +
 	"\vPrepareJoin\x125\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1b.korvel.service.JoinAttemptR\aattempt\x12&\n" +
 	"\x0fkey_package_ref\x18\x02 \x01(\fR\rkeyPackageRef\x12)\n" +
@@ -1941,12 +1986,14 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\vcreator_tag\x18\n" +
 	" \x01(\aR\n" +
 	"creatorTag\x12#\n" +
-	"\ris_invitation\x18\v \x01(\bR\fisInvitation\"z\n" +
+	"\ris_invitation\x18\v \x01(\bR\fisInvitation\x12\"\n" +
+	"\forganization\x18- \x01(\tR\forganization\"z\n" +
 	"\x12PrepareJoinRequest\x121\n" +
 	"\x05joins\x18\x01 \x03(\v2\x1b.korvel.service.PrepareJoinR\x05joins\x121\n" +
-	"\ainviter\x18\x02 \x01(\v2\x17.korvel.service.InviterR\ainviter\"=\n" +
+	"\ainviter\x18\x02 \x01(\v2\x17.korvel.service.InviterR\ainviter\"c\n" +
 	"\x13PrepareJoinResponse\x12&\n" +
-	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xa6\x02\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12$\n" +
+	"\rorganizations\x18- \x03(\tR\rorganizations\"\xca\x02\n" +
 	"\x10MembershipReport\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x125\n" +
 	"\n" +
@@ -1957,7 +2004,8 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"is_leaving\x18\n" +
 	" \x01(\bR\tisLeaving\x124\n" +
 	"\x16known_revocation_count\x18\x0f \x01(\x04R\x14knownRevocationCount\x12.\n" +
-	"\x04undo\x18\x1e \x01(\v2\x1a.korvel.service.UndoReportR\x04undo\"\xff\x01\n" +
+	"\x04undo\x18\x1e \x01(\v2\x1a.korvel.service.UndoReportR\x04undo\x12\"\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\xb9\x02\n" +
 	"\n" +
 	"UndoReport\x12\x17\n" +
 	"\aundo_id\x18\x01 \x01(\fR\x06undoId\x12\x1d\n" +
@@ -1967,7 +2015,9 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\radministrator\x18\x04 \x01(\tR\radministrator\x12\x19\n" +
 	"\bgroup_id\x18\x05 \x01(\fR\agroupId\x12#\n" +
 	"\rremoved_users\x18\x06 \x03(\tR\fremovedUsers\x12)\n" +
-	"\x10reinstated_users\x18\a \x03(\tR\x0freinstatedUsers\"O\n" +
+	"\x10reinstated_users\x18\a \x03(\tR\x0freinstatedUsers\x12\"\n" +
+	"\forganization\x18\b \x01(\tR\forganization\x12\x14\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\"O\n" +
 	"\x11MembershipReports\x12:\n" +
 	"\areports\x18\x01 \x03(\v2 .korvel.service.MembershipReportR\areports\"M\n" +
 	"\x12ResolveJoinRequest\x127\n" +

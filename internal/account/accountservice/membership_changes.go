@@ -23,22 +23,19 @@ const (
 	changeCountTimeout = 2 * time.Second
 )
 
-func (c deviceCall) buildChangeQuery(deviceKey []byte, sinceUnixMs int64) *servicepb.ChangeQuery {
-	query := &servicepb.ChangeQuery{
-		User: c.caller.User, DeviceKey: deviceKey, SinceUnixMs: sinceUnixMs, IsAdministrator: c.caller.Administrator != "",
+func (c deviceCall) buildChangeQuery(organization string, deviceKey []byte) *servicepb.ChangeQuery {
+	return &servicepb.ChangeQuery{
+		User: c.caller.User, DeviceKey: deviceKey, IsAdministrator: c.caller.Administrator != "",
+		Organizations: c.config.Partners.ListReachable(organization),
 	}
-	if query.IsAdministrator {
-		query.Organizations = c.config.Partners.ListReachable(c.caller.Organization)
-	}
-	return query
 }
 
 // authorizeChangeQuery requires a revoked device. Revoking needs a sign-in, so a thief cannot read what the user's
 // active devices do.
 func (c deviceCall) authorizeChangeQuery(deviceKey []byte, sinceUnixMs int64) (*servicepb.ChangeQuery, error) {
-	query := c.buildChangeQuery(deviceKey, sinceUnixMs)
 	return readAuthorized(c, func(reader shard.Reader, state *accountpb.Account) (*servicepb.ChangeQuery, error) {
-		query.ActiveRevocationCount = state.GetRevocationCount()
+		query := c.buildChangeQuery(account.GetOrganization(state), deviceKey)
+		query.SinceUnixMs, query.ActiveRevocationCount = sinceUnixMs, state.GetRevocationCount()
 		request := &korvelv1.GetRevocationRequest{DeviceKey: deviceKey}
 		_, err := account.GetRevocation(reader, c.caller.User, request, account.Listing{})
 		return query, err

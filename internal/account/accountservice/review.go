@@ -63,7 +63,7 @@ func (c deviceCall) fillAdditions(scope *account.ReviewScope, cursor []byte, lim
 		if bytes.Compare(key, cursorKey) < 0 {
 			continue
 		}
-		query := c.buildChangeQuery(key, 0)
+		query := c.buildChangeQuery(scope.Organization, key)
 		if query.AdditionLimit = uint32(limit - len(review.Additions)); bytes.Equal(key, cursorKey) {
 			query.Cursor = cursor[len(cursorKey):]
 		}

@@ -118,6 +118,9 @@ export function renderRevocation(account, status) {
 }
 
 function describeActor(entry) {
+  const { administrator, foreignUser, foreignOrganization } = entry;
+  if (foreignUser && administrator) return createName(`administrator ${administrator} of ${foreignOrganization}, for user ${foreignUser}`);
+  if (foreignUser) return createName(`user ${foreignUser} of ${foreignOrganization}`);
   if (entry.administrator) return createName(`administrator ${entry.administrator}`);
   return entry.actorDeviceKey ? createDeviceName(entry.actorDeviceName, entry.actorDeviceKey) : "service";
 }

@@ -562,7 +562,9 @@ type Member struct {
 	// With EVICTED: that of the evicted leaf's credential. It is empty after an eviction by release 0.2.0.
 	EscrowKey []byte `protobuf:"bytes,63,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	// With EVICTED: as in korvel.escrow.Eviction. It is empty after an eviction by an earlier version.
-	FallbackKey   []byte `protobuf:"bytes,140,opt,name=fallback_key,json=fallbackKey,proto3" json:"fallback_key,omitempty"`
+	FallbackKey []byte `protobuf:"bytes,140,opt,name=fallback_key,json=fallbackKey,proto3" json:"fallback_key,omitempty"`
+	// That of the user's account. It is empty if the user's latest join preceded release 0.4.0.
+	Organization  string `protobuf:"bytes,45,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *Member) GetFallbackKey() []byte {
 		return x.FallbackKey
 	}
 	return nil
+}
+
+func (x *Member) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
 }
 
 // DeviceCommits names a device's commits by the epochs that they started.
@@ -1459,7 +1468,9 @@ type MemberChange struct {
 	// As in Member.
 	FallbackKey []byte `protobuf:"bytes,10,opt,name=fallback_key,json=fallbackKey,proto3" json:"fallback_key,omitempty"`
 	// As in Member.
-	IsReinstated  bool `protobuf:"varint,15,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	IsReinstated bool `protobuf:"varint,15,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	// As in Member, for a join with an intent.
+	Organization  string `protobuf:"bytes,45,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1580,13 @@ func (x *MemberChange) GetIsReinstated() bool {
 		return x.IsReinstated
 	}
 	return false
+}
+
+func (x *MemberChange) GetOrganization() string {
+	if x != nil {
+		return x.Organization
+	}
+	return ""
 }
 
 // Commit starts an epoch. With a CREATION record it creates the group.
@@ -2988,7 +3006,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
 	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\x12\x1b\n" +
 	"\tis_undone\x18\x06 \x01(\bR\bisUndone\x122\n" +
-	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\xe5\x04\n" +
+	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\x89\x05\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -3004,7 +3022,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\x12\x1d\n" +
 	"\n" +
 	"escrow_key\x18? \x01(\fR\tescrowKey\x12\"\n" +
-	"\ffallback_key\x18\x8c\x01 \x01(\fR\vfallbackKey\"\xd5\x02\n" +
+	"\ffallback_key\x18\x8c\x01 \x01(\fR\vfallbackKey\x12\"\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\xd5\x02\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +
@@ -3080,7 +3099,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
 	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xbe\x03\n" +
+	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xe2\x03\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
@@ -3094,7 +3113,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"escrow_key\x18\t \x01(\fR\tescrowKey\x12!\n" +
 	"\ffallback_key\x18\n" +
 	" \x01(\fR\vfallbackKey\x12#\n" +
-	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\"\x9e\x04\n" +
+	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12\"\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\x9e\x04\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +

@@ -38,6 +38,10 @@ func (c *call) prepareJoins(joins []*servicepb.PrepareJoin, inviter *servicepb.I
 					err = newAccountUnavailableError(destination, err)
 				} else if response.Error != nil {
 					err = response.Error
+				} else if len(response.Organizations) == len(batch) {
+					for index, join := range batch {
+						join.Organization = response.Organizations[index]
+					}
 				}
 				outcomes <- err
 			})

@@ -42,6 +42,7 @@ type fakeAccounts struct {
 	unattendedCounts map[string]int
 	devices          []*korvelv1.Device
 	approvedKeys     [][]byte
+	organizations    map[string]string
 	undoReports      []*servicepb.MembershipReport
 }
 
@@ -102,6 +103,7 @@ func (a *fakeAccounts) prepareJoins(
 			response.Error = &korvelv1.Error{Code: korvelv1.Error_KEY_PACKAGE_REJECTED, User: user}
 		} else {
 			a.intents[formatIntent(join.Attempt)] = true
+			response.Organizations = append(response.Organizations, a.organizations[user])
 		}
 	}
 	onPrepare := a.onPrepare

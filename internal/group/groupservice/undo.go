@@ -207,6 +207,9 @@ func (c *call) undoRemovals(query *servicepb.ChangeQuery) (users []string, _ err
 func (c *call) proposeUndo(command *grouppb.Command, query *servicepb.ChangeQuery, undo *servicepb.UndoReport) error {
 	undo.UndoId, undo.DeviceKey, undo.GroupId = query.UndoId, query.DeviceKey, c.id[:]
 	undo.ActorDeviceKey, undo.Administrator = query.ActorDeviceKey, query.Administrator
+	if len(query.Organizations) > 0 {
+		undo.Organization = query.Organizations[0]
+	}
 	command.UndoReport = &servicepb.MembershipReport{User: query.User, Undo: undo}
 	if c.caller != nil {
 		command.Actor = c.buildActor()

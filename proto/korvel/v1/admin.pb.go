@@ -699,8 +699,12 @@ type AuditEntry struct {
 	ActorDeviceName string `protobuf:"bytes,16,opt,name=actor_device_name,json=actorDeviceName,proto3" json:"actor_device_name,omitempty"`
 	// As in AccountSummary.
 	IsNameReassigned bool `protobuf:"varint,17,opt,name=is_name_reassigned,json=isNameReassigned,proto3" json:"is_name_reassigned,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if user was affected by the undo of a device of another organization: that device's user, and the
+	// organization, to which administrator belongs too.
+	ForeignUser         string `protobuf:"bytes,45,opt,name=foreign_user,json=foreignUser,proto3" json:"foreign_user,omitempty"`
+	ForeignOrganization string `protobuf:"bytes,46,opt,name=foreign_organization,json=foreignOrganization,proto3" json:"foreign_organization,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -836,6 +840,20 @@ func (x *AuditEntry) GetIsNameReassigned() bool {
 		return x.IsNameReassigned
 	}
 	return false
+}
+
+func (x *AuditEntry) GetForeignUser() string {
+	if x != nil {
+		return x.ForeignUser
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetForeignOrganization() string {
+	if x != nil {
+		return x.ForeignOrganization
+	}
+	return ""
 }
 
 type ReadAuditLogRequest struct {
@@ -1363,7 +1381,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\flist_pending\x18\x03 \x01(\bR\vlistPending\x12#\n" +
 	"\rcount_changes\x18\x04 \x01(\bR\fcountChanges\".\n" +
 	"\x18DeactivateAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\xdc\x06\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\xb2\a\n" +
 	"\n" +
 	"AuditEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x124\n" +
@@ -1383,7 +1401,9 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\vdevice_name\x18\x0f \x01(\tR\n" +
 	"deviceName\x12*\n" +
 	"\x11actor_device_name\x18\x10 \x01(\tR\x0factorDeviceName\x12,\n" +
-	"\x12is_name_reassigned\x18\x11 \x01(\bR\x10isNameReassigned\"\xa7\x02\n" +
+	"\x12is_name_reassigned\x18\x11 \x01(\bR\x10isNameReassigned\x12!\n" +
+	"\fforeign_user\x18- \x01(\tR\vforeignUser\x121\n" +
+	"\x14foreign_organization\x18. \x01(\tR\x13foreignOrganization\"\xa7\x02\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bENROLLED\x10\x01\x12\x12\n" +

@@ -1,0 +1,92 @@
+package group
+
+import (
+	"slices"
+
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/internal/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A member's row has the user's organization, which the account states at each join. It decides whose changes an undo
+// may reverse, and it survives a restore that loses the account. See journal/member-organizations.md.
+
+// RecordOrganizations copies the organizations that the accounts have stated for a.Joins to a.Command.
+func (a *Admission) RecordOrganizations() {
+	if len(a.Joins) == 0 {
+		return
+	}
+	organizations := make(map[string]string, len(a.Joins))
+	for _, join := range a.Joins {
+		organizations[join.Attempt.User] = join.Organization
+	}
+	for _, change := range a.Command.Changes {
+		change.Organization = organizations[change.User]
+	}
+}
+
+// isForeignUser reports whether user belongs to none of query.Organizations. A user who has joined before release 0.4.0
+// is known only from query.ForeignUsers.
+func (v *View) isForeignUser(id ID, user string, query *servicepb.ChangeQuery) (isForeign, isKnown bool) {
+	if member := v.GetMember(id, user); member.GetOrganization() != "" {
+		return isForeignMember(member, query), true
+	}
+	isForeign, isKnown = query.ForeignUsers[user]
+	return isForeign, isKnown
+}
+
+func isForeignMember(member *grouppb.Member, query *servicepb.ChangeQuery) bool {
+	return member.GetOrganization() != "" && !slices.Contains(query.Organizations, member.Organization)
+}
+
+// isFormerPartnersGroup reports that the group now belongs only to organizations outside query.Organizations, because
+// a partnership has ended. No thief can cause that: the user's devices have added a user who is now foreign, and neither
+// they nor the users whom they added have removed the last member of query.Organizations or added all remaining ones.
+func (v *View) isFormerPartnersGroup(id ID, query *servicepb.ChangeQuery) bool {
+	if len(query.Organizations) == 0 || hasMembership(v.GetMember(id, query.User)) {
+		return false
+	}
+	var members []string
+	prefix, hasReachableMember := memberTable.buildPrefix(id), false
+	v.scanPrefix(prefix, func(key, value []byte) {
+		if member := decodeRow[grouppb.Member](v, value); hasMembership(member) {
+			members, hasReachableMember = append(members, string(key[len(prefix):])), hasReachableMember || !isForeignMember(member, query)
+		}
+	})
+	if hasReachableMember {
+		return false
+	}
+	trace := newChangeTrace(id, &servicepb.ChangeQuery{User: query.User, IsAdministrator: true})
+	trace.coversAllDevices = true
+	trace.replayLog(v, 0)
+	hasEndedPartnership := false
+	for key, change := range trace.changes {
+		isForeign := isForeignMember(v.GetMember(id, key.user), query)
+		if key.kind == korvelv1.MembershipChange_REMOVED && !isForeign && key.user != query.User {
+			return false
+		}
+		hasEndedPartnership = hasEndedPartnership || key.kind == korvelv1.MembershipChange_ADDED && change.Actor == "" && isForeign
+	}
+	return hasEndedPartnership && slices.ContainsFunc(members, func(user string) bool { return !trace.addedUsers[user] })
+}
+
+// buildAffectedReports tells the accounts of the users whom undo has removed or reinstated, for their organizations'
+// audit logs. A command of a release before 0.4.0 has no organization, and so no such report.
+func (t *transaction) buildAffectedReports(report *servicepb.MembershipReport) (reports []*servicepb.MembershipReport) {
+	undo := report.Undo
+	for index, user := range slices.Concat(undo.RemovedUsers, undo.ReinstatedUsers) {
+		if undo.Organization == "" || t.GetMember(ID(undo.GroupId), user).GetOrganization() == undo.Organization {
+			continue
+		}
+		part := &servicepb.UndoReport{
+			UndoId: undo.UndoId, GroupId: undo.GroupId, Administrator: undo.Administrator, Organization: undo.Organization, Owner: report.User,
+		}
+		if index < len(undo.RemovedUsers) {
+			part.RemovedUsers = []string{user}
+		} else {
+			part.ReinstatedUsers = []string{user}
+		}
+		reports = append(reports, &servicepb.MembershipReport{User: user, Undo: part})
+	}
+	return reports
+}
