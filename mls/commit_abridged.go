@@ -8,7 +8,7 @@ import (
 	"korvel.example/korvel/mls/wire"
 )
 
-// An abridged commit is a member's commit without the path secrets that are encrypted to leaves, of which a
+// An abridged commit is a commit without the path secrets that are encrypted to leaves, of which a
 // receiver needs at most one. It is an extension of RFC 9420, and leads to the same epoch as the complete commit.
 //
 // A receiver can compute neither the transcript hash nor the input of the commit's signature. The committer
@@ -46,11 +46,20 @@ func (n NodeIndex) GetLeaf() (_ LeafIndex, isLeaf bool) { return n.firstLeaf(), 
 
 // SignAbridgedCommit returns the signature that [AbridgeCommit] needs for result, an abridgeable commit of g.
 func (g *Group) SignAbridgedCommit(result *CommitResult) ([]byte, error) {
-	content, err := marshalAbridgedTBS(result.Message.Public, g.Context(), result.Group.Context().ConfirmedTranscriptHash)
+	return signAbridgedCommit(result, g.Context(), g.signatureKey)
+}
+
+// SignAbridgedCommit is [Group.SignAbridgedCommit] for a result of [PublicGroup.CommitExternally].
+func (p *PublicGroup) SignAbridgedCommit(result *CommitResult) ([]byte, error) {
+	return signAbridgedCommit(result, p.context, result.Group.signatureKey)
+}
+
+func signAbridgedCommit(result *CommitResult, previous *GroupContext, key KeyPair) ([]byte, error) {
+	content, err := marshalAbridgedTBS(result.Message.Public, previous, result.Group.Context().ConfirmedTranscriptHash)
 	if err != nil {
 		return nil, err
 	}
-	return signWithLabel(g.suite(), g.signatureKey, abridgedCommitLabel, content)
+	return signWithLabel(previous.Suite, key, abridgedCommitLabel, content)
 }
 
 // AbridgeCommit splits commit, given its [CommitSummary.ListPathRecipients]. It returns one of leafCiphertexts for
@@ -84,8 +93,8 @@ func AbridgeCommit(commit *Message, recipients []NodeIndex, signature []byte) (_
 
 // removePathSecrets returns a copy of the FramedContent of commit without any encrypted path secret.
 func removePathSecrets(commit *PublicMessage) (*PublicMessage, error) {
-	if commit == nil || commit.Sender.Type != SenderMember || commit.Commit == nil || commit.Commit.Path == nil {
-		return nil, fmt.Errorf("%w: only a member's PublicMessage with an update path can be abridged", ErrInvalidCommit)
+	if commit == nil || commit.Commit == nil || commit.Commit.Path == nil {
+		return nil, fmt.Errorf("%w: only a PublicMessage with an update path can be abridged", ErrInvalidCommit)
 	}
 	path := &UpdatePath{Leaf: commit.Commit.Path.Leaf, Nodes: slices.Clone(commit.Commit.Path.Nodes)}
 	for index := range path.Nodes {

@@ -6,7 +6,11 @@ import (
 	"korvel.example/korvel/mls/ciphersuite"
 )
 
-func abridgeCommit(committer *Group, result *CommitResult) (*Message, Abridgement) {
+type abridgedSigner interface {
+	SignAbridgedCommit(*CommitResult) ([]byte, error)
+}
+
+func abridgeCommit(committer abridgedSigner, result *CommitResult) (*Message, Abridgement) {
 	signature := requireValue(committer.SignAbridgedCommit(result))
 	message, leafCiphertexts, err := AbridgeCommit(result.Message, result.Summary.ListPathRecipients(), signature)
 	return reparseMessage(requireValue(message, err)), Abridgement{result.Group.Context().ConfirmedTranscriptHash, leafCiphertexts}
@@ -31,7 +35,7 @@ func TestAbridgedCommitIsAuthenticated(t *testing.T) {
 		{"sender", func(m *PublicMessage, _ *Abridgement) { m.Sender.Index = 2 }, ErrSignature},
 		{"complete signature", func(m *PublicMessage, _ *Abridgement) { m.Signature = result.Message.Public.Signature }, ErrSignature},
 		{"no path", func(m *PublicMessage, _ *Abridgement) { m.Commit.Path = nil }, ErrInvalidCommit},
-		{"external sender", func(m *PublicMessage, _ *Abridgement) { m.Sender.Type = SenderNewMemberCommit }, ErrInvalidCommit},
+		{"external sender", func(m *PublicMessage, _ *Abridgement) { m.Sender.Type = SenderNewMemberCommit }, ErrSignature},
 		{"confirmation tag", func(m *PublicMessage, _ *Abridgement) {
 			m.ConfirmationTag = invertLastBit(m.ConfirmationTag)
 		}, ErrConfirmationTag},

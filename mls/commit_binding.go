@@ -25,7 +25,7 @@ func (s *commitStage) computeBinding(proposals []ProposalOrRef, authenticatedDat
 // bindLeaf adds the binding to leaf, which is not signed yet, if the planned path is worth abridging.
 func (b *commitBuilder) bindLeaf(leaf *LeafNode) {
 	minCount := b.committer.config.MinAbridgedRecipients
-	if minCount == 0 || b.summary.External || b.options.Encrypt != nil || len(b.summary.ListPathRecipients()) < minCount {
+	if minCount == 0 || b.options.Encrypt != nil || len(b.summary.ListPathRecipients()) < minCount {
 		return
 	}
 	binding := b.computeBinding(b.commit.Proposals, b.options.AuthenticatedData)
@@ -44,7 +44,7 @@ func (s *commitStage) verifyBinding(commit *authenticatedContent) error {
 		return fmt.Errorf("%w: extension %#04x of the committer's leaf is not the hash of the commit's content",
 			ErrInvalidCommit, uint16(ExtensionCommitBinding))
 	}
-	s.summary.IsAbridgeable = !s.summary.External
+	s.summary.IsAbridgeable = true
 	return nil
 }
 

@@ -32,6 +32,8 @@ type CommitOptions struct {
 	OmitGroupInfo bool
 	// Now is the time at which the added KeyPackages must be valid. The default is Config.Now.
 	Now time.Time
+	// RecoveryKeys are the public keys for which CommitResult.RecoveryEntries are made.
+	RecoveryKeys [][]byte
 }
 
 // CommitResult is a commit that is ready to be sent.
@@ -47,6 +49,8 @@ type CommitResult struct {
 	// GroupInfo describes the new epoch. Its only extension is external_pub.
 	GroupInfo *GroupInfo
 	Summary   *CommitSummary
+	// RecoveryEntries has one element for each of CommitOptions.RecoveryKeys. See [TreeFollower.RecoverGroup].
+	RecoveryEntries [][]byte
 }
 
 // Commit creates a commit (RFC 9420 section 12.4.1).
@@ -107,7 +111,7 @@ type commitBuilder struct {
 
 func (g *Group) createCommit(initSecret []byte, options CommitOptions) (*CommitResult, error) {
 	b := &commitBuilder{options: options, committer: g, initSecret: initSecret}
-	for _, runStep := range [...]func() error{b.collectProposals, b.updateTree, b.signCommit, b.describeEpoch} {
+	for _, runStep := range [...]func() error{b.collectProposals, b.updateTree, b.signCommit, b.describeEpoch, b.encryptRecoveryEntries} {
 		if err := runStep(); err != nil {
 			return nil, err
 		}

@@ -24,7 +24,7 @@ type CommitSummary struct {
 	Committer         LeafIndex
 	CommitterLeaf     *LeafNode
 	External, HasPath bool
-	// IsAbridgeable reports that the leaf of a member's update path has [ExtensionCommitBinding].
+	// IsAbridgeable reports that the leaf of the update path has [ExtensionCommitBinding].
 	IsAbridgeable bool
 	// The leaf of an update path is the last entry of Updated. An external commit
 	// that removes a leaf counts as an update of it; any other is an entry of Added.

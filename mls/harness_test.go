@@ -123,11 +123,13 @@ func (g *testGroup) deliverCommit(committer int, result *CommitResult, options P
 	g.info = requireValue(server.ExpandGroupInfo(result.GroupInfo.MarshalCompact(), summary.Committer))
 	requireNoError(g.t, server.VerifyGroupInfo(g.info))
 	g.follower = requireValue(g.follower.ApplyDelta(requireValue(server.Tree().MarshalDelta(g.server.Tree()))))
-	g.server = server
 	var abridged *Message
-	if summary.IsAbridgeable && g.members[committer].OwnIndex() == summary.Committer {
+	if summary.IsAbridgeable && summary.External {
+		abridged = (*Message).WithAbridgement(abridgeCommit(g.server, result))
+	} else if summary.IsAbridgeable && g.members[committer].OwnIndex() == summary.Committer {
 		abridged = (*Message).WithAbridgement(abridgeCommit(g.members[committer], result))
 	}
+	g.server = server
 	for i, member := range g.members {
 		if i == committer {
 			g.members[i] = result.Group

@@ -28,6 +28,7 @@ type Import struct {
 // ImportAccount writes a new account to a store that no replica uses yet. It appends nothing to the ledger.
 func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	caller := &servicepb.Caller{User: source.SignIn.Binding.Name, DeviceKey: source.Devices[0].Key}
+	caller.ClientVersion = source.Devices[0].ClientVersion
 	snapshot := ReadInnerSnapshot(store, caller)
 	creation, err := snapshot.buildTransition(source.InnerGroup, source.GroupInfo, source.GroupInfo)
 	if err != nil {

@@ -59,6 +59,8 @@ type commitPlan struct {
 	onlyEndsEpoch, isMaintenance bool
 	// finishesRebuild marks the plan of finishRebuild.
 	finishesRebuild bool
+	// recoveryKeys, if not nil, get recovery entries. The commit then fails if any leaf of replace has changed.
+	recoveryKeys *korvelv1.RecoveryKeys
 }
 
 // planEpochEnd returns a plan that any member's commit in epoch makes obsolete.
@@ -68,7 +70,7 @@ func planEpochEnd(epoch uint64) commitPlan {
 
 // canPropose reports that an Update proposal in another member's commit has the effect of p.
 func (p commitPlan) canPropose() bool {
-	return len(p.add)+len(p.remove)+len(p.replace) == 0 && !p.needsPath
+	return len(p.add)+len(p.remove)+len(p.replace) == 0 && !p.needsPath && p.recoveryKeys == nil
 }
 
 // ownProposal is an Update proposal of this device.
@@ -263,7 +265,9 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	if conflict.GetEpoch() != t.Epoch {
 		conflict = nil
 	}
-	if conflict.GetSubmitProposal() && plan.canPropose() {
+	// Only an own commit is certain to give the device a recovery key.
+	canPropose := plan.canPropose() && t.hasRecoveryKey()
+	if conflict.GetSubmitProposal() && canPropose {
 		return t.prepareUpdateProposal(generation)
 	}
 	held := t.verifyHeldProposals(conflict.GetProposals())
@@ -287,9 +291,10 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	}
 	prepared.request.GetCommit().RoundTripMs = t.group.device.getRoundTripMs()
 	prepared.baseSequence, prepared.servesOtherUser = t.Sequence, servesOtherUser(committed.Summary)
-	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, plan.canPropose()
+	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, canPropose
 	prepared.request.GetCommit().OnlyEndsEpoch = plan.onlyEndsEpoch
 	prepared.request.GetCommit().ConfirmsEpoch = !t.Repair.IsPending()
+	addRecoveryEntries(prepared.request.GetCommit(), plan.recoveryKeys, committed.RecoveryEntries)
 	t.pendingCommit = &pendingCommit{prepared.observation.Commit, committed.Group, committed.Summary, committed.Operation}
 	return prepared, nil
 }
@@ -312,6 +317,9 @@ func (t *transaction) buildCommitOptions(
 	var removed []mls.LeafIndex
 	if options.Proposals, removed, err = t.proposeReplacements(plan.replace); err != nil {
 		return options, err
+	}
+	if options.RecoveryKeys = plan.recoveryKeys.GetKeys(); plan.recoveryKeys != nil && len(removed) < len(plan.replace) {
+		return options, errNothingToReplace
 	}
 	var evictedUsers []string
 	for _, user := range plan.remove {

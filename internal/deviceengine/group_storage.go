@@ -58,7 +58,7 @@ func (g *group) loadState() error {
 	if err := stored.UnmarshalVT(value); err != nil {
 		return err
 	}
-	state := secretState{proposals: stored.Proposals, sentMessages: stored.SentMessages}
+	state := secretState{proposals: stored.Proposals, sentMessages: stored.SentMessages, earlierRecoveryKey: stored.RecoveryKey}
 	var tree *mls.Tree
 	if len(stored.InlineTree) > 0 {
 		tree, err = mls.LoadTree(g.device.mlsConfig, stored.InlineTree)
@@ -121,6 +121,9 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
 	}
 	e.encodeLostTree()
+	if err := e.encodeRecoveryState(); err != nil {
+		return nil, err
+	}
 	if t.mls == nil {
 		e.deleteTree()
 		return append(e.changes, store.Change{Key: statePrefix + name}), nil
@@ -130,6 +133,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	}
 	e.stored.MlsState, e.stored.Proposals, e.stored.SentMessages = t.mls.MarshalState(), t.proposals, t.sentMessages
 	e.stored.Progress = progress
+	e.stored.RecoveryKey = t.earlierRecoveryKey
 	if t.tree != nil {
 		e.stored.SnapshotBytes, e.stored.DeltaCounter = t.tree.snapshotBytes, t.tree.counter
 	} else if e.stored.SnapshotBytes > 0 {

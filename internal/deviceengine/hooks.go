@@ -27,6 +27,8 @@ type Hooks struct {
 	HandleRefreshStart func(GroupID)
 	// MaxTransferBytes replaces maxTransferBytes, which only an account with thousands of groups reaches.
 	MaxTransferBytes int
+	// ClientVersion, unless zero, is announced instead of korvelv1.ClientVersion.
+	ClientVersion uint32
 }
 
 func (h *Hooks) delayInvitedRequest(ctx context.Context, byteCount int) {

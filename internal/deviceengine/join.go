@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine/groupstate"
+	"korvel.example/korvel/internal/deviceengine/storepb"
 	"korvel.example/korvel/internal/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -44,6 +45,8 @@ type joinedState struct {
 	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
 	previousMemberSequence uint64
 	externalKey            []byte
+	// earlierRecoveryKey, which may be nil, stays the recovery key if externalKey is wrong.
+	earlierRecoveryKey *storepb.RecoveryKey
 	// author made the join at unixMs. Neither is known for a state that a sibling transferred.
 	author string
 	unixMs int64
@@ -54,7 +57,7 @@ type joinedState struct {
 	isWelcome        bool
 }
 
-// join follows the user's next Welcome, creation or external commit, if the group is not active.
+// join follows the user's next recovery entry, Welcome, creation or external commit, if the group is not active.
 // If that is impossible it returns nil and leaves the group inactive. Calls share an attempt that starts after them.
 func (g *group) join(ctx context.Context) error {
 	if g.getView().IsActive() {
@@ -85,7 +88,10 @@ func (g *group) attemptJoin(ctx context.Context) error {
 		return nil
 	}
 	defer g.schedule()
-	joined, err := g.findUsableJoin(ctx, view)
+	joined, err := g.findRecovery(ctx, view)
+	if joined == nil && err == nil {
+		joined, err = g.findUsableJoin(ctx, view)
+	}
 	if err == nil {
 		err = g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence))
 	}
@@ -324,7 +330,9 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	}
 	t.Join(joined.sequence, joined.Group.Epoch(), joined.unconfirmedEpoch)
 	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
-	t.verifyExternalKey(joined.externalKey)
+	if isWrongExternalKey(t.mls, joined.externalKey) {
+		t.recordWrongExternalKey(cmp.Or(joined.earlierRecoveryKey, &storepb.RecoveryKey{}))
+	}
 	if joined.isWelcome { // Only another user can have made that commit (I3).
 		t.AddVerifiedEpoch(t.Epoch)
 	}

@@ -38,6 +38,7 @@ func (d *Device) exportGroups(
 				pastEpochBytes[g.id] = len(cursor.PastEpochs)
 			}
 			cursor.SeenRemovals = g.selectSeenRemovals(seenRemovals)
+			cursor.RecoveryKey = t.earlierRecoveryKey
 			cursor.UnrepairedEpoch, cursor.UnconfirmedEpoch = t.Repair.UnrepairedEpoch, t.Repair.UnconfirmedEpoch
 			encoded, err := cursor.MarshalVT()
 			if t.IsActive() {

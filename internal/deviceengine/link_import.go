@@ -79,6 +79,7 @@ func (g *group) adoptTransferredState(ctx context.Context, transferred *virtualc
 			Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence, unconfirmedEpoch: cursor.UnconfirmedEpoch,
 		})
 		if err == nil {
+			t.earlierRecoveryKey = cursor.RecoveryKey
 			err = t.addProposals(cursor.Proposals...)
 		}
 		return err

@@ -12,11 +12,13 @@ import (
 // revoked later, the group needs no repair for them. See journal/group-repair.md.
 
 // verifyUpdatePath precedes the adoption of processed, the result of the commit in record.
-func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtualclient.Processed) {
+func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtualclient.Processed, hasWrongExternalKey bool) {
 	d, summary, epoch := t.group.device, processed.Summary, processed.Group.Epoch()
 	isOwnCommit := t.pendingCommit != nil && bytes.Equal(t.pendingCommit.body, record.Body)
 	if isOwnCommit || summary.Committer != processed.Group.OwnIndex() {
 		t.AddVerifiedEpoch(epoch)
+		return
+	} else if hasWrongExternalKey { // The members' recovery key stays the one before this commit.
 		return
 	} else if t.RevocationCount < d.account.revocationCount.Load() {
 		// The report of an earlier commit would follow the seal. Verifying a refresh in each group would delay their

@@ -123,6 +123,8 @@ func (g *group) enqueueRecords(head uint64, records []*korvelv1.Record, isLimite
 		head = max(head, record.Sequence)
 		if g.view.IsActive() && record.Sequence > cursor && (!isLimited || g.queue.admitsPush(d, cursor, record)) {
 			g.queue.insert(d, record)
+		} else if g.view.IsLost() && record.Sequence > cursor {
+			g.observeLostRecord(record)
 		}
 	}
 	g.view.HandleEvent(groupstate.HeadReported{Sequence: head})

@@ -12,8 +12,8 @@ import (
 )
 
 // A malformed commit can desynchronize every member, and each resync takes an epoch. So one desynchronized
-// device, which the service selects, resyncs and then replaces the other members' leaves in one
-// commit. A device does that only for a commit that it has itself failed to process, never because
+// device, which the service selects, resyncs. Its next commit replaces the offender's leaf and has recovery entries
+// for the other members. A device does that only for a commit that it has itself failed to process, never because
 // another one asks. See journal/group-repair.md.
 const (
 	// repairDelayPerMember spreads the requests for the lease, and so bounds their rate.
@@ -111,13 +111,17 @@ func (g *group) repairGroup(ctx context.Context) error {
 func (g *group) attemptRepair(ctx context.Context, view groupstate.State) error {
 	var lease *korvelv1.LeaseRepairResponse
 	err := g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
-		lease, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{AfterSequence: max(view.Sequence-1, view.UnusableJoin)})
+		lease, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{
+			AfterSequence: max(view.Sequence-1, view.UnusableJoin), AfterKeyTable: new(max(view.Sequence, view.TriedKeyTable)),
+		})
 		return err
 	})
 	if err != nil {
 		return err
 	} else if lease.GetGranted() {
 		return g.restoreMembers(ctx, view)
+	} else if g.handleEvent(groupstate.KeyTableReported{Sequence: lease.GetLastKeyTableSequence()}).PlanRepairStep() == groupstate.StepJoin {
+		return nil
 	}
 	pollInterval := minRepairPollInterval + backoff.DrawJitter(2*repairDelayPerMember*time.Duration(view.MemberCount))
 	return g.waitForRepair(ctx, pollInterval, groupstate.State.IsDesynchronized)
@@ -147,10 +151,7 @@ func (g *group) restoreMembers(ctx context.Context, lost groupstate.State) error
 	defer cancel()
 	// Without a resync of its own, an earlier holder has restored this device after its term.
 	if g.getView().ResyncSequence > lost.ResyncSequence && lost.Repair.UnrepairedEpoch != 0 {
-		leaves, _, err := g.listUnjoinedLeaves(ctx, &korvelv1.LeaseRepairRequest{UnrepairedEpoch: lost.Repair.UnrepairedEpoch})
-		if err != nil {
-			return err
-		} else if err := g.replaceUnchangedLeaves(ctx, leaves); err != nil {
+		if err := g.repairMalformedCommit(ctx, lost.Repair.UnrepairedEpoch); err != nil {
 			return err
 		}
 	}

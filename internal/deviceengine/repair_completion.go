@@ -13,7 +13,8 @@ import (
 )
 
 // A device can hold the group's secrets while other members are desynchronized: after an external commit of its user,
-// or after a Welcome from such a device. Before its next message, each of them must have joined again or be evicted (P7).
+// or after a Welcome from such a device. Before its next message, each of them must have a recovery entry, have joined again
+// or be evicted (P7).
 
 // maxClaimDoublings bounds the growth of a round of claims, which must outlast the queues of an overload.
 const maxClaimDoublings = 4
@@ -69,16 +70,29 @@ func (g *group) runRepairRounds(ctx context.Context) error {
 		return err
 	}
 	defer g.rebuildMutex.unlock()
+	// A desynchronized member can confirm nothing, so the confirmation comes last.
 	repair := g.getView().Repair
-	if err := g.awaitConfirmation(ctx, repair); err != nil {
+	unconfirmed := groupstate.PendingRepair{UnconfirmedEpoch: repair.UnconfirmedEpoch}
+	repair.UnconfirmedEpoch = 0
+	if err := g.runRoundsFor(ctx, repair); err != nil || g.getView().Repair != unconfirmed {
+		return err
+	} else if err := g.awaitConfirmation(ctx, unconfirmed, repair.UnrepairedEpoch != 0); err != nil {
 		return err
 	}
-	for roundIndex, start := 0, time.Now(); repair.IsPending() && g.getView().Repair == repair; {
+	return g.runRoundsFor(ctx, unconfirmed)
+}
+
+// runRoundsFor returns once Progress.Repair lacks a reason of repair.
+func (g *group) runRoundsFor(ctx context.Context, repair groupstate.PendingRepair) error {
+	for roundIndex, start := 0, time.Now(); repair.IsPending() && g.getView().Repair.Contains(repair); {
+		epoch := g.getView().Epoch
 		leaves, reply, err := g.listUnjoinedLeaves(ctx, buildLeaseRequest(repair))
-		if err != nil || len(reply.GetUnjoinedUsers()) == 0 {
+		if hasCode(err, korvelv1.Error_GROUP_SEALED) {
+			return &sealedRepairError{err, epoch}
+		} else if err != nil || reply.IsRepairComplete() {
 			return err
 		} else if reply.Granted {
-			err = g.restoreUnjoinedUsers(ctx, repair, leaves, roundIndex)
+			err = g.restoreUnjoinedUsers(ctx, repair, leaves, reply, roundIndex)
 			roundIndex++
 		} else {
 			pollInterval := min(time.Since(start)/2, minRepairPollInterval) // A repair of a few leaves takes a few round trips.
@@ -91,12 +105,12 @@ func (g *group) runRepairRounds(ctx context.Context) error {
 	return nil
 }
 
-// queryUnjoinedUsers sends the result of buildRepairRequest. Only an empty list clears Progress.Repair.
+// queryUnjoinedUsers sends the result of buildRepairRequest. Only a reply that asks for nothing clears Progress.Repair.
 func (g *group) queryUnjoinedUsers(
 	ctx context.Context, request *korvelv1.LeaseRepairRequest,
 ) (*korvelv1.LeaseRepairResponse, error) {
 	reply, err := g.callLeaseRepair(ctx, request)
-	if err != nil || len(reply.GetUnjoinedUsers()) > 0 {
+	if err != nil || !reply.IsRepairComplete() {
 		return reply, err
 	}
 	return reply, g.update(func(t *transaction) error {
@@ -109,14 +123,18 @@ func (g *group) queryUnjoinedUsers(
 }
 
 // restoreUnjoinedUsers is one round of replacements. It evicts the users whose KeyPackage is missing or refused.
-func (g *group) restoreUnjoinedUsers(ctx context.Context, repair groupstate.PendingRepair, leaves []replacement, roundIndex int) error {
+func (g *group) restoreUnjoinedUsers(
+	ctx context.Context, repair groupstate.PendingRepair, leaves []replacement, reply *korvelv1.LeaseRepairResponse, roundIndex int,
+) error {
 	if err := backoff.Sleep(ctx, backoff.ComputeDelay(roundIndex, minRepairPollInterval)); err != nil {
 		return err
-	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || g.getView().Repair != repair {
+	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || !g.getView().Repair.Contains(repair) {
 		return err
 	}
 	claimed, unanswered := g.device.claimReplacements(ctx, leaves, claimRoundTimeout<<min(roundIndex, maxClaimDoublings))
-	if err := g.commitReplacements(ctx, claimed); err != nil || len(unanswered) > 0 {
+	if isDone, err := g.commitWholeRepair(ctx, reply, claimed); isDone || err != nil {
+		return err
+	} else if err := g.commitReplacements(ctx, claimed); err != nil || len(unanswered) > 0 {
 		return err
 	}
 	skipped, err := g.selectUnchangedLeaves(ctx, leaves)

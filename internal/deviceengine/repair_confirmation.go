@@ -21,7 +21,7 @@ const (
 )
 
 // awaitConfirmation returns when repair is cleared, when no member is connected, or after invitationTimeout.
-func (g *group) awaitConfirmation(ctx context.Context, repair groupstate.PendingRepair) error {
+func (g *group) awaitConfirmation(ctx context.Context, repair groupstate.PendingRepair, followsMalformedCommit bool) error {
 	var inviteTime time.Time
 	deadline := time.Now().Add(invitationTimeout)
 	for attemptCount := 1; repair.UnconfirmedEpoch != 0 && time.Now().Before(deadline); attemptCount++ {
@@ -32,7 +32,7 @@ func (g *group) awaitConfirmation(ctx context.Context, repair groupstate.Pending
 		reply, err := g.queryUnjoinedUsers(ctx, request)
 		if err != nil || len(reply.GetUnjoinedUsers()) == 0 || request.InviteConfirmation && !reply.IsConfirmationInvited {
 			return err
-		} else if repair.UnrepairedEpoch != 0 && len(reply.UnjoinedUsers) <= maxResyncedUsers {
+		} else if followsMalformedCommit && len(reply.UnjoinedUsers) <= maxResyncedUsers {
 			return nil
 		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, minRepairPollInterval)); err != nil {
 			return err

@@ -22,7 +22,7 @@ const (
 	maxClaimRounds = 5
 )
 
-// errNothingToReplace reports that every leaf of a commitPlan has changed since it was planned.
+// errNothingToReplace reports that the leaves of a commitPlan have changed since it was planned.
 var errNothingToReplace = errors.New("device: the leaves to replace have changed")
 
 // replacement is the Remove of leaf and the Add of its user in one commit.

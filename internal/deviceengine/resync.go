@@ -1,11 +1,9 @@
 package deviceengine
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"korvel.example/korvel/device/transport"
@@ -14,10 +12,6 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
-
-// externalKeyVerifierCount is the expected number of members of a large group that verify an epoch's
-// external_pub. Each verification costs a key derivation.
-const externalKeyVerifierCount = 16
 
 // attemptResync submits one external commit that replaces the user's leaf, or adds it after an
 // eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
@@ -98,6 +92,11 @@ func (g *group) prepareResync(
 	// This cursor asks for no records, and lets the service refuse a copy that arrives after a restore.
 	cursor := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(response.HeadSequence)+1) - 1
 	prepared := newCommitSubmission(committed, cursor, generation)
+	if committed.Summary.IsAbridgeable {
+		if prepared.request.GetCommit().AbridgedSignature, err = public.SignAbridgedCommit(committed.CommitResult); err != nil {
+			return nil, err
+		}
+	}
 	prepared.baseSequence = response.HeadSequence
 	prepared.request.GetCommit().RoundTripMs = 2 * d.getRoundTripMs() // The next attempt reads the GroupInfo first.
 	return prepared, nil
@@ -168,17 +167,4 @@ func waitBeforeResync(ctx context.Context, conflict *korvelv1.Conflict, attemptC
 		return nil
 	}
 	return backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
-}
-
-// verifyExternalKey schedules a commit, which publishes a new GroupInfo, if publishedKey is not the
-// external_pub of the current epoch. No member could follow a resync against a wrong key. An empty
-// publishedKey is not checked.
-func (t *transaction) verifyExternalKey(publishedKey []byte) {
-	if len(publishedKey) == 0 || rand.N(t.MemberCount) >= externalKeyVerifierCount {
-		return
-	}
-	if expectedKey, err := t.mls.ExternalPublicKey(); err == nil && !bytes.Equal(publishedKey, expectedKey) {
-		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.Epoch)
-		t.RepairTime = t.computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.MemberCount, externalKeyVerifierCount))))
-	}
 }

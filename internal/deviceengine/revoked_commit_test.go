@@ -96,7 +96,7 @@ func (c *compromisedDevice) waitForRepairRequirement(member *fixture.Device) {
 
 func TestRepairAfterATheftSparesMembersWhoHaveCommittedSince(t *testing.T) {
 	h := newHarness(t)
-	laptop, sender, active, silent := h.enrolUser(), h.enrolUser(), h.enrolUser(), h.enrolUser()
+	laptop, sender, active, silent := h.enrolUser(), h.enrolUser(), h.enrolUser(withClientVersion3), h.enrolUser(withClientVersion3)
 	phone := h.linkDevice(laptop)
 	group := h.createGroup(sender, phone, active, silent)
 	silent.Disconnect()

@@ -21,6 +21,7 @@ const (
 	removalPrefix       = "removal/"
 	formerMembersPrefix = "former-members/"
 	lostTreePrefix      = "lost-tree/"
+	recoveryPrefix      = "recovery/"
 	inboxPrefix         = "inbox/"
 )
 

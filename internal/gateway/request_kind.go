@@ -95,6 +95,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "report_verified_epochs", destination: destinationGroup},
 	{name: "await_unseal", destination: destinationGroup, flowKind: traffic.KindLongPoll},
 	{name: "deposit_escrow", destination: destinationGroup, maxBytes: largeRequestBytes, isStored: true},
+	{name: "get_recovery", destination: destinationGroup, flowKind: traffic.KindRead},
 	{name: "get_evictions", destination: destinationGroup, flowKind: traffic.KindRead},
 	{name: "get_commit_history", destination: destinationGroup, flowKind: traffic.KindRead},
 	{name: "get_escrow", destination: destinationGroup, flowKind: traffic.KindRead},

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"crypto/ed25519"
 
 	"korvel.example/korvel/internal/servicepb"
@@ -12,7 +13,7 @@ import (
 // planAbridgement returns Epoch.abridgement_plan for the commit that summary describes, which starts the epoch
 // public. It does not verify signature: after an invalid one the receivers fetch the complete commit.
 func planAbridgement(public *mls.PublicGroup, summary *mls.CommitSummary, signature []byte) ([]byte, error) {
-	if len(signature) == 0 || summary.External || !summary.HasPath {
+	if len(signature) == 0 || !summary.HasPath {
 		return nil, nil
 	} else if len(signature) != ed25519.SignatureSize {
 		return nil, newInvalidError("abridged_signature has %d bytes, expected %d", len(signature), ed25519.SignatureSize)
@@ -38,4 +39,23 @@ func (v *View) getAbridgementPlan(id ID, record *korvelv1.Record) []byte {
 		return nil
 	}
 	return v.getEpochRow(id, record.Epoch+1).GetAbridgementPlan()
+}
+
+// abridgeRecord reduces a commit to what user needs. It changes nothing unless encodedPlan is that of record.
+func abridgeRecord(record *korvelv1.Record, encodedPlan []byte, user string) {
+	var plan servicepb.AbridgementPlan
+	if len(encodedPlan) == 0 || plan.UnmarshalVT(encodedPlan) != nil {
+		return
+	}
+	commit, leafCiphertexts := plan.SplitCommit(record.Body)
+	if commit == nil {
+		return
+	}
+	record.Body, record.Abridgement = commit.Marshal(), &korvelv1.Abridgement{ConfirmedTranscriptHash: plan.ConfirmedTranscriptHash}
+	userHash := servicepb.HashUser(user)
+	for index, leafUser := range plan.LeafUsers {
+		if leafUser == userHash {
+			record.Abridgement.LeafCiphertexts = append(record.Abridgement.LeafCiphertexts, bytes.Clone(leafCiphertexts[index]))
+		}
+	}
 }

@@ -72,6 +72,9 @@ func ParseCommit(id ID, user string, request *korvelv1.CommitRequest) (*Handshak
 	if commit.Path != nil {
 		handshake.newLeaf = commit.Path.Leaf
 	}
+	if err := checkRecoveryEntries(request.KeyTable, commit); err != nil {
+		return nil, err
+	}
 	handshake.request, handshake.AttemptHash = request, hashAttempt(user, request.Commit, request.Welcome, request.GroupInfo, request.CompactGroupInfo)
 	return handshake, nil
 }
@@ -184,6 +187,7 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, err
 	}
 	recordConfirmation(epoch.Row, admission.Command.Next, h)
+	admission.addRecoveryEntries(h.request)
 	admission.Command.Proposers, admission.summary = proposers, summary
 	if err := admission.addChanges(summary); err != nil {
 		return nil, err

@@ -48,6 +48,7 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 	record.Body = t.insertLeaves(record.Body, commit.LeafReferences, commit.Tree)
 	t.result.AbridgementPlan = commit.Next.AbridgementPlan
 	t.startEpoch(group, nextEpoch, commit)
+	t.saveRecoveryEntries(group, commit)
 	t.logCommit(group, commit)
 	t.changeMembers(group, commit)
 	t.saveEvidence(group, record)

@@ -24,6 +24,7 @@ type storedRecord struct {
 	// deviceDigest identifies the device that sent a message. It is zero before format version 3.
 	deviceDigest uint64
 	needsDeposit bool
+	hasKeyTable  bool
 	user         []byte
 	generationID []byte
 	externalPub  []byte
@@ -44,7 +45,8 @@ const (
 const (
 	hasTimeFlag      = 0x80 // unixMs follows the epoch.
 	hasSenderTagFlag = 0x40 // senderTag precedes the user.
-	needsDepositFlag = 0x20
+	needsDepositFlag = 0x20 // In a message.
+	hasKeyTableFlag  = 0x20 // In a commit.
 	hasWelcomeFlag   = 0x10 // welcome precedes the user.
 	hasDeviceFlag    = 0x08 // deviceDigest follows senderTag.
 	recordKindMask   = 0x07
@@ -71,6 +73,9 @@ func appendRecord(dst []byte, record *korvelv1.Record, sender messageSender, gen
 		dst[kindIndex] |= hasSenderTagFlag | hasDeviceFlag
 		dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(dst, sender.tag), sender.deviceDigest)
 	}
+	if record.HasKeyTable {
+		dst[kindIndex] |= hasKeyTableFlag
+	}
 	if len(record.Welcome) > 0 {
 		dst[kindIndex] |= hasWelcomeFlag
 		dst = wire.AppendVector(dst, record.Welcome)
@@ -96,7 +101,9 @@ func parseRecord(encoded []byte) (record storedRecord, err error) {
 		!wire.ReadVector(&input, &record.leafReferences) {
 		return storedRecord{}, fmt.Errorf("%w: record of %d bytes", ErrUnreadable, len(encoded))
 	}
-	record.kind, record.needsDeposit = korvelv1.Record_Kind(kind&recordKindMask), kind&needsDepositFlag != 0
+	record.kind = korvelv1.Record_Kind(kind & recordKindMask)
+	record.needsDeposit = record.kind == korvelv1.Record_MESSAGE && kind&needsDepositFlag != 0
+	record.hasKeyTable = record.kind == korvelv1.Record_COMMIT && kind&hasKeyTableFlag != 0
 	record.body = input
 	return record, nil
 }
@@ -124,7 +131,7 @@ func isOtherSender(tag, otherTag uint32) bool { return tag != otherTag && tag !=
 func (r *storedRecord) fillRecord(record *korvelv1.Record, sequence uint64) *korvelv1.Record {
 	*record = korvelv1.Record{
 		Sequence: sequence, Kind: r.kind, Epoch: r.epoch, User: string(r.user), Body: r.body, ExternalPub: r.externalPub,
-		UnixMs: int64(r.unixMs), NeedsDeposit: r.needsDeposit, Welcome: r.welcome,
+		UnixMs: int64(r.unixMs), NeedsDeposit: r.needsDeposit, Welcome: r.welcome, HasKeyTable: r.hasKeyTable,
 	}
 	var proposal []byte
 	for input := cryptobyte.String(r.proposals); !input.Empty() && wire.ReadVector(&input, &proposal); {

@@ -11,14 +11,16 @@ import (
 // The service cannot tell whether members can follow a commit. It records who has joined since an epoch, and whether
 // an earlier member has committed after the latest external commit. See journal/group-repair.md.
 
-// MayRepair reports whether h is a commit that removes and adds by value, and not for other members' edits.
+// MayRepair reports whether h is a commit that has recovery entries, or removes and adds by value, and not for other
+// members' edits.
 func (h *Handshake) MayRepair() bool {
 	hasProposal := func(proposalType mls.ProposalType) bool {
 		return slices.ContainsFunc(h.message.Public.Commit.Proposals, func(entry mls.ProposalOrRef) bool {
 			return entry.Proposal != nil && entry.Proposal.Type == proposalType
 		})
 	}
-	return h.IsCommit() && hasProposal(mls.ProposalRemove) && hasProposal(mls.ProposalAdd) && len(h.listCarriedEdits()) == 0
+	return h.request.GetKeyTable() != nil ||
+		h.IsCommit() && hasProposal(mls.ProposalRemove) && hasProposal(mls.ProposalAdd) && len(h.listCarriedEdits()) == 0
 }
 
 // recordConfirmation completes next, the row of the epoch that h starts.
@@ -53,31 +55,6 @@ func (v *View) IsJoinConfirmed(id ID, user string) bool {
 	}
 	latest := joins[len(joins)-1]
 	return v.isEpochConfirmed(id, getUnconfirmedEpoch(latest, v.getEpochRow(id, latest.Epoch)))
-}
-
-// ListUnjoinedUsers returns LeaseRepairResponse.unjoined_users for a request of caller. needsConfirmation reports
-// that a commit with confirms_epoch would shorten the list.
-func (v *View) ListUnjoinedUsers(
-	id ID, caller string, request *korvelv1.LeaseRepairRequest,
-) (users []string, needsConfirmation bool) {
-	isConfirmed := v.isEpochConfirmed(id, request.UnconfirmedEpoch)
-	var revoked *grouppb.DeviceCommits
-	if request.AfterRevokedCommit {
-		revoked = v.GetGroup(id).GetRevokedCommits()
-	}
-	if isConfirmed && request.UnrepairedEpoch == 0 && revoked == nil {
-		return nil, false
-	}
-	v.visitMembers(id, func(user string, member *grouppb.Member) {
-		switch join := member.Joins[len(member.Joins)-1]; {
-		case user == caller:
-		case request.UnrepairedEpoch != 0 && join.Epoch <= request.UnrepairedEpoch, mayBeDesynchronized(member, revoked):
-			users = append(users, user)
-		case !isConfirmed && join.Epoch < request.UnconfirmedEpoch:
-			users, needsConfirmation = append(users, user), true
-		}
-	})
-	return users, needsConfirmation
 }
 
 // visitMembers calls visit for each user who has a leaf, in ascending order.

@@ -11,6 +11,13 @@ const minRebuildTerm = 15 * time.Second
 // expiryResetDelay is the time after the last term at which a repairLease forgets the expired ones.
 const expiryResetDelay = 30 * time.Second
 
+// A device that cannot commit recovery entries replaces every leaf. So in a group of more than maxReplacedMembers it gets
+// no lease for outdatedClaimDelay, in which a newer device can take it.
+const (
+	maxReplacedMembers = 256
+	outdatedClaimDelay = 2 * time.Second
+)
+
 // repairLease selects one device to restore the members whom a malformed commit has desynchronized in a
 // group. It blocks no request, so a holder that does nothing only makes the desynchronized devices wait for
 // its term. A user whose term has expired gets no other, and each expiry doubles the next term.
@@ -19,6 +26,8 @@ type repairLease struct {
 	user, deviceKey string
 	deadline        time.Time
 	expiredUsers    map[string]bool
+	// outdatedClaimTime is zero unless such a device has asked since the latest release.
+	outdatedClaimTime time.Time
 }
 
 // RepairClaim asks for a group's repair lease.
@@ -30,6 +39,8 @@ type RepairClaim struct {
 	IsRebuild bool
 	// IsEvicted marks a user who must first rejoin and read a backlog, for which no member should wait.
 	IsEvicted bool
+	// IsOutdated marks a device that cannot commit recovery entries.
+	IsOutdated bool
 }
 
 // AcquireRepair reports whether the device may repair now, which it may unless another one holds the lease.
@@ -39,6 +50,13 @@ func (s *Scheduler) AcquireRepair(claim RepairClaim, now time.Time) bool {
 	l.expireHolder(now)
 	if l.deviceKey != "" {
 		return l.deviceKey == string(claim.DeviceKey)
+	} else if claim.IsOutdated && !claim.IsRebuild && claim.MemberCount > maxReplacedMembers {
+		if l.outdatedClaimTime.IsZero() {
+			l.outdatedClaimTime, l.deadline = now, now
+		}
+		if s.AwaitsNewerRepairer(now) {
+			return false
+		}
 	}
 	if !l.expiredUsers[claim.User] && !claim.IsEvicted {
 		l.user, l.deviceKey = claim.User, string(claim.DeviceKey)
@@ -51,10 +69,15 @@ func (s *Scheduler) AcquireRepair(claim RepairClaim, now time.Time) bool {
 	return true
 }
 
+// AwaitsNewerRepairer reports that the lease is free, and withheld from a device that cannot commit recovery entries.
+func (s *Scheduler) AwaitsNewerRepairer(now time.Time) bool {
+	return s.repair.deviceKey == "" && now.Before(s.repair.outdatedClaimTime.Add(outdatedClaimDelay))
+}
+
 // ReleaseRepair ends the term of the device, if it holds the lease.
 func (s *Scheduler) ReleaseRepair(deviceKey []byte) {
 	if s.repair.deviceKey == string(deviceKey) {
-		s.repair.deviceKey = ""
+		s.repair.deviceKey, s.repair.outdatedClaimTime = "", time.Time{}
 	}
 }
 
@@ -64,7 +87,7 @@ func (l *repairLease) wasGrantedTo(user string) bool {
 
 func (l *repairLease) isIdle(now time.Time) bool {
 	l.expireHolder(now)
-	return l.deviceKey == "" && len(l.expiredUsers) == 0
+	return l.deviceKey == "" && len(l.expiredUsers) == 0 && l.outdatedClaimTime.IsZero()
 }
 
 func (l *repairLease) expireHolder(now time.Time) {

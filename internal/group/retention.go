@@ -52,8 +52,8 @@ func (t *transaction) applyExpire(command *grouppb.Expire) {
 			t.deleteExpiredEscrows(id, value)
 		} else if expiring == changeLogTable {
 			budget -= t.deleteExpiredChanges(id, key)
-		} else if expiring == memberHistoryTable {
-			t.deleteRange(memberHistoryTable.buildPrefix(id), bytes.Clone(value), nil)
+		} else if expiring == memberHistoryTable || expiring == keyTable {
+			t.deleteRange(expiring.buildPrefix(id), bytes.Clone(value), nil)
 		} else if group := t.loadGroup(id); group != nil {
 			budget -= t.trimGroup(group, cutoff, command.RetentionSeconds/visitsPerRetention, budget)
 		}

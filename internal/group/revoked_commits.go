@@ -12,8 +12,8 @@ import (
 )
 
 // A commit's path secrets or Welcome can be wrong for some members only, and no other member can tell. So once its
-// device is revoked, the SDK sends no message until every member who has not shown that it followed has joined again
-// or is evicted (P7). verified_epochs.go exempts most paths. See journal/group-repair.md.
+// device is revoked, the SDK sends no message until every member who has not shown that it followed has a recovery entry,
+// has joined again or is evicted (P7). verified_epochs.go exempts most paths. See journal/group-repair.md.
 
 // maxWelcomeEpochs bounds DeviceCommits.welcome_epochs.
 const maxWelcomeEpochs = 16
@@ -27,20 +27,30 @@ func newRepairError(revoked *grouppb.DeviceCommits) error {
 		slices.Max(append([]uint64{revoked.PathEpoch}, revoked.WelcomeEpochs...)))
 }
 
-// DescribeDeviceCommit returns Commit.device_commit for h, which deviceKey has submitted.
-func DescribeDeviceCommit(h *Handshake, deviceKey []byte) *grouppb.DeviceCommits {
+// SetCommitter records that deviceKey has submitted h. member is the row of its user in the epoch of h.
+func (a *Admission) SetCommitter(h *Handshake, deviceKey []byte, member *grouppb.Member) {
 	commit := &grouppb.DeviceCommits{
 		KeyDigest: xxhash.Sum64(deviceKey), FirstPathEpoch: h.Epoch + 1, PathEpoch: h.Epoch + 1, LacksPath: h.newLeaf == nil,
+		UserDigest: hashChainUser(h.User),
+	}
+	if h.request.KeyTable != nil {
+		commit.EntryEpoch = h.Epoch + 1
 	}
 	if len(h.request.Welcome) > 0 {
 		commit.WelcomeEpochs = []uint64{h.Epoch + 1}
 	}
-	return commit
+	next := a.Command.Next
+	next.Committer, next.CommitterKeyDigest, next.PreviousCommitEpoch = h.User, commit.KeyDigest, getChainHead(member)
+	a.Command.DeviceCommit = commit
 }
 
 // mergeDeviceCommits returns a copy of stored, which may be nil, with the commits of added.
 func mergeDeviceCommits(stored, added *grouppb.DeviceCommits) *grouppb.DeviceCommits {
 	merged := cmp.Or(stored.CloneVT(), &grouppb.DeviceCommits{})
+	if isChained(merged) || isChained(added) {
+		merged.UnchainedEpoch = max(getUnchainedEpoch(merged), getUnchainedEpoch(added))
+		merged.UserDigest, merged.EntryEpoch = cmp.Or(merged.UserDigest, added.UserDigest), max(merged.EntryEpoch, added.EntryEpoch)
+	}
 	if added.PathEpoch != 0 {
 		merged.FirstPathEpoch = min(cmp.Or(merged.FirstPathEpoch, added.FirstPathEpoch), added.FirstPathEpoch)
 		merged.PathEpoch = max(merged.PathEpoch, added.PathEpoch)
@@ -110,7 +120,7 @@ func markRevokedCommits(group *groupState, member *grouppb.Member, isRevoked fun
 	for _, commits := range revoked {
 		unverified := transferVerifiedPaths(commits, member.DeviceCommits)
 		if unverified.PathEpoch != 0 || len(unverified.WelcomeEpochs) > 0 {
-			group.RevokedCommits = mergeDeviceCommits(group.RevokedCommits, unverified)
+			addRevokedCommits(group, unverified, commits.PathEpoch)
 		}
 	}
 	return len(revoked) > 0

@@ -83,11 +83,16 @@ func transferVerifiedPaths(revoked *grouppb.DeviceCommits, survivors []*grouppb.
 	}
 	verifier := survivors[verifierIndex]
 	verified := &grouppb.DeviceCommits{FirstPathEpoch: max(revoked.FirstPathEpoch, verifier.FirstVerifiedEpoch), PathEpoch: revoked.PathEpoch}
+	if verified.UserDigest = revoked.UserDigest; revoked.UnchainedEpoch >= verified.FirstPathEpoch {
+		verified.UnchainedEpoch = revoked.UnchainedEpoch
+	}
 	survivors[verifierIndex] = mergeDeviceCommits(verifier, verified)
 	unverified = revoked.CloneVT()
 	unverified.PathEpoch = 0
 	if verified.FirstPathEpoch > revoked.FirstPathEpoch {
 		unverified.PathEpoch = verified.FirstPathEpoch - 1
 	}
+	unverified.PathEpoch = max(unverified.PathEpoch, revoked.EntryEpoch)
+	unverified.UnchainedEpoch = min(unverified.UnchainedEpoch, unverified.PathEpoch)
 	return unverified
 }

@@ -95,8 +95,6 @@ type ServiceConfig struct {
 	MaxPushDelay   Duration `toml:"max_push_delay,omitempty"`
 	WakeWebhookURL string   `toml:"wake_webhook_url,omitempty"`
 	WakeInterval   Duration `toml:"wake_interval,omitempty"`
-	// MaxRepairedMembers is that of groupservice.Config.
-	MaxRepairedMembers int `toml:"max_repaired_members,omitempty"`
 }
 
 // StorageConfig holds the sizes of a data node's caches and logs.

@@ -61,7 +61,7 @@ func (s *State) stopWork(work Actions) {
 }
 
 func (s *State) pollLog(event *Polled) (actions Actions) {
-	needsFollowing := s.NeedsJoin() || s.NeedsRemoval()
+	needsFollowing := s.needsJoinOrRecovery() || s.NeedsRemoval()
 	switch queue := event.Queue; {
 	case !s.NeedsRecords():
 	case !queue.isEmpty() && event.IsOnline && !s.running.Contains(Follow):

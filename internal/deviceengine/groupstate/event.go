@@ -29,6 +29,10 @@ type (
 	JoinReported struct{ Sequence uint64 }
 	// JoinFailed reports that the device can never follow the joins up to Sequence.
 	JoinFailed struct{ Sequence uint64 }
+	// KeyTableReported reports that a record up to Sequence may have a recovery entry.
+	KeyTableReported struct{ Sequence uint64 }
+	// KeyTablesTried reports that the device can use no recovery entry up to Sequence.
+	KeyTablesTried struct{ Sequence uint64 }
 	// RemovalReported reports that the membership ended at Sequence.
 	RemovalReported struct{ Sequence uint64 }
 	// PushMissed reports that the node will not push the records up to Sequence.
@@ -97,6 +101,10 @@ func (s *State) HandleEvent(event Event) Actions {
 		s.reportedJoin, s.Head = max(s.reportedJoin, event.Sequence), max(s.Head, event.Sequence)
 	case JoinFailed:
 		s.UnusableJoin = event.Sequence
+	case KeyTableReported:
+		s.reportedKeyTable = max(s.reportedKeyTable, event.Sequence)
+	case KeyTablesTried:
+		s.TriedKeyTable = max(s.TriedKeyTable, event.Sequence)
 	case RemovalReported:
 		s.reportedRemoval = max(s.reportedRemoval, event.Sequence)
 	case PushMissed:
@@ -148,6 +156,9 @@ func (s *State) adoptProgress(next Progress) (actions Actions) {
 	if isLaterIncarnation(next.Sequence, s.Sequence) {
 		s.acceptedCount = 0 // The restore may have lost that commit.
 	}
+	if next.IsActive() {
+		s.TriedKeyTable = 0 // The next loss has another recovery key.
+	}
 	s.Progress, s.Head = next, max(s.Head, next.Sequence)
 	return actions
 }
@@ -160,6 +171,8 @@ func (HeadReported) isEvent()      {}
 func (HeadVerified) isEvent()      {}
 func (JoinReported) isEvent()      {}
 func (JoinFailed) isEvent()        {}
+func (KeyTableReported) isEvent()  {}
+func (KeyTablesTried) isEvent()    {}
 func (RemovalReported) isEvent()   {}
 func (PushMissed) isEvent()        {}
 func (CommitAccepted) isEvent()    {}

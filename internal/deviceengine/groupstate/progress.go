@@ -34,6 +34,12 @@ type PendingRepair struct {
 // IsPending reports whether r has a reason.
 func (r PendingRepair) IsPending() bool { return r != PendingRepair{} }
 
+// Contains reports whether r has every reason of other.
+func (r PendingRepair) Contains(other PendingRepair) bool {
+	return (other.UnrepairedEpoch == 0 || other.UnrepairedEpoch == r.UnrepairedEpoch) &&
+		(other.UnconfirmedEpoch == 0 || other.UnconfirmedEpoch == r.UnconfirmedEpoch) && (r.AfterRevokedCommit || !other.AfterRevokedCommit)
+}
+
 // EpochRange includes both bounds.
 type EpochRange struct{ First, Last uint64 }
 
@@ -141,11 +147,15 @@ func (p *Progress) Desynchronize(epoch uint64) {
 	p.phase, p.desynchronizedEpoch, p.Repair.UnrepairedEpoch = phaseDesynchronized, epoch, epoch
 }
 
-// ConfirmRepair follows the service's answer that repair concerns no member. A later reason stays.
+// ConfirmRepair follows the service's answer that repair concerns no member. Any other reason stays.
 func (p *Progress) ConfirmRepair(repair PendingRepair) {
-	if p.Repair == repair {
-		p.Repair = PendingRepair{}
+	if p.Repair.UnrepairedEpoch == repair.UnrepairedEpoch {
+		p.Repair.UnrepairedEpoch = 0
 	}
+	if p.Repair.UnconfirmedEpoch == repair.UnconfirmedEpoch {
+		p.Repair.UnconfirmedEpoch = 0
+	}
+	p.Repair.AfterRevokedCommit = p.Repair.AfterRevokedCommit && !repair.AfterRevokedCommit
 }
 
 // ImportCursor adopts the cursor of a sibling that could not transfer the secrets.

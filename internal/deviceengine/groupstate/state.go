@@ -25,6 +25,8 @@ type State struct {
 	Head uint64
 	// UnusableJoin is the sequence of the latest join that the device could not follow.
 	UnusableJoin uint64
+	// TriedKeyTable is the sequence up to which the device can use no recovery entry. There may be one up to reportedKeyTable.
+	TriedKeyTable, reportedKeyTable uint64
 	// ResyncSequence and acceptedCount describe this device's accepted commits, applied or not.
 	ResyncSequence, acceptedCount uint64
 	// fetchTarget is the sequence up to which background work fetches, because the node does not push.
@@ -85,6 +87,15 @@ func (s State) GetLatestJoin() uint64 {
 // NeedsJoin reports a join that the device has neither followed nor found unusable.
 func (s State) NeedsJoin() bool {
 	return !s.IsActive() && s.GetLatestJoin() >= s.Sequence && s.GetLatestJoin() > s.UnusableJoin
+}
+
+// GetLatestKeyTable returns the latest sequence at which a record may have a recovery entry, as far as the device knows.
+func (s State) GetLatestKeyTable() uint64 { return s.reportedKeyTable }
+
+// needsJoinOrRecovery is NeedsJoin, or reports that a lost group has not tried every recovery entry. A refresh does not
+// wait for those, because it would replay any number of commits.
+func (s State) needsJoinOrRecovery() bool {
+	return s.NeedsJoin() || s.IsLost() && s.reportedKeyTable > max(s.Sequence, s.TriedKeyTable)
 }
 
 // GetLatestRemoval returns the sequence of the user's latest known removal, or zero.

@@ -13,7 +13,7 @@ const (
 	StepFetch
 	// StepCatchUp fetches and applies the log up to the head, or until the secrets are dropped.
 	StepCatchUp
-	// StepJoin follows the user's next join, or sends JoinFailed.
+	// StepJoin follows the user's next recovery entry or join, or sends KeyTablesTried and JoinFailed.
 	StepJoin
 	// StepApplyRemoval moves the cursor to State.GetLatestRemoval and ends the membership.
 	StepApplyRemoval
@@ -36,7 +36,7 @@ func (s State) PlanBackgroundStep(queue Queue) Step {
 		return StepApply
 	case s.NeedsFetch() && !s.IsRefreshing():
 		return StepFetch
-	case s.NeedsJoin():
+	case s.needsJoinOrRecovery():
 		return StepJoin
 	case s.NeedsRemoval():
 		return StepApplyRemoval
@@ -49,7 +49,7 @@ func (s State) PlanRepairStep() Step {
 	switch {
 	case !s.IsDesynchronized():
 		return StepDone
-	case s.NeedsJoin():
+	case s.needsJoinOrRecovery():
 		return StepJoin
 	}
 	return StepRequestLease

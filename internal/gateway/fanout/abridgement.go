@@ -47,16 +47,8 @@ func abridgeCommit(encodedRecord, encodedPlan []byte, removedUsers []string) *ab
 	if plan.UnmarshalVT(encodedPlan) != nil || wirefield.DecodeExcept(&record, encodedRecord, setBody, fieldBody) != nil {
 		return nil
 	}
-	commit, err := mls.ParseMessage(record.Body)
-	if err != nil {
-		return nil
-	}
-	recipients := make([]mls.NodeIndex, len(plan.RecipientNodes))
-	for index, node := range plan.RecipientNodes {
-		recipients[index] = mls.NodeIndex(node)
-	}
-	commit, leafCiphertexts, err := mls.AbridgeCommit(commit, recipients, plan.Signature)
-	if err != nil || len(leafCiphertexts) != len(plan.LeafUsers) {
+	commit, leafCiphertexts := plan.SplitCommit(record.Body)
+	if commit == nil {
 		return nil
 	}
 	welcome := record.Welcome

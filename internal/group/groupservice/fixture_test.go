@@ -44,6 +44,7 @@ type fakeAccounts struct {
 	approvedKeys     [][]byte
 	organizations    map[string]string
 	undoReports      []*servicepb.MembershipReport
+	outdatedUsers    []string
 }
 
 func (*fakeAccounts) ObserveApplied([]any)      {}
@@ -59,6 +60,8 @@ func (a *fakeAccounts) HandleRequest(request shard.Request) {
 		servicepb.PrepareJoins.ServeInGoroutine(request, a.prepareJoins)
 	case servicepb.Charge.Method:
 		servicepb.Charge.ServeInGoroutine(request, a.chargeQuota)
+	case servicepb.FindOutdatedUsers.Method:
+		servicepb.FindOutdatedUsers.ServeInGoroutine(request, a.findOutdatedUsers)
 	case servicepb.MethodExpedite:
 		servicepb.Expedite.ServeInGoroutine(request, a.expediteRefreshes)
 	case servicepb.MethodReportUnattended:
@@ -76,6 +79,10 @@ func (a *fakeAccounts) listDevices(context.Context, *servicepb.DeviceRequest) (*
 		a.onListDevices()
 	}
 	return &korvelv1.Response{Body: &korvelv1.Response_Devices{Devices: list}}, nil
+}
+
+func (a *fakeAccounts) findOutdatedUsers(context.Context, *servicepb.ClientVersionQuery) (*servicepb.ClientVersionResult, error) {
+	return &servicepb.ClientVersionResult{Users: a.outdatedUsers}, nil
 }
 
 func (a *fakeAccounts) countUnattended(_ context.Context, report *servicepb.UnattendedGroups) (*servicepb.Empty, error) {
@@ -187,11 +194,7 @@ var (
 
 // runWithGroup runs test in virtual time, on a group whose members are all up to date.
 func runWithGroup(t *testing.T, memberCount int, test func(*fixture)) {
-	runWithRepairLimit(t, memberCount, 0, test)
-}
-
-func runWithRepairLimit(t *testing.T, memberCount, maxRepairedMembers int, test func(*fixture)) {
-	runWithWrapper(t, memberCount, maxRepairedMembers, func(f *fixture, factory shard.ServiceFactory) shard.ServiceFactory {
+	runWithWrapper(t, memberCount, func(f *fixture, factory shard.ServiceFactory) shard.ServiceFactory {
 		return func(replica shard.Replica, router shard.Router) shard.Service {
 			return factory(deposableReplica{replica, &f.isDeposed, &f.onMessageProposal, &f.onCommandProposal}, router)
 		}
@@ -199,7 +202,7 @@ func runWithRepairLimit(t *testing.T, memberCount, maxRepairedMembers int, test 
 }
 
 func runWithWrapper(
-	t *testing.T, memberCount, maxRepairedMembers int, wrapFactory func(*fixture, shard.ServiceFactory) shard.ServiceFactory,
+	t *testing.T, memberCount int, wrapFactory func(*fixture, shard.ServiceFactory) shard.ServiceFactory,
 	test func(*fixture),
 ) {
 	bubble.RunTest(t, func(t *testing.T) {
@@ -209,7 +212,7 @@ func runWithWrapper(
 		}}
 		factory := NewFactory(Config{
 			IssuerKeys: f.authority.IssuerKeys, SenderKey: f.authority.SenderKey, Retention: testRetention,
-			SegmentAge: testSegmentAge, MaxRepairedMembers: maxRepairedMembers,
+			SegmentAge:      testSegmentAge,
 			PushToOneMember: f.gateway.pushToOneMember,
 			ExpectRefreshes: func(groupCount int) { f.expectedRefreshCount.Add(int64(groupCount)) },
 			Publish: func(_ shard.ID, events []*servicepb.GroupEvent) {

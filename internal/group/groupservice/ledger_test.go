@@ -23,7 +23,7 @@ func TestRepeatedRemovalWaitsForTheLedger(t *testing.T) {
 		1: func(*fixture) proto.Message { return &korvelv1.LeaveRequest{} },
 		2: func(f *fixture) proto.Message { return f.members[0].BuildCommit(nil, mls.NewRemoveProposal(1)) },
 	} {
-		runWithWrapper(t, memberCount, 0, wrapWithLedger, func(f *fixture) {
+		runWithWrapper(t, memberCount, wrapWithLedger, func(f *fixture) {
 			f.cluster.Router(1).RegisterNodeHandler(servicepb.NodeMethodAppendLedger, func(request shard.Request) {
 				request.Reply(nil, shard.ErrNotApplied)
 			})

@@ -42,12 +42,32 @@ func (c *call) leaseUnjoinedUsers(request *korvelv1.LeaseRepairRequest) (*korvel
 		return nil, err
 	}
 	response, err := c.listUnjoinedUsers(request)
-	if err == nil && len(response.UnjoinedUsers) > 0 {
-		response.Granted = lease.Granted
+	if err == nil && !response.IsRepairComplete() {
+		if response.Granted = lease.Granted; request.AfterRevokedCommit && !lease.Granted {
+			err = c.inviteNewerRepairer()
+		}
 	} else if lease.Granted {
 		c.releaseRepairLease()
 	}
 	return response, err
+}
+
+// inviteNewerRepairer asks a connected member to repair the group, if the lease is withheld from the caller.
+func (c *call) inviteNewerRepairer() error {
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	isAwaited := coordinator.AwaitsNewerRepairer(time.Now())
+	unlock()
+	if !isAwaited {
+		return nil
+	}
+	invitation := &korvelv1.CommitInvitation{IsRepair: true}
+	err := c.readSnapshot(func(view *group.View) error { invitation.Epoch = view.GetGroup(c.id).GetEpoch(); return nil })
+	if err == nil {
+		c.config.PushToOneMember(c.ctx, c.replica.ShardID(), &servicepb.MemberPushRequest{
+			Update: &korvelv1.GroupUpdate{GroupId: c.id[:], CommitInvitation: invitation}, ExcludedUsers: []string{c.caller.User},
+		}, 0)
+	}
+	return err
 }
 
 func (c *call) releaseRepairLease() {
@@ -69,13 +89,18 @@ func (c *call) acquireRepairLease(request *korvelv1.LeaseRepairRequest) (*korvel
 		}
 		response.LatestJoinSequence = member.Joins[len(member.Joins)-1].Sequence
 		row, isNeeded := view.GetGroup(c.id), response.LatestJoinSequence <= request.AfterSequence
+		if request.AfterKeyTable != nil {
+			response.LastKeyTableSequence = row.GetLastKeyTableSequence()
+			isNeeded = isNeeded && response.LastKeyTableSequence <= *request.AfterKeyTable
+		}
 		if request.OnlyForRebuild {
 			response.RestoreSequence, response.RemovedUsers = row.GetRebuild().GetRestoreSequence(), row.GetRebuild().GetRemovedUsers()
 			isNeeded = response.RestoreSequence != 0
 		}
 		response.Granted = isNeeded && coordinator.AcquireRepair(group.RepairClaim{
 			User: c.caller.User, DeviceKey: c.caller.DeviceKey, MemberCount: int(row.GetMemberCount()), IsRebuild: request.OnlyForRebuild,
-			IsEvicted: member.State == korvelv1.Membership_EVICTED && row.GetRebuild() == nil,
+			IsEvicted:  member.State == korvelv1.Membership_EVICTED && row.GetRebuild() == nil,
+			IsOutdated: c.caller.ClientVersion < korvelv1.ClientVersion4,
 		}, time.Now())
 		return nil
 	})
@@ -88,69 +113,72 @@ func (c *call) listUnjoinedUsers(request *korvelv1.LeaseRepairRequest) (*korvelv
 	} else if err := c.replica.ReadBarrier(c.ctx); err != nil {
 		return nil, err
 	}
-	var epoch uint64
-	var needsConfirmation bool
-	var skippedUsers []string
-	var head uint64
-	var revoked *grouppb.DeviceCommits
-	response := &korvelv1.LeaseRepairResponse{}
-	err := c.runRead(func() error {
-		return c.readSnapshot(func(view *group.View) error {
-			_, err := view.GetEntitledMember(c.id, c.caller.User)
-			row := view.GetGroup(c.id)
-			if err != nil {
-				return err
-			} else if row.GetRebuild() != nil {
-				return korvelv1.Errorf(korvelv1.Error_REBUILD_REQUIRED, "the restored group must be rebuilt before a repair")
-			}
-			epoch, head, revoked = row.GetEpoch(), view.GetPosition(c.id).Head, row.GetRevokedCommits()
-			query := request
-			if limit := c.config.MaxRepairedMembers; limit > 0 && int(row.GetMemberCount()) > limit {
-				query = request.CloneVT()
-				query.AfterRevokedCommit = false
-			}
-			response.UnjoinedUsers, needsConfirmation = view.ListUnjoinedUsers(c.id, c.caller.User, query)
-			skippedUsers, err = c.selectSkippedUsers(view, request.SkippedUsers, response.UnjoinedUsers)
-			return err
-		})
-	})
+	plan, err := c.planRepair(request)
 	if err != nil {
 		return nil, err
 	}
-	if request.AfterRevokedCommit && revoked != nil && len(response.UnjoinedUsers) == 0 {
-		body := &grouppb.Command_FinishRepair{FinishRepair: revoked}
+	outdatedUsers, err := c.findOutdatedUsers(plan)
+	if err != nil {
+		return nil, err
+	}
+	response := plan.BuildResponse(outdatedUsers)
+	if plan.RevokedCommits != nil && response.IsRepairComplete() {
+		body := &grouppb.Command_FinishRepair{FinishRepair: plan.RevokedCommits}
 		_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
 		return response, err
+	} else if response.RecoveryKeys != nil && plan.AwaitsRefresh && request.AfterSequence != 0 {
+		return nil, korvelv1.Errorf(korvelv1.Error_GROUP_SEALED, "recovery entries must follow the replacement of the revoked leaves")
 	}
-	if request.InviteConfirmation && needsConfirmation {
-		response.IsConfirmationInvited = c.inviteConfirmation(epoch, response.UnjoinedUsers)
+	skippedUsers, err := c.selectSkippedUsers(request.SkippedUsers, response)
+	if err != nil {
+		return nil, err
 	}
-	return response, c.evictSkippedUsers(skippedUsers, head)
+	if request.InviteConfirmation && plan.NeedsConfirmation {
+		response.IsConfirmationInvited = c.inviteConfirmation(plan.Epoch, response.UnjoinedUsers)
+	}
+	return response, c.evictSkippedUsers(skippedUsers, plan.Head)
+}
+
+func (c *call) planRepair(request *korvelv1.LeaseRepairRequest) (plan *group.RepairPlan, err error) {
+	err = c.runRead(func() error {
+		return c.readSnapshot(func(view *group.View) (err error) {
+			plan, err = view.PlanRepair(c.id, c.caller.User, request, c.caller.ClientVersion >= korvelv1.ClientVersion4)
+			return err
+		})
+	})
+	return plan, err
 }
 
 // finishNeedlessRepair spares a sender two round trips if no other member depends on the revoked commits, as in a group
 // of two or after a later repair. After an error it returns false, and the sender asks for itself.
 func (c *call) finishNeedlessRepair() (isFinished bool) {
 	response, err := c.listUnjoinedUsers(&korvelv1.LeaseRepairRequest{AfterRevokedCommit: true})
-	return err == nil && len(response.UnjoinedUsers) == 0
+	return err == nil && response.IsRepairComplete()
 }
 
-// selectSkippedUsers returns the requested users who are in unjoinedUsers. A revocation voids a user's KeyPackages
-// while a sibling may be about to resync, so the seal decides whether that user is evicted.
-func (c *call) selectSkippedUsers(view *group.View, requested, unjoinedUsers []string) (selected []string, _ error) {
-	if len(requested) == 0 || !view.HasLeaf(c.id, c.caller.User) {
+// selectSkippedUsers returns the requested users whom response lists. A revocation voids a user's KeyPackages while a
+// sibling may be about to resync, so the seal decides whether that user is evicted. An offender is the exception: until
+// its leaf is gone, recovery entries may restore nobody.
+func (c *call) selectSkippedUsers(requested []string, response *korvelv1.LeaseRepairResponse) (selected []string, err error) {
+	if len(requested) == 0 {
 		return nil, nil
 	}
-	row := view.GetGroup(c.id)
-	for _, user := range unjoinedUsers {
-		if !slices.Contains(requested, user) {
-			continue
-		} else if view.HasStaleLeaf(c.id, row, user) {
-			return nil, korvelv1.Errorf(korvelv1.Error_GROUP_SEALED, "user %q of skipped_users has a stale leaf", user)
+	err = c.readSnapshot(func(view *group.View) error {
+		if !view.HasLeaf(c.id, c.caller.User) {
+			return nil
 		}
-		selected = append(selected, user)
-	}
-	return selected, nil
+		row := view.GetGroup(c.id)
+		for _, user := range response.UnjoinedUsers {
+			if !slices.Contains(requested, user) {
+				continue
+			} else if view.HasStaleLeaf(c.id, row, user) && !slices.Contains(response.RecoveryKeys.GetOffenders(), user) {
+				return korvelv1.Errorf(korvelv1.Error_GROUP_SEALED, "user %q of skipped_users has a stale leaf", user)
+			}
+			selected = append(selected, user)
+		}
+		return nil
+	})
+	return selected, err
 }
 
 // evictSkippedUsers spares those of users who join after head, at which they were listed.

@@ -118,31 +118,6 @@ func TestRevokedCommitRequiresARepairWhateverTheOrderOfSealAndRefresh(t *testing
 	}
 }
 
-func TestMaxRepairedMembersOmitsOnlyTheRepairAfterARevocation(t *testing.T) {
-	const maxRepairedMembers = 3
-	for _, memberCount := range []int{maxRepairedMembers, maxRepairedMembers + 1} {
-		runWithRepairLimit(t, memberCount, maxRepairedMembers, func(f *fixture) {
-			sender, owner := f.members[0], f.members[1]
-			f.commitProposals(owner)
-			f.sealMember(owner, 1, generateDeviceKey())
-			owner.IssueCredential(1)
-			f.commitProposals(owner)
-			f.syncMembers(sender)
-			message := sender.BuildMessage("text")
-			message.CanRepair = true
-			if memberCount > maxRepairedMembers {
-				f.requireSuccess(sender, message)
-			} else {
-				f.requireError(sender, message, korvelv1.Error_REPAIR_REQUIRED)
-			}
-			query := &korvelv1.LeaseRepairRequest{UnrepairedEpoch: sender.Group.Epoch()}
-			if users := f.requireSuccess(sender, query).GetRepairLease().UnjoinedUsers; len(users) != memberCount-1 {
-				f.Fatalf("after a malformed commit, unjoined_users is %q, expected all %d other members", users, memberCount-1)
-			}
-		})
-	}
-}
-
 func TestRepairOfAnEvictedUserDelaysNoMember(t *testing.T) {
 	runWithGroup(t, 3, func(f *fixture) {
 		member, evicted := f.evictSecondMember()

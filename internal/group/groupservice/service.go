@@ -54,11 +54,6 @@ type Config struct {
 	SegmentAge time.Duration
 	// MaxSealWait bounds the total time for which seals block one message.
 	MaxSealWait time.Duration
-	// MaxRepairedMembers, if positive, is the largest group that is repaired for unverified revoked commits. A repair
-	// sends bytes that grow with the square of the size, about 2 GB with 1,000 members. The limit is off by default,
-	// because above it an offline member whom a thief has desynchronized loses messages until it returns (P7). Set it
-	// if the links cannot carry the repairs of large groups. See journal/group-repair.md.
-	MaxRepairedMembers int
 	// CacheBytes bounds the node's caches: a quarter, up to maxTreeCacheBytes, for ratchet trees,
 	// and the rest for log heads and members.
 	CacheBytes int
@@ -73,6 +68,7 @@ type node struct {
 	admitter       *group.Admitter
 	epochs         *epochCache
 	recipients     *group.RecipientCache
+	clientVersions *clientVersionCache
 	depositLeases  depositLeases
 	depositWaiters depositWaiters
 	// replicaCount includes stopped replicas until their memory is collected.
@@ -118,6 +114,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
 		recipients:      group.NewRecipientCache(config.SenderKey),
+		clientVersions:  newClientVersionCache(),
 		awaitedWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
 		refreshWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
 		ordinaryWorkers: newWorkerPool(coreCount-1, ordinaryQueueTimeout),

@@ -208,7 +208,8 @@ func (b *shardBuilder) describeAccount(user int) (*account.Import, error) {
 	}
 	for offset, keys := range a.inner.leafKeys {
 		name := plan.FormatDeviceName(b.plan.Users[user].FirstDevice + offset)
-		source.Devices = append(source.Devices, &korvelv1.Device{Key: keys.SignatureKey.Public, Name: name})
+		device := &korvelv1.Device{Key: keys.SignatureKey.Public, Name: name, ClientVersion: korvelv1.ClientVersion}
+		source.Devices = append(source.Devices, device)
 	}
 	for _, batch := range a.batches {
 		source.Uploads = append(source.Uploads, deviceengine.BuildUploadRequest(batch))

@@ -1,0 +1,93 @@
+package group
+
+import (
+	"korvel.example/korvel/internal/group/grouppb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A commit's key table holds recovery entries, with which desynchronized members enter its epoch and keep their leaves.
+// repair_plan.go decides which are needed. See journal/recovery-entries.md.
+
+const (
+	recoveryRecipientBytes = 8
+	// maxSearchedKeyTables bounds the tables that one request examines.
+	maxSearchedKeyTables = 256
+)
+
+// checkRecoveryEntries takes a nil entries too.
+func checkRecoveryEntries(entries *korvelv1.KeyTable, commit *mls.Commit) error {
+	if entries == nil {
+		return nil
+	} else if commit.Path == nil {
+		return newInvalidError("key_table requires a commit with an update path")
+	}
+	return checkKeyTable(entries, recoveryRecipientBytes)
+}
+
+// addRecoveryEntries ends the earlier epochs for messages, as a join does (I4): a recovered member has no key of them.
+func (a *Admission) addRecoveryEntries(request *korvelv1.CommitRequest) {
+	if request.KeyTable != nil {
+		a.Command.KeyTable, a.Command.RecoveryVersion = request.KeyTable, request.RecoveryVersion
+		a.Command.Record.HasKeyTable, a.Command.EndsMessageWindow = true, true
+	}
+}
+
+// saveRecoveryEntries follows startEpoch. The entries count for the revoked commits only if no other device and no
+// other table has been added since their keys were listed. The caller saves group.
+func (t *transaction) saveRecoveryEntries(group *groupState, commit *grouppb.Commit) {
+	if commit.KeyTable == nil {
+		return
+	}
+	t.saveKeyTable(group, commit.KeyTable)
+	if len(group.RevokedCommits.GetChains()) > 0 && commit.RecoveryVersion == group.RecoveryVersion {
+		group.RevokedCommits = group.RevokedCommits.CloneVT()
+		group.RevokedCommits.HasEntries = true
+	}
+	group.RecoveryVersion++
+}
+
+// GetRecovery releases an entry only to a user who was a member in the epoch of its key and at its commit.
+func (v *View) GetRecovery(id ID, user string, request *korvelv1.GetRecoveryRequest) (*korvelv1.GetRecoveryResponse, error) {
+	if err := v.CheckEpochAccess(id, user, request.KeyEpoch); err != nil {
+		return nil, err
+	}
+	head := v.GetPosition(id).Head
+	response, recipient := &korvelv1.GetRecoveryResponse{Sequence: head}, korvelv1.EncodeRecoveryRecipient(request.KeyEpoch)
+	if request.AfterSequence >= head || korvelv1.GetIncarnation(request.AfterSequence) != korvelv1.GetIncarnation(head) {
+		return response, nil // After a restore, the rebuild replaces every leaf.
+	}
+	position := keyTablePosition{sequence: request.AfterSequence}
+	for count := 0; response.Entry == nil && count < maxSearchedKeyTables; count++ {
+		if position = v.findNextKeyTable(id, position.sequence); position.sequence == 0 {
+			return response, nil
+		}
+		response.Entry = v.getKeyTableEntry(id, position.sequence, recipient)
+	}
+	if response.Sequence = position.sequence; response.Entry == nil {
+		response.HasMore = true
+		return response, nil
+	} else if err := v.CheckEpochAccess(id, user, position.epoch); err != nil {
+		return nil, err
+	}
+	response.Epoch = position.epoch
+	return response, v.appendRecoveryCommits(response, id, user, request)
+}
+
+// appendRecoveryCommits reads one page of the commits up to response.Epoch.
+func (v *View) appendRecoveryCommits(response *korvelv1.GetRecoveryResponse, id ID, user string, request *korvelv1.GetRecoveryRequest) error {
+	if request.FirstEpoch >= response.Epoch {
+		return nil
+	}
+	commits, err := v.ListCommits(id, user, &korvelv1.GetCommitHistoryRequest{
+		FirstEpoch: request.FirstEpoch, EndEpoch: response.Epoch, DepositEpoch: request.FirstEpoch,
+	})
+	for _, commit := range commits {
+		commit.Welcome = nil
+		if request.AllowAbridged {
+			abridgeRecord(commit, v.getAbridgementPlan(id, commit), user)
+		}
+	}
+	response.Commits = commits
+	return err
+}
