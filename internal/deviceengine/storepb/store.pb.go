@@ -1081,7 +1081,9 @@ type GroupState struct {
 	// The number of saves since the snapshot. Each set bit has one delta.
 	DeltaCounter uint64 `protobuf:"varint,6,opt,name=delta_counter,json=deltaCounter,proto3" json:"delta_counter,omitempty"`
 	// A copy, which replaces a damaged row of progress. It is absent before 0.4.0.
-	Progress      *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Set only if the published external_pub of the current epoch is wrong.
+	RecoveryKey   *RecoveryKey `protobuf:"bytes,20,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1167,137 @@ func (x *GroupState) GetProgress() *Progress {
 	return nil
 }
 
+func (x *GroupState) GetRecoveryKey() *RecoveryKey {
+	if x != nil {
+		return x.RecoveryKey
+	}
+	return nil
+}
+
+// RecoveryKey is the external key of the latest epoch whose published external_pub was right. Without keys, the device
+// has had no such epoch.
+type RecoveryKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PrivateKey    []byte                 `protobuf:"bytes,2,opt,name=private_key,json=privateKey,proto3" json:"private_key,omitempty"`
+	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryKey) Reset() {
+	*x = RecoveryKey{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryKey) ProtoMessage() {}
+
+func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
+func (*RecoveryKey) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecoveryKey) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecoveryKey) GetPrivateKey() []byte {
+	if x != nil {
+		return x.PrivateKey
+	}
+	return nil
+}
+
+func (x *RecoveryKey) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+// RecoveryState is what a device keeps after a commit that it could not follow, until its next join.
+type RecoveryState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *RecoveryKey           `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The result of mls.TreeFollower.MarshalState after that commit, and a snapshot of its tree.
+	Follower      []byte `protobuf:"bytes,2,opt,name=follower,proto3" json:"follower,omitempty"`
+	Tree          []byte `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryState) Reset() {
+	*x = RecoveryState{}
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryState) ProtoMessage() {}
+
+func (x *RecoveryState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
+func (*RecoveryState) Descriptor() ([]byte, []int) {
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecoveryState) GetKey() *RecoveryKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RecoveryState) GetFollower() []byte {
+	if x != nil {
+		return x.Follower
+	}
+	return nil
+}
+
+func (x *RecoveryState) GetTree() []byte {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
 // SentMessage identifies a message of this device that it has not yet seen in the log.
 type SentMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1177,7 +1310,7 @@ type SentMessage struct {
 
 func (x *SentMessage) Reset() {
 	*x = SentMessage{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1322,7 @@ func (x *SentMessage) String() string {
 func (*SentMessage) ProtoMessage() {}
 
 func (x *SentMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[9]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1335,7 @@ func (x *SentMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentMessage.ProtoReflect.Descriptor instead.
 func (*SentMessage) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SentMessage) GetDigest() []byte {
@@ -1243,7 +1376,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1388,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[10]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1401,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{10}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Event) GetKind() uint32 {
@@ -1344,7 +1477,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1489,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[11]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1502,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{11}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1399,13 +1532,15 @@ type TransferredGroup struct {
 	// As in Progress.
 	UnrepairedEpoch  uint64 `protobuf:"varint,30,opt,name=unrepaired_epoch,json=unrepairedEpoch,proto3" json:"unrepaired_epoch,omitempty"`
 	UnconfirmedEpoch uint64 `protobuf:"varint,31,opt,name=unconfirmed_epoch,json=unconfirmedEpoch,proto3" json:"unconfirmed_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in GroupState.
+	RecoveryKey   *RecoveryKey `protobuf:"bytes,40,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferredGroup) Reset() {
 	*x = TransferredGroup{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1552,7 @@ func (x *TransferredGroup) String() string {
 func (*TransferredGroup) ProtoMessage() {}
 
 func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[12]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1565,7 @@ func (x *TransferredGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferredGroup.ProtoReflect.Descriptor instead.
 func (*TransferredGroup) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{12}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferredGroup) GetSequence() uint64 {
@@ -1482,6 +1617,13 @@ func (x *TransferredGroup) GetUnconfirmedEpoch() uint64 {
 	return 0
 }
 
+func (x *TransferredGroup) GetRecoveryKey() *RecoveryKey {
+	if x != nil {
+		return x.RecoveryKey
+	}
+	return nil
+}
+
 // IdempotentSend is what the device knows about the message with one idempotency key.
 type IdempotentSend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1501,7 +1643,7 @@ type IdempotentSend struct {
 
 func (x *IdempotentSend) Reset() {
 	*x = IdempotentSend{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1655,7 @@ func (x *IdempotentSend) String() string {
 func (*IdempotentSend) ProtoMessage() {}
 
 func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[13]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1668,7 @@ func (x *IdempotentSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotentSend.ProtoReflect.Descriptor instead.
 func (*IdempotentSend) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{13}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IdempotentSend) GetPlaintextMac() []byte {
@@ -1584,7 +1726,7 @@ type LostTree struct {
 
 func (x *LostTree) Reset() {
 	*x = LostTree{}
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[14]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1738,7 @@ func (x *LostTree) String() string {
 func (*LostTree) ProtoMessage() {}
 
 func (x *LostTree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[14]
+	mi := &file_internal_deviceengine_storepb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1751,7 @@ func (x *LostTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTree.ProtoReflect.Descriptor instead.
 func (*LostTree) Descriptor() ([]byte, []int) {
-	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_deviceengine_storepb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostTree) GetEpoch() uint64 {
@@ -1768,7 +1910,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a@\n" +
 	"\x12GroupContextsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb6\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfb\x02\n" +
 	"\n" +
 	"GroupState\x12\x1b\n" +
 	"\tmls_state\x18\x01 \x01(\fR\bmlsState\x12\x1c\n" +
@@ -1778,7 +1920,18 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"inlineTree\x12%\n" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x03R\rsnapshotBytes\x12#\n" +
 	"\rdelta_counter\x18\x06 \x01(\x04R\fdeltaCounter\x129\n" +
-	"\bprogress\x18\a \x01(\v2\x1d.korvel.device.store.ProgressR\bprogress\"[\n" +
+	"\bprogress\x18\a \x01(\v2\x1d.korvel.device.store.ProgressR\bprogress\x12C\n" +
+	"\frecovery_key\x18\x14 \x01(\v2 .korvel.device.store.RecoveryKeyR\vrecoveryKey\"c\n" +
+	"\vRecoveryKey\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vprivate_key\x18\x02 \x01(\fR\n" +
+	"privateKey\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\"s\n" +
+	"\rRecoveryState\x122\n" +
+	"\x03key\x18\x01 \x01(\v2 .korvel.device.store.RecoveryKeyR\x03key\x12\x1a\n" +
+	"\bfollower\x18\x02 \x01(\fR\bfollower\x12\x12\n" +
+	"\x04tree\x18\x03 \x01(\fR\x04tree\"[\n" +
 	"\vSentMessage\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -1797,7 +1950,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\achanges\x18\x0f \x03(\v2!.korvel.device.store.MemberChangeR\achanges\"6\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\rR\x04kind\"\x83\x03\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\"\xc8\x03\n" +
 	"\x10TransferredGroup\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tproposals\x18\x02 \x03(\fR\tproposals\x12\x1d\n" +
@@ -1807,7 +1960,8 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"pastEpochs\x12\\\n" +
 	"\rseen_removals\x18\x0f \x03(\v27.korvel.device.store.TransferredGroup.SeenRemovalsEntryR\fseenRemovals\x12)\n" +
 	"\x10unrepaired_epoch\x18\x1e \x01(\x04R\x0funrepairedEpoch\x12+\n" +
-	"\x11unconfirmed_epoch\x18\x1f \x01(\x04R\x10unconfirmedEpoch\x1a?\n" +
+	"\x11unconfirmed_epoch\x18\x1f \x01(\x04R\x10unconfirmedEpoch\x12C\n" +
+	"\frecovery_key\x18( \x01(\v2 .korvel.device.store.RecoveryKeyR\vrecoveryKey\x1a?\n" +
 	"\x11SeenRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x01\n" +
@@ -1837,7 +1991,7 @@ func file_internal_deviceengine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_deviceengine_storepb_store_proto_rawDescData
 }
 
-var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_deviceengine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*CatchUpKey)(nil),       // 1: korvel.device.store.CatchUpKey
@@ -1848,40 +2002,45 @@ var file_internal_deviceengine_storepb_store_proto_goTypes = []any{
 	(*Progress)(nil),         // 6: korvel.device.store.Progress
 	(*LastEpochs)(nil),       // 7: korvel.device.store.LastEpochs
 	(*GroupState)(nil),       // 8: korvel.device.store.GroupState
-	(*SentMessage)(nil),      // 9: korvel.device.store.SentMessage
-	(*Event)(nil),            // 10: korvel.device.store.Event
-	(*MemberChange)(nil),     // 11: korvel.device.store.MemberChange
-	(*TransferredGroup)(nil), // 12: korvel.device.store.TransferredGroup
-	(*IdempotentSend)(nil),   // 13: korvel.device.store.IdempotentSend
-	(*LostTree)(nil),         // 14: korvel.device.store.LostTree
-	nil,                      // 15: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 16: korvel.device.store.Account.HeldTransfersEntry
-	nil,                      // 17: korvel.device.store.LastEpochs.MessageKeysEntry
-	nil,                      // 18: korvel.device.store.LastEpochs.GroupContextsEntry
-	nil,                      // 19: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*RecoveryKey)(nil),      // 9: korvel.device.store.RecoveryKey
+	(*RecoveryState)(nil),    // 10: korvel.device.store.RecoveryState
+	(*SentMessage)(nil),      // 11: korvel.device.store.SentMessage
+	(*Event)(nil),            // 12: korvel.device.store.Event
+	(*MemberChange)(nil),     // 13: korvel.device.store.MemberChange
+	(*TransferredGroup)(nil), // 14: korvel.device.store.TransferredGroup
+	(*IdempotentSend)(nil),   // 15: korvel.device.store.IdempotentSend
+	(*LostTree)(nil),         // 16: korvel.device.store.LostTree
+	nil,                      // 17: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 18: korvel.device.store.Account.HeldTransfersEntry
+	nil,                      // 19: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 20: korvel.device.store.LastEpochs.GroupContextsEntry
+	nil,                      // 21: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_deviceengine_storepb_store_proto_depIdxs = []int32{
-	15, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	17, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	2,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	3,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
 	1,  // 3: korvel.device.store.Account.catch_up_keys:type_name -> korvel.device.store.CatchUpKey
-	16, // 4: korvel.device.store.Account.held_transfers:type_name -> korvel.device.store.Account.HeldTransfersEntry
+	18, // 4: korvel.device.store.Account.held_transfers:type_name -> korvel.device.store.Account.HeldTransfersEntry
 	4,  // 5: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
 	2,  // 6: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	2,  // 7: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	3,  // 8: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
-	17, // 9: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
-	9,  // 10: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
-	18, // 11: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
-	9,  // 12: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	19, // 9: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	11, // 10: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	20, // 11: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
+	11, // 12: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
 	6,  // 13: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
-	11, // 14: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	19, // 15: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 14: korvel.device.store.GroupState.recovery_key:type_name -> korvel.device.store.RecoveryKey
+	9,  // 15: korvel.device.store.RecoveryState.key:type_name -> korvel.device.store.RecoveryKey
+	13, // 16: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	21, // 17: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	9,  // 18: korvel.device.store.TransferredGroup.recovery_key:type_name -> korvel.device.store.RecoveryKey
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_deviceengine_storepb_store_proto_init() }
@@ -1896,7 +2055,7 @@ func file_internal_deviceengine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_deviceengine_storepb_store_proto_rawDesc), len(file_internal_deviceengine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

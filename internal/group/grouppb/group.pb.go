@@ -65,8 +65,11 @@ type Group struct {
 	HeldEpochCount uint64 `protobuf:"varint,61,opt,name=held_epoch_count,json=heldEpochCount,proto3" json:"held_epoch_count,omitempty"`
 	// Set while a member may be unable to follow a commit of a revoked device.
 	RevokedCommits *DeviceCommits `protobuf:"bytes,62,opt,name=revoked_commits,json=revokedCommits,proto3" json:"revoked_commits,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rises with each addition to revoked_commits that recovery entries can repair, and with each commit that has some.
+	RecoveryVersion      uint64 `protobuf:"varint,63,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	LastKeyTableSequence uint64 `protobuf:"varint,64,opt,name=last_key_table_sequence,json=lastKeyTableSequence,proto3" json:"last_key_table_sequence,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -253,6 +256,20 @@ func (x *Group) GetRevokedCommits() *DeviceCommits {
 	return nil
 }
 
+func (x *Group) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
+}
+
+func (x *Group) GetLastKeyTableSequence() uint64 {
+	if x != nil {
+		return x.LastKeyTableSequence
+	}
+	return 0
+}
+
 // Rebuild is what a restored group needs before it accepts a message.
 type Rebuild struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -335,8 +352,13 @@ type Epoch struct {
 	// The epoch that the latest external commit started, and the latest one that a commit with confirms_epoch ended.
 	LastExternalEpoch  uint64 `protobuf:"varint,7,opt,name=last_external_epoch,json=lastExternalEpoch,proto3" json:"last_external_epoch,omitempty"`
 	LastConfirmedEpoch uint64 `protobuf:"varint,8,opt,name=last_confirmed_epoch,json=lastConfirmedEpoch,proto3" json:"last_confirmed_epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The user and the device whose commit started the epoch. Empty after a commit of release 0.3.0.
+	Committer          string `protobuf:"bytes,20,opt,name=committer,proto3" json:"committer,omitempty"`
+	CommitterKeyDigest uint64 `protobuf:"fixed64,21,opt,name=committer_key_digest,json=committerKeyDigest,proto3" json:"committer_key_digest,omitempty"`
+	// The epoch that an earlier commit of that user started. These links reach every commit of its DeviceCommits.
+	PreviousCommitEpoch uint64 `protobuf:"varint,22,opt,name=previous_commit_epoch,json=previousCommitEpoch,proto3" json:"previous_commit_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
@@ -435,6 +457,27 @@ func (x *Epoch) GetLastExternalEpoch() uint64 {
 func (x *Epoch) GetLastConfirmedEpoch() uint64 {
 	if x != nil {
 		return x.LastConfirmedEpoch
+	}
+	return 0
+}
+
+func (x *Epoch) GetCommitter() string {
+	if x != nil {
+		return x.Committer
+	}
+	return ""
+}
+
+func (x *Epoch) GetCommitterKeyDigest() uint64 {
+	if x != nil {
+		return x.CommitterKeyDigest
+	}
+	return 0
+}
+
+func (x *Epoch) GetPreviousCommitEpoch() uint64 {
+	if x != nil {
+		return x.PreviousCommitEpoch
 	}
 	return 0
 }
@@ -720,7 +763,16 @@ type DeviceCommits struct {
 	FirstVerifiedEpoch uint64 `protobuf:"varint,6,opt,name=first_verified_epoch,json=firstVerifiedEpoch,proto3" json:"first_verified_epoch,omitempty"`
 	LastVerifiedEpoch  uint64 `protobuf:"varint,7,opt,name=last_verified_epoch,json=lastVerifiedEpoch,proto3" json:"last_verified_epoch,omitempty"`
 	// Set only in Commit.
-	LacksPath     bool `protobuf:"varint,8,opt,name=lacks_path,json=lacksPath,proto3" json:"lacks_path,omitempty"`
+	LacksPath bool `protobuf:"varint,8,opt,name=lacks_path,json=lacksPath,proto3" json:"lacks_path,omitempty"`
+	// A hash of the user's name. It is zero in Group, and if no commit has Epoch.committer.
+	UserDigest uint64 `protobuf:"fixed64,9,opt,name=user_digest,json=userDigest,proto3" json:"user_digest,omitempty"`
+	// With user_digest or chains: the latest of the commits that Epoch.previous_commit_epoch may not reach.
+	UnchainedEpoch uint64 `protobuf:"varint,10,opt,name=unchained_epoch,json=unchainedEpoch,proto3" json:"unchained_epoch,omitempty"`
+	// The latest commit with recovery entries, which no sibling can verify.
+	EntryEpoch uint64 `protobuf:"varint,11,opt,name=entry_epoch,json=entryEpoch,proto3" json:"entry_epoch,omitempty"`
+	// In Group: where to find the commits after unchained_epoch, and whether a commit has had the entries for all of them.
+	Chains        []*CommitChain `protobuf:"bytes,12,rep,name=chains,proto3" json:"chains,omitempty"`
+	HasEntries    bool           `protobuf:"varint,13,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +863,110 @@ func (x *DeviceCommits) GetLacksPath() bool {
 	return false
 }
 
+func (x *DeviceCommits) GetUserDigest() uint64 {
+	if x != nil {
+		return x.UserDigest
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetUnchainedEpoch() uint64 {
+	if x != nil {
+		return x.UnchainedEpoch
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetEntryEpoch() uint64 {
+	if x != nil {
+		return x.EntryEpoch
+	}
+	return 0
+}
+
+func (x *DeviceCommits) GetChains() []*CommitChain {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+func (x *DeviceCommits) GetHasEntries() bool {
+	if x != nil {
+		return x.HasEntries
+	}
+	return false
+}
+
+// CommitChain names the commits from first_epoch to last_epoch that Epoch.previous_commit_epoch reaches from head_epoch.
+type CommitChain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserDigest    uint64                 `protobuf:"fixed64,1,opt,name=user_digest,json=userDigest,proto3" json:"user_digest,omitempty"`
+	HeadEpoch     uint64                 `protobuf:"varint,2,opt,name=head_epoch,json=headEpoch,proto3" json:"head_epoch,omitempty"`
+	FirstEpoch    uint64                 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	LastEpoch     uint64                 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitChain) Reset() {
+	*x = CommitChain{}
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitChain) ProtoMessage() {}
+
+func (x *CommitChain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitChain.ProtoReflect.Descriptor instead.
+func (*CommitChain) Descriptor() ([]byte, []int) {
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommitChain) GetUserDigest() uint64 {
+	if x != nil {
+		return x.UserDigest
+	}
+	return 0
+}
+
+func (x *CommitChain) GetHeadEpoch() uint64 {
+	if x != nil {
+		return x.HeadEpoch
+	}
+	return 0
+}
+
+func (x *CommitChain) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *CommitChain) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
 // VerifiedEpochs is a ReportVerifiedEpochsRequest and its sender.
 type VerifiedEpochs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +981,7 @@ type VerifiedEpochs struct {
 
 func (x *VerifiedEpochs) Reset() {
 	*x = VerifiedEpochs{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +993,7 @@ func (x *VerifiedEpochs) String() string {
 func (*VerifiedEpochs) ProtoMessage() {}
 
 func (x *VerifiedEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[6]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1006,7 @@ func (x *VerifiedEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedEpochs.ProtoReflect.Descriptor instead.
 func (*VerifiedEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{6}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VerifiedEpochs) GetUser() string {
@@ -899,7 +1055,7 @@ type SealBudget struct {
 
 func (x *SealBudget) Reset() {
 	*x = SealBudget{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1067,7 @@ func (x *SealBudget) String() string {
 func (*SealBudget) ProtoMessage() {}
 
 func (x *SealBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[7]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1080,7 @@ func (x *SealBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBudget.ProtoReflect.Descriptor instead.
 func (*SealBudget) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{7}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SealBudget) GetUser() string {
@@ -960,7 +1116,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1128,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1141,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Join) GetSequence() uint64 {
@@ -1055,7 +1211,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1223,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1236,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{9}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Removal) GetUser() string {
@@ -1161,7 +1317,7 @@ type Minimum struct {
 
 func (x *Minimum) Reset() {
 	*x = Minimum{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1329,7 @@ func (x *Minimum) String() string {
 func (*Minimum) ProtoMessage() {}
 
 func (x *Minimum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1342,7 @@ func (x *Minimum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Minimum.ProtoReflect.Descriptor instead.
 func (*Minimum) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Minimum) GetRevocationCount() uint64 {
@@ -1233,7 +1389,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1401,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1414,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{11}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Escrow) GetMessageKeys() []byte {
@@ -1311,7 +1467,7 @@ type PendingDeposit struct {
 
 func (x *PendingDeposit) Reset() {
 	*x = PendingDeposit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1479,7 @@ func (x *PendingDeposit) String() string {
 func (*PendingDeposit) ProtoMessage() {}
 
 func (x *PendingDeposit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1492,7 @@ func (x *PendingDeposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeposit.ProtoReflect.Descriptor instead.
 func (*PendingDeposit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingDeposit) GetEpoch() uint64 {
@@ -1385,7 +1541,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1553,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1566,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -1477,7 +1633,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1645,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1658,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1610,14 +1766,17 @@ type Commit struct {
 	// The changes of these users are not the committer's.
 	CarriedEdits []*CarriedEdit `protobuf:"bytes,20,rep,name=carried_edits,json=carriedEdits,proto3" json:"carried_edits,omitempty"`
 	// The users whose Update proposals the commit covers.
-	Proposers     []string `protobuf:"bytes,21,rep,name=proposers,proto3" json:"proposers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proposers []string `protobuf:"bytes,21,rep,name=proposers,proto3" json:"proposers,omitempty"`
+	// As in CommitRequest.
+	KeyTable        *v1.KeyTable `protobuf:"bytes,70,opt,name=key_table,json=keyTable,proto3" json:"key_table,omitempty"`
+	RecoveryVersion uint64       `protobuf:"varint,71,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1788,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1801,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{15}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -1729,6 +1888,20 @@ func (x *Commit) GetProposers() []string {
 	return nil
 }
 
+func (x *Commit) GetKeyTable() *v1.KeyTable {
+	if x != nil {
+		return x.KeyTable
+	}
+	return nil
+}
+
+func (x *Commit) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
+}
+
 // CarriedEdit is a MembershipEdit that another device has committed.
 type CarriedEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1740,7 +1913,7 @@ type CarriedEdit struct {
 
 func (x *CarriedEdit) Reset() {
 	*x = CarriedEdit{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1925,7 @@ func (x *CarriedEdit) String() string {
 func (*CarriedEdit) ProtoMessage() {}
 
 func (x *CarriedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1938,7 @@ func (x *CarriedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarriedEdit.ProtoReflect.Descriptor instead.
 func (*CarriedEdit) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CarriedEdit) GetActor() *servicepb.Actor {
@@ -1795,7 +1968,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1980,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1993,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -1858,7 +2031,7 @@ type Expel struct {
 
 func (x *Expel) Reset() {
 	*x = Expel{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2043,7 @@ func (x *Expel) String() string {
 func (*Expel) ProtoMessage() {}
 
 func (x *Expel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2056,7 @@ func (x *Expel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expel.ProtoReflect.Descriptor instead.
 func (*Expel) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{18}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Expel) GetEpoch() uint64 {
@@ -1925,7 +2098,7 @@ type SuspectCommits struct {
 
 func (x *SuspectCommits) Reset() {
 	*x = SuspectCommits{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2110,7 @@ func (x *SuspectCommits) String() string {
 func (*SuspectCommits) ProtoMessage() {}
 
 func (x *SuspectCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2123,7 @@ func (x *SuspectCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectCommits.ProtoReflect.Descriptor instead.
 func (*SuspectCommits) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SuspectCommits) GetUsers() []string {
@@ -1979,7 +2152,7 @@ type Reinstate struct {
 
 func (x *Reinstate) Reset() {
 	*x = Reinstate{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2164,7 @@ func (x *Reinstate) String() string {
 func (*Reinstate) ProtoMessage() {}
 
 func (x *Reinstate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2177,7 @@ func (x *Reinstate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reinstate.ProtoReflect.Descriptor instead.
 func (*Reinstate) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{20}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reinstate) GetEpoch() uint64 {
@@ -2042,7 +2215,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2227,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2240,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{21}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -2109,7 +2282,7 @@ type StoreAttestation struct {
 
 func (x *StoreAttestation) Reset() {
 	*x = StoreAttestation{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2294,7 @@ func (x *StoreAttestation) String() string {
 func (*StoreAttestation) ProtoMessage() {}
 
 func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2307,7 @@ func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAttestation.ProtoReflect.Descriptor instead.
 func (*StoreAttestation) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{22}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreAttestation) GetEpoch() uint64 {
@@ -2161,7 +2334,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2346,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2359,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{23}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -2209,7 +2382,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2394,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2407,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{24}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -2268,7 +2441,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2453,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2466,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{25}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -2314,7 +2487,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2499,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2512,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -2368,7 +2541,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2553,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2566,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Writer) GetUser() string {
@@ -2460,7 +2633,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2645,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2658,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{28}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -2841,7 +3014,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3026,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3039,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{29}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Hint) GetGroupId() []byte {
@@ -2901,7 +3074,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3086,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_group_grouppb_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3099,7 @@ func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeposit_User.ProtoReflect.Descriptor instead.
 func (*PendingDeposit_User) Descriptor() ([]byte, []int) {
-	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_group_grouppb_group_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *PendingDeposit_User) GetName() string {
@@ -2954,7 +3127,7 @@ var File_internal_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xdf\a\n" +
+	"\"internal/group/grouppb/group.proto\x12\fkorvel.group\x1a#internal/servicepb/change_log.proto\x1a internal/servicepb/restore.proto\x1a internal/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xc1\b\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -2980,11 +3153,13 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x1alast_pending_deposit_epoch\x18( \x01(\x04R\x17lastPendingDepositEpoch\x12.\n" +
 	"\x13last_evidence_epoch\x18< \x01(\x04R\x11lastEvidenceEpoch\x12(\n" +
 	"\x10held_epoch_count\x18= \x01(\x04R\x0eheldEpochCount\x12D\n" +
-	"\x0frevoked_commits\x18> \x01(\v2\x1b.korvel.group.DeviceCommitsR\x0erevokedCommits\"o\n" +
+	"\x0frevoked_commits\x18> \x01(\v2\x1b.korvel.group.DeviceCommitsR\x0erevokedCommits\x12)\n" +
+	"\x10recovery_version\x18? \x01(\x04R\x0frecoveryVersion\x125\n" +
+	"\x17last_key_table_sequence\x18@ \x01(\x04R\x14lastKeyTableSequence\"o\n" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
-	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\xfc\x02\n" +
+	"\rremoved_users\x18\x03 \x03(\tR\fremovedUsers\"\x80\x04\n" +
 	"\x05Epoch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fattempt_hash\x18\x02 \x01(\fR\vattemptHash\x12!\n" +
@@ -2996,7 +3171,10 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x10abridgement_plan\x18\x0e \x01(\fR\x0fabridgementPlan\x12\x17\n" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12.\n" +
 	"\x13last_external_epoch\x18\a \x01(\x04R\x11lastExternalEpoch\x120\n" +
-	"\x14last_confirmed_epoch\x18\b \x01(\x04R\x12lastConfirmedEpoch\"\x97\x02\n" +
+	"\x14last_confirmed_epoch\x18\b \x01(\x04R\x12lastConfirmedEpoch\x12\x1c\n" +
+	"\tcommitter\x18\x14 \x01(\tR\tcommitter\x120\n" +
+	"\x14committer_key_digest\x18\x15 \x01(\x06R\x12committerKeyDigest\x122\n" +
+	"\x15previous_commit_epoch\x18\x16 \x01(\x04R\x13previousCommitEpoch\"\x97\x02\n" +
 	"\x04Span\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x04R\n" +
@@ -3023,7 +3201,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
 	"escrow_key\x18? \x01(\fR\tescrowKey\x12\"\n" +
 	"\ffallback_key\x18\x8c\x01 \x01(\fR\vfallbackKey\x12\"\n" +
-	"\forganization\x18- \x01(\tR\forganization\"\xd5\x02\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\x94\x04\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +
@@ -3035,7 +3213,25 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x14first_verified_epoch\x18\x06 \x01(\x04R\x12firstVerifiedEpoch\x12.\n" +
 	"\x13last_verified_epoch\x18\a \x01(\x04R\x11lastVerifiedEpoch\x12\x1d\n" +
 	"\n" +
-	"lacks_path\x18\b \x01(\bR\tlacksPath\"\xa5\x01\n" +
+	"lacks_path\x18\b \x01(\bR\tlacksPath\x12\x1f\n" +
+	"\vuser_digest\x18\t \x01(\x06R\n" +
+	"userDigest\x12'\n" +
+	"\x0funchained_epoch\x18\n" +
+	" \x01(\x04R\x0eunchainedEpoch\x12\x1f\n" +
+	"\ventry_epoch\x18\v \x01(\x04R\n" +
+	"entryEpoch\x121\n" +
+	"\x06chains\x18\f \x03(\v2\x19.korvel.group.CommitChainR\x06chains\x12\x1f\n" +
+	"\vhas_entries\x18\r \x01(\bR\n" +
+	"hasEntries\"\x8d\x01\n" +
+	"\vCommitChain\x12\x1f\n" +
+	"\vuser_digest\x18\x01 \x01(\x06R\n" +
+	"userDigest\x12\x1d\n" +
+	"\n" +
+	"head_epoch\x18\x02 \x01(\x04R\theadEpoch\x12\x1f\n" +
+	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
+	"firstEpoch\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xa5\x01\n" +
 	"\x0eVerifiedEpochs\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -3114,7 +3310,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\ffallback_key\x18\n" +
 	" \x01(\fR\vfallbackKey\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12\"\n" +
-	"\forganization\x18- \x01(\tR\forganization\"\x9e\x04\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\xfb\x04\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -3127,7 +3323,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\x0ecreation_clock\x18\t \x01(\rR\rcreationClock\x12@\n" +
 	"\rdevice_commit\x18< \x01(\v2\x1b.korvel.group.DeviceCommitsR\fdeviceCommit\x12>\n" +
 	"\rcarried_edits\x18\x14 \x03(\v2\x19.korvel.group.CarriedEditR\fcarriedEdits\x12\x1c\n" +
-	"\tproposers\x18\x15 \x03(\tR\tproposers\"P\n" +
+	"\tproposers\x18\x15 \x03(\tR\tproposers\x120\n" +
+	"\tkey_table\x18F \x01(\v2\x13.korvel.v1.KeyTableR\bkeyTable\x12)\n" +
+	"\x10recovery_version\x18G \x01(\x04R\x0frecoveryVersion\"P\n" +
 	"\vCarriedEdit\x12+\n" +
 	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\"z\n" +
@@ -3218,7 +3416,7 @@ func file_internal_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                      // 0: korvel.group.Group
 	(*Rebuild)(nil),                    // 1: korvel.group.Rebuild
@@ -3226,93 +3424,97 @@ var file_internal_group_grouppb_group_proto_goTypes = []any{
 	(*Span)(nil),                       // 3: korvel.group.Span
 	(*Member)(nil),                     // 4: korvel.group.Member
 	(*DeviceCommits)(nil),              // 5: korvel.group.DeviceCommits
-	(*VerifiedEpochs)(nil),             // 6: korvel.group.VerifiedEpochs
-	(*SealBudget)(nil),                 // 7: korvel.group.SealBudget
-	(*Join)(nil),                       // 8: korvel.group.Join
-	(*Removal)(nil),                    // 9: korvel.group.Removal
-	(*Minimum)(nil),                    // 10: korvel.group.Minimum
-	(*Escrow)(nil),                     // 11: korvel.group.Escrow
-	(*PendingDeposit)(nil),             // 12: korvel.group.PendingDeposit
-	(*Counters)(nil),                   // 13: korvel.group.Counters
-	(*MemberChange)(nil),               // 14: korvel.group.MemberChange
-	(*Commit)(nil),                     // 15: korvel.group.Commit
-	(*CarriedEdit)(nil),                // 16: korvel.group.CarriedEdit
-	(*RequestRemoval)(nil),             // 17: korvel.group.RequestRemoval
-	(*Expel)(nil),                      // 18: korvel.group.Expel
-	(*SuspectCommits)(nil),             // 19: korvel.group.SuspectCommits
-	(*Reinstate)(nil),                  // 20: korvel.group.Reinstate
-	(*DepositEscrow)(nil),              // 21: korvel.group.DepositEscrow
-	(*StoreAttestation)(nil),           // 22: korvel.group.StoreAttestation
-	(*Resolve)(nil),                    // 23: korvel.group.Resolve
-	(*Refuse)(nil),                     // 24: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),         // 25: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                     // 26: korvel.group.Expire
-	(*Writer)(nil),                     // 27: korvel.group.Writer
-	(*Command)(nil),                    // 28: korvel.group.Command
-	(*Hint)(nil),                       // 29: korvel.group.Hint
-	(*PendingDeposit_User)(nil),        // 30: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),           // 31: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),       // 32: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),                  // 33: korvel.v1.Record
-	(*servicepb.Actor)(nil),            // 34: korvel.service.Actor
-	(*servicepb.UndoneRange)(nil),      // 35: korvel.service.UndoneRange
-	(*servicepb.JoinAttempt)(nil),      // 36: korvel.service.JoinAttempt
-	(*servicepb.MembershipReport)(nil), // 37: korvel.service.MembershipReport
-	(*v1.CancelRejoinRequest)(nil),     // 38: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),      // 39: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),      // 40: korvel.service.SealRequest
+	(*CommitChain)(nil),                // 6: korvel.group.CommitChain
+	(*VerifiedEpochs)(nil),             // 7: korvel.group.VerifiedEpochs
+	(*SealBudget)(nil),                 // 8: korvel.group.SealBudget
+	(*Join)(nil),                       // 9: korvel.group.Join
+	(*Removal)(nil),                    // 10: korvel.group.Removal
+	(*Minimum)(nil),                    // 11: korvel.group.Minimum
+	(*Escrow)(nil),                     // 12: korvel.group.Escrow
+	(*PendingDeposit)(nil),             // 13: korvel.group.PendingDeposit
+	(*Counters)(nil),                   // 14: korvel.group.Counters
+	(*MemberChange)(nil),               // 15: korvel.group.MemberChange
+	(*Commit)(nil),                     // 16: korvel.group.Commit
+	(*CarriedEdit)(nil),                // 17: korvel.group.CarriedEdit
+	(*RequestRemoval)(nil),             // 18: korvel.group.RequestRemoval
+	(*Expel)(nil),                      // 19: korvel.group.Expel
+	(*SuspectCommits)(nil),             // 20: korvel.group.SuspectCommits
+	(*Reinstate)(nil),                  // 21: korvel.group.Reinstate
+	(*DepositEscrow)(nil),              // 22: korvel.group.DepositEscrow
+	(*StoreAttestation)(nil),           // 23: korvel.group.StoreAttestation
+	(*Resolve)(nil),                    // 24: korvel.group.Resolve
+	(*Refuse)(nil),                     // 25: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),         // 26: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                     // 27: korvel.group.Expire
+	(*Writer)(nil),                     // 28: korvel.group.Writer
+	(*Command)(nil),                    // 29: korvel.group.Command
+	(*Hint)(nil),                       // 30: korvel.group.Hint
+	(*PendingDeposit_User)(nil),        // 31: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),           // 32: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),       // 33: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),                  // 34: korvel.v1.Record
+	(*v1.KeyTable)(nil),                // 35: korvel.v1.KeyTable
+	(*servicepb.Actor)(nil),            // 36: korvel.service.Actor
+	(*servicepb.UndoneRange)(nil),      // 37: korvel.service.UndoneRange
+	(*servicepb.JoinAttempt)(nil),      // 38: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 39: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 40: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 41: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 42: korvel.service.SealRequest
 }
 var file_internal_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	31, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
-	8,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
+	32, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	9,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
 	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
-	32, // 6: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	30, // 7: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	31, // 8: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	32, // 9: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	33, // 10: korvel.group.Commit.record:type_name -> korvel.v1.Record
-	2,  // 11: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	14, // 12: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	9,  // 13: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	5,  // 14: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
-	16, // 15: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	34, // 16: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
-	9,  // 17: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	9,  // 18: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	35, // 19: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
-	9,  // 20: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
-	11, // 21: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	36, // 22: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	34, // 23: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	27, // 24: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	29, // 25: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	37, // 26: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
-	15, // 27: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	17, // 28: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	38, // 29: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	23, // 30: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	24, // 31: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	25, // 32: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	26, // 33: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	39, // 34: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	40, // 35: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	21, // 36: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	12, // 37: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	22, // 38: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 39: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	6,  // 40: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	7,  // 41: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	18, // 42: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	20, // 43: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	19, // 44: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 6: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
+	33, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	31, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	32, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	33, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	34, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	2,  // 12: korvel.group.Commit.next:type_name -> korvel.group.Epoch
+	15, // 13: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	10, // 14: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	5,  // 15: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
+	17, // 16: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
+	35, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
+	36, // 18: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	10, // 19: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	10, // 20: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	37, // 21: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
+	10, // 22: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
+	12, // 23: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	38, // 24: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	36, // 25: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	28, // 26: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	30, // 27: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	39, // 28: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	16, // 29: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	18, // 30: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	40, // 31: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	24, // 32: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	25, // 33: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	26, // 34: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	27, // 35: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	41, // 36: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	42, // 37: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	22, // 38: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	13, // 39: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	23, // 40: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 41: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	7,  // 42: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	8,  // 43: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	19, // 44: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	21, // 45: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	20, // 46: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_group_grouppb_group_proto_init() }
@@ -3320,7 +3522,7 @@ func file_internal_group_grouppb_group_proto_init() {
 	if File_internal_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_group_grouppb_group_proto_msgTypes[28].OneofWrappers = []any{
+	file_internal_group_grouppb_group_proto_msgTypes[29].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -3347,7 +3549,7 @@ func file_internal_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_group_grouppb_group_proto_rawDesc), len(file_internal_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

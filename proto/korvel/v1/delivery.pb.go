@@ -867,6 +867,7 @@ type Request struct {
 	//	*Request_DepositEscrow
 	//	*Request_GetEscrow
 	//	*Request_ReportVerifiedEpochs
+	//	*Request_GetRecovery
 	//	*Request_GetEvictions
 	//	*Request_GetCommitHistory
 	Body          isRequest_Body `protobuf_oneof:"body"`
@@ -1331,6 +1332,15 @@ func (x *Request) GetReportVerifiedEpochs() *ReportVerifiedEpochsRequest {
 	return nil
 }
 
+func (x *Request) GetGetRecovery() *GetRecoveryRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetRecovery); ok {
+			return x.GetRecovery
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetEvictions() *GetEvictionsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetEvictions); ok {
@@ -1521,6 +1531,10 @@ type Request_ReportVerifiedEpochs struct {
 	ReportVerifiedEpochs *ReportVerifiedEpochsRequest `protobuf:"bytes,42,opt,name=report_verified_epochs,json=reportVerifiedEpochs,proto3,oneof"`
 }
 
+type Request_GetRecovery struct {
+	GetRecovery *GetRecoveryRequest `protobuf:"bytes,53,opt,name=get_recovery,json=getRecovery,proto3,oneof"`
+}
+
 type Request_GetEvictions struct {
 	GetEvictions *GetEvictionsRequest `protobuf:"bytes,50,opt,name=get_evictions,json=getEvictions,proto3,oneof"`
 }
@@ -1613,6 +1627,8 @@ func (*Request_GetEscrow) isRequest_Body() {}
 
 func (*Request_ReportVerifiedEpochs) isRequest_Body() {}
 
+func (*Request_GetRecovery) isRequest_Body() {}
+
 func (*Request_GetEvictions) isRequest_Body() {}
 
 func (*Request_GetCommitHistory) isRequest_Body() {}
@@ -1648,6 +1664,7 @@ type Response struct {
 	//	*Response_Subscribe
 	//	*Response_Unseal
 	//	*Response_Escrow
+	//	*Response_Recovery
 	//	*Response_Evictions
 	//	*Response_CommitHistory
 	//	*Response_MembershipChanges
@@ -1897,6 +1914,15 @@ func (x *Response) GetEscrow() *GetEscrowResponse {
 	return nil
 }
 
+func (x *Response) GetRecovery() *GetRecoveryResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Recovery); ok {
+			return x.Recovery
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetEvictions() *GetEvictionsResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Evictions); ok {
@@ -2035,6 +2061,10 @@ type Response_Escrow struct {
 	Escrow *GetEscrowResponse `protobuf:"bytes,20,opt,name=escrow,proto3,oneof"`
 }
 
+type Response_Recovery struct {
+	Recovery *GetRecoveryResponse `protobuf:"bytes,77,opt,name=recovery,proto3,oneof"`
+}
+
 type Response_Evictions struct {
 	Evictions *GetEvictionsResponse `protobuf:"bytes,70,opt,name=evictions,proto3,oneof"`
 }
@@ -2099,6 +2129,8 @@ func (*Response_Unseal) isResponse_Body() {}
 
 func (*Response_Escrow) isResponse_Body() {}
 
+func (*Response_Recovery) isResponse_Body() {}
+
 func (*Response_Evictions) isResponse_Body() {}
 
 func (*Response_CommitHistory) isResponse_Body() {}
@@ -2115,7 +2147,7 @@ var File_proto_korvel_v1_delivery_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1eproto/korvel/v1/eviction.proto\x1a\x1bproto/korvel/v1/group.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\"proto/korvel/v1/sent_message.proto\"\xa9\x02\n" +
+	"\x1eproto/korvel/v1/delivery.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1eproto/korvel/v1/eviction.proto\x1a\x1bproto/korvel/v1/group.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\x1eproto/korvel/v1/recovery.proto\x1a\"proto/korvel/v1/sent_message.proto\"\xa9\x02\n" +
 	"\vClientFrame\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.korvel.v1.RequestR\brequests\x12/\n" +
 	"\x13compressed_requests\x18\x02 \x01(\fR\x12compressedRequests\x12/\n" +
@@ -2178,7 +2210,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12,\n" +
 	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"\x15\n" +
 	"\x13CloseSessionRequest\"\r\n" +
-	"\vPingRequest\"\xd6\x19\n" +
+	"\vPingRequest\"\x9a\x1a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2232,10 +2264,11 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x0edeposit_escrow\x18( \x01(\v2\x1f.korvel.v1.DepositEscrowRequestH\x00R\rdepositEscrow\x12<\n" +
 	"\n" +
 	"get_escrow\x18) \x01(\v2\x1b.korvel.v1.GetEscrowRequestH\x00R\tgetEscrow\x12^\n" +
-	"\x16report_verified_epochs\x18* \x01(\v2&.korvel.v1.ReportVerifiedEpochsRequestH\x00R\x14reportVerifiedEpochs\x12E\n" +
+	"\x16report_verified_epochs\x18* \x01(\v2&.korvel.v1.ReportVerifiedEpochsRequestH\x00R\x14reportVerifiedEpochs\x12B\n" +
+	"\fget_recovery\x185 \x01(\v2\x1d.korvel.v1.GetRecoveryRequestH\x00R\vgetRecovery\x12E\n" +
 	"\rget_evictions\x182 \x01(\v2\x1e.korvel.v1.GetEvictionsRequestH\x00R\fgetEvictions\x12R\n" +
 	"\x12get_commit_history\x183 \x01(\v2\".korvel.v1.GetCommitHistoryRequestH\x00R\x10getCommitHistoryB\x06\n" +
-	"\x04body\"\xfd\r\n" +
+	"\x04body\"\xbb\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12B\n" +
@@ -2264,7 +2297,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\frepair_lease\x18\x12 \x01(\v2\x1e.korvel.v1.LeaseRepairResponseH\x00R\vrepairLease\x12<\n" +
 	"\tsubscribe\x18\x19 \x01(\v2\x1c.korvel.v1.SubscribeResponseH\x00R\tsubscribe\x128\n" +
 	"\x06unseal\x18\x13 \x01(\v2\x1e.korvel.v1.AwaitUnsealResponseH\x00R\x06unseal\x126\n" +
-	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrow\x12?\n" +
+	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrow\x12<\n" +
+	"\brecovery\x18M \x01(\v2\x1e.korvel.v1.GetRecoveryResponseH\x00R\brecovery\x12?\n" +
 	"\tevictions\x18F \x01(\v2\x1f.korvel.v1.GetEvictionsResponseH\x00R\tevictions\x12L\n" +
 	"\x0ecommit_history\x18G \x01(\v2#.korvel.v1.GetCommitHistoryResponseH\x00R\rcommitHistory\x12Y\n" +
 	"\x12membership_changes\x18\x1b \x01(\v2(.korvel.v1.ListMembershipChangesResponseH\x00R\x11membershipChanges\x12>\n" +
@@ -2344,31 +2378,33 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*DepositEscrowRequest)(nil),          // 54: korvel.v1.DepositEscrowRequest
 	(*GetEscrowRequest)(nil),              // 55: korvel.v1.GetEscrowRequest
 	(*ReportVerifiedEpochsRequest)(nil),   // 56: korvel.v1.ReportVerifiedEpochsRequest
-	(*GetEvictionsRequest)(nil),           // 57: korvel.v1.GetEvictionsRequest
-	(*GetCommitHistoryRequest)(nil),       // 58: korvel.v1.GetCommitHistoryRequest
-	(*GenerationRange)(nil),               // 59: korvel.v1.GenerationRange
-	(*SendResponse)(nil),                  // 60: korvel.v1.SendResponse
-	(*CommitResponse)(nil),                // 61: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),               // 62: korvel.v1.GetLinkResponse
-	(*GetMissedSecretsResponse)(nil),      // 63: korvel.v1.GetMissedSecretsResponse
-	(*RevocationStatus)(nil),              // 64: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),           // 65: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),       // 66: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),      // 67: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),                 // 68: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),               // 69: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),               // 70: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),          // 71: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),           // 72: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),             // 73: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),           // 74: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),             // 75: korvel.v1.GetEscrowResponse
-	(*GetEvictionsResponse)(nil),          // 76: korvel.v1.GetEvictionsResponse
-	(*GetCommitHistoryResponse)(nil),      // 77: korvel.v1.GetCommitHistoryResponse
-	(*ListMembershipChangesResponse)(nil), // 78: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesResponse)(nil), // 79: korvel.v1.UndoMembershipChangesResponse
-	(*ListSentMessagesResponse)(nil),      // 80: korvel.v1.ListSentMessagesResponse
-	(*Review)(nil),                        // 81: korvel.v1.Review
+	(*GetRecoveryRequest)(nil),            // 57: korvel.v1.GetRecoveryRequest
+	(*GetEvictionsRequest)(nil),           // 58: korvel.v1.GetEvictionsRequest
+	(*GetCommitHistoryRequest)(nil),       // 59: korvel.v1.GetCommitHistoryRequest
+	(*GenerationRange)(nil),               // 60: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 61: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 62: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 63: korvel.v1.GetLinkResponse
+	(*GetMissedSecretsResponse)(nil),      // 64: korvel.v1.GetMissedSecretsResponse
+	(*RevocationStatus)(nil),              // 65: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 66: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 67: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 68: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 69: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 70: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 71: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 72: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 73: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 74: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 75: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 76: korvel.v1.GetEscrowResponse
+	(*GetRecoveryResponse)(nil),           // 77: korvel.v1.GetRecoveryResponse
+	(*GetEvictionsResponse)(nil),          // 78: korvel.v1.GetEvictionsResponse
+	(*GetCommitHistoryResponse)(nil),      // 79: korvel.v1.GetCommitHistoryResponse
+	(*ListMembershipChangesResponse)(nil), // 80: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 81: korvel.v1.UndoMembershipChangesResponse
+	(*ListSentMessagesResponse)(nil),      // 82: korvel.v1.ListSentMessagesResponse
+	(*Review)(nil),                        // 83: korvel.v1.Review
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -2427,41 +2463,43 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	54, // 53: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
 	55, // 54: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
 	56, // 55: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
-	57, // 56: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
-	58, // 57: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
-	59, // 58: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	16, // 59: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	15, // 60: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	60, // 61: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	61, // 62: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 63: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 64: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	62, // 65: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	63, // 66: korvel.v1.Response.missed_secrets:type_name -> korvel.v1.GetMissedSecretsResponse
-	64, // 67: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	65, // 68: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	59, // 69: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	66, // 70: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	67, // 71: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	68, // 72: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	69, // 73: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	70, // 74: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	71, // 75: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	72, // 76: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	73, // 77: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	74, // 78: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	75, // 79: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	76, // 80: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
-	77, // 81: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
-	78, // 82: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
-	79, // 83: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
-	80, // 84: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
-	81, // 85: korvel.v1.Response.review:type_name -> korvel.v1.Review
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	57, // 56: korvel.v1.Request.get_recovery:type_name -> korvel.v1.GetRecoveryRequest
+	58, // 57: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
+	59, // 58: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
+	60, // 59: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	16, // 60: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	15, // 61: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	61, // 62: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	62, // 63: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 64: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 65: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	63, // 66: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	64, // 67: korvel.v1.Response.missed_secrets:type_name -> korvel.v1.GetMissedSecretsResponse
+	65, // 68: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	66, // 69: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	60, // 70: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	67, // 71: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	68, // 72: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	69, // 73: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	70, // 74: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	71, // 75: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	72, // 76: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	73, // 77: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	74, // 78: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	75, // 79: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	76, // 80: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	77, // 81: korvel.v1.Response.recovery:type_name -> korvel.v1.GetRecoveryResponse
+	78, // 82: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
+	79, // 83: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
+	80, // 84: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	81, // 85: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	82, // 86: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
+	83, // 87: korvel.v1.Response.review:type_name -> korvel.v1.Review
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -2475,6 +2513,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 	file_proto_korvel_v1_eviction_proto_init()
 	file_proto_korvel_v1_group_proto_init()
 	file_proto_korvel_v1_membership_change_proto_init()
+	file_proto_korvel_v1_recovery_proto_init()
 	file_proto_korvel_v1_sent_message_proto_init()
 	file_proto_korvel_v1_delivery_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_korvel_v1_delivery_proto_msgTypes[11].OneofWrappers = []any{
@@ -2520,6 +2559,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_DepositEscrow)(nil),
 		(*Request_GetEscrow)(nil),
 		(*Request_ReportVerifiedEpochs)(nil),
+		(*Request_GetRecovery)(nil),
 		(*Request_GetEvictions)(nil),
 		(*Request_GetCommitHistory)(nil),
 	}
@@ -2544,6 +2584,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Subscribe)(nil),
 		(*Response_Unseal)(nil),
 		(*Response_Escrow)(nil),
+		(*Response_Recovery)(nil),
 		(*Response_Evictions)(nil),
 		(*Response_CommitHistory)(nil),
 		(*Response_MembershipChanges)(nil),

@@ -732,6 +732,15 @@ func (m *Request_ReportVerifiedEpochs) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_GetRecovery) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_GetRecovery)(nil)
+	}
+	r := new(Request_GetRecovery)
+	r.GetRecovery = m.GetRecovery.CloneVT()
+	return r
+}
+
 func (m *Request_GetEvictions) CloneVT() isRequest_Body {
 	if m == nil {
 		return (*Request_GetEvictions)(nil)
@@ -955,6 +964,15 @@ func (m *Response_Escrow) CloneVT() isResponse_Body {
 	}
 	r := new(Response_Escrow)
 	r.Escrow = m.Escrow.CloneVT()
+	return r
+}
+
+func (m *Response_Recovery) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_Recovery)(nil)
+	}
+	r := new(Response_Recovery)
+	r.Recovery = m.Recovery.CloneVT()
 	return r
 }
 
@@ -2693,6 +2711,27 @@ func (m *Request_GetCommitHistory) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_GetRecovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_GetRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetRecovery != nil {
+		size, err := m.GetRecovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_GetReview) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3323,6 +3362,27 @@ func (m *Response_CommitHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_Recovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Recovery != nil {
+		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xea
 	}
 	return len(dAtA) - i, nil
 }
@@ -4146,6 +4206,18 @@ func (m *Request_GetCommitHistory) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_GetRecovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetRecovery != nil {
+		l = m.GetRecovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_GetReview) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4504,6 +4576,18 @@ func (m *Response_CommitHistory) SizeVT() (n int) {
 	_ = l
 	if m.CommitHistory != nil {
 		l = m.CommitHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_Recovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Recovery != nil {
+		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -8104,6 +8188,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Request_GetCommitHistory{GetCommitHistory: v}
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetRecovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_GetRecovery); ok {
+				if err := oneof.GetRecovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetRecoveryRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_GetRecovery{GetRecovery: v}
+			}
+			iNdEx = postIndex
 		case 56:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetReview", wireType)
@@ -9448,6 +9573,47 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_CommitHistory{CommitHistory: v}
+			}
+			iNdEx = postIndex
+		case 77:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_Recovery); ok {
+				if err := oneof.Recovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetRecoveryResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_Recovery{Recovery: v}
 			}
 			iNdEx = postIndex
 		default:
