@@ -68,11 +68,14 @@ func (s *adminSession) newUsersCommand() *cobra.Command {
 			}
 			if len(rows) == int(request.Limit) {
 				fmt.Fprintf(s.errorOutput, "The list stops at --limit %d.\n", request.Limit)
+			} else if len(rows) == 0 && request.Prefix != "" && !request.IncludesSubstrings {
+				fmt.Fprintln(s.errorOutput, "No user matches. --substring also searches inside the words of a name.")
 			} else if len(rows) == 0 {
 				fmt.Fprintln(s.errorOutput, "No user matches.")
 			}
 			return s.printResult(response, rows)
 		})
+	command.Flags().BoolVar(&request.IncludesSubstrings, "substring", false, "also match PREFIX inside a word")
 	command.Flags().BoolVar(&request.PendingOnly, "pending", false, "only users with a revocation that is not done")
 	command.Flags().Uint32Var(&request.Limit, "limit", admin.MaxPageSize, "maximum number of users")
 	return command

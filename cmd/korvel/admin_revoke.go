@@ -92,6 +92,22 @@ func markRecoveryNeeds(targets []*revocationTarget) {
 	}
 }
 
+// updateRecoveryNeeds clears needsRecovery for the users who have recovered while the command waited.
+func (s *adminSession) updateRecoveryNeeds(ctx context.Context, targets []*revocationTarget) {
+	var calls errgroup.Group
+	calls.SetLimit(adminConcurrency)
+	for _, target := range targets {
+		if target.needsRecovery && target.err == nil {
+			calls.Go(func() error {
+				summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: target.user})
+				target.needsRecovery = err != nil || needsRecovery(summary, nil)
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait() // After an error the warning stays.
+}
+
 // needsRecovery reports whether the account is in use and has no active device besides revokedKeys.
 func needsRecovery(summary *korvelv1.AccountSummary, revokedKeys map[string]bool) bool {
 	return !summary.Deactivated && !slices.ContainsFunc(summary.Devices, func(device *korvelv1.Device) bool {
@@ -208,6 +224,7 @@ func (s *adminSession) followTargets(
 		pollTargets(goal, false)
 	}
 	pollTargets(func(*korvelv1.RevocationStatus) bool { return false }, true)
+	s.updateRecoveryNeeds(callContext, targets)
 	err := s.printTargets(targets)
 	s.printNextSteps(targets)
 	return cmp.Or(err, checkTargets(targets, goal))

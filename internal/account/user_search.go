@@ -16,21 +16,30 @@ const (
 	rankCurrentHolder byte = iota
 	rankFormerHolder
 	rankPartialMatch
+	rankSubstringMatch
 )
 
-// matchUser returns nil unless each of words starts a search term of entry.
-func matchUser(entry *servicepb.DirectoryEntry, text string, words []string) *korvelv1.UserMatch {
-	terms := slices.Concat([]string{""}, username.ListSearchTerms(entry.User), username.ListSearchTerms(entry.Binding.Name))
-	slices.Sort(terms)
-	termIndex := 0
-	for _, word := range slices.Backward(words) { // The first word selects the key.
-		termIndex = slices.IndexFunc(terms, func(term string) bool { return strings.HasPrefix(term, word) })
-		if termIndex < 0 {
-			return nil
+// findTerm returns the index of the first term that matches words[0], or -1 unless each word matches a term.
+func findTerm(terms, words []string, matches func(term, word string) bool) (termIndex int) {
+	for _, word := range slices.Backward(words) {
+		if termIndex = slices.IndexFunc(terms, func(term string) bool { return matches(term, word) }); termIndex < 0 {
+			break
 		}
 	}
-	rank := rankPartialMatch
-	if HoldsName(entry, text) {
+	return termIndex
+}
+
+// matchUser returns nil unless each of words starts a search term of entry or, if request allows that, is part of one.
+func matchUser(entry *servicepb.DirectoryEntry, request *korvelv1.FindUsersRequest, words []string) *korvelv1.UserMatch {
+	terms := slices.Concat([]string{""}, username.ListSearchTerms(entry.User), username.ListSearchTerms(entry.Binding.Name))
+	slices.Sort(terms)
+	text, rank, termIndex := request.GetPrefix(), rankPartialMatch, findTerm(terms, words, strings.HasPrefix)
+	if termIndex < 0 && request.GetIncludesSubstrings() {
+		rank, termIndex = rankSubstringMatch, findTerm(terms, words, strings.Contains)
+	}
+	if termIndex < 0 {
+		return nil
+	} else if HoldsName(entry, text) {
 		rank = rankCurrentHolder
 	} else if username.AreEqual(entry.User, text) || username.AreEqual(entry.Binding.Name, text) {
 		rank = rankFormerHolder
@@ -55,11 +64,24 @@ func FindUsers(reader shard.Reader, query *servicepb.UserQuery) (matches []*korv
 	}
 	appendMatch := func(user string, acceptCursor func([]byte) bool) {
 		if entry := GetDirectoryEntry(reader, user); entry != nil && entry.Organization == query.Organization {
-			match := matchUser(entry, text, words)
+			match := matchUser(entry, query.Request, words)
 			if match != nil && bytes.Compare(match.Cursor, afterCursor) > 0 && acceptCursor(match.Cursor) {
 				matches = append(matches, match)
 			}
 		}
+	}
+	isFull := func() bool { return limit > 0 && len(matches) >= limit }
+	scanIndex := func(rank byte, prefix []byte) {
+		start := prefix
+		if bytes.HasPrefix(afterCursor, append([]byte{rank}, prefix...)) {
+			start = afterCursor[1:]
+		}
+		reader.Scan(start, shard.ComputePrefixEnd(prefix), func(key, user []byte) bool {
+			if rank == rankPartialMatch || bytes.Contains(key[len(prefix):len(key)-len(user)], []byte(words[0])) {
+				appendMatch(string(user), func(cursor []byte) bool { return cursor[0] == rank && bytes.Equal(cursor[1:], key) })
+			}
+			return !isFull()
+		})
 	}
 	if query.Request.GetPendingOnly() {
 		for _, user := range ListPendingUsers(reader) {
@@ -67,18 +89,12 @@ func FindUsers(reader shard.Reader, query *servicepb.UserQuery) (matches []*korv
 		}
 	} else {
 		for _, user := range appendIndexedUsers(nil, reader, buildNamePrefix(text)) {
-			appendMatch(user, func(cursor []byte) bool { return cursor[0] != rankPartialMatch })
+			appendMatch(user, func(cursor []byte) bool { return cursor[0] < rankPartialMatch })
 		}
-		start := prefix
-		if bytes.HasPrefix(afterCursor, append([]byte{rankPartialMatch}, prefix...)) {
-			start = afterCursor[1:]
+		scanIndex(rankPartialMatch, prefix)
+		if query.Request.GetIncludesSubstrings() && len(words) > 0 {
+			scanIndex(rankSubstringMatch, buildSearchPrefix(query.Organization, ""))
 		}
-		reader.Scan(start, shard.ComputePrefixEnd(prefix), func(key, user []byte) bool {
-			appendMatch(string(user), func(cursor []byte) bool {
-				return cursor[0] == rankPartialMatch && bytes.Equal(cursor[1:], key)
-			})
-			return limit == 0 || len(matches) < limit
-		})
 	}
 	slices.SortFunc(matches, CompareMatches)
 	if limit > 0 && len(matches) > limit {

@@ -37,10 +37,20 @@ func TestConsole(t *testing.T) {
 		{"unanswered panel", testUnansweredPanelIsMarked},
 		{"slow search", testSlowSearchDoesNotDelayAccount},
 		{"bidirectional override", testDialogHasNoBidirectionalOverride},
+		{"substring", testSearchFindsPartOfAWord},
+		{"selection during a recovery hold", testPollKeepsTheSelectionAfterAReport},
+		{"long name", testLongNameFitsTheAuditLog},
+		{"error during a click", testErrorMovesNoButton},
+		{"second click on the review", testSecondClickShowsTheReview},
+		{"outdated warning", testLastDeviceWarningFollowsTheAccount},
 		{"keyboard in a narrow window", testKeyboardInNarrowWindow},
 		{"errors", testErrorsSayWhatToDo},
 		{"stopped nodes", testStoppedNodesAreShown}, // It ends the console.
 	})
+}
+
+func TestConsoleWarnsOfOwnDeactivation(t *testing.T) {
+	runScenarios(t, []consoleScenario{{"own account", testOwnDeactivationIsExplained}})
 }
 
 func testRevocationShowsProgress(p consolePage) {

@@ -1,6 +1,6 @@
 // The dialog that precedes each irreversible action.
 
-import { getElement, showError } from "./elements.js";
+import { getElement, showError, updateElement } from "./elements.js";
 
 const dialog = getElement("confirmation");
 
@@ -37,6 +37,17 @@ async function runAction(action) {
   dispatchEvent(new Event("actionend"));
 }
 
+function showText(part, text = "") {
+  // A bidirectional control character in a name would reorder the rest of the sentence.
+  updateElement(`confirmation-${part}`, text, () => (text ? [text.replace(/\p{Bidi_Control}/gu, "\ufffd")] : []));
+}
+
+// updateWarning shows the open dialog's warning, which is a string or a function that returns the current one.
+export function updateWarning() {
+  const warning = currentAction?.warning;
+  showText("warning", typeof warning === "function" ? warning() : warning);
+}
+
 export function confirmAction(action) {
   currentAction = action;
   // The browser cannot restore the focus if polling has replaced the button that opened the dialog.
@@ -46,10 +57,9 @@ export function confirmAction(action) {
     const isFocusLost = document.activeElement === document.body || dialog.contains(document.activeElement);
     if (currentAction === action && isFocusLost) getElement(openerId)?.focus();
   };
-  for (const [part, text = ""] of [["title", `${action.title}?`], ["text", action.text], ["warning", action.warning]]) {
-    // A bidirectional control character in a name would reorder the rest of the sentence.
-    getElement(`confirmation-${part}`).textContent = text.replace(/\p{Bidi_Control}/gu, "\ufffd");
-  }
+  showText("title", `${action.title}?`);
+  showText("text", action.text);
+  updateWarning();
   getElement("cancel").textContent = "Cancel";
   Object.assign(getElement("confirm"), { textContent: action.buttonText, onclick: () => runAction(action) });
   showError("confirmation-error");

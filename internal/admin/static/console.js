@@ -1,6 +1,6 @@
 // Routes between the views and keeps the visible one current by polling.
 
-import { closeConfirmation, confirmAction } from "./confirmation.js";
+import { closeConfirmation, confirmAction, updateWarning } from "./confirmation.js";
 import { createNote, formatDeviceId, formatTime, getElement, showError, updateElement, waitUntilReleased } from "./elements.js";
 import {
   describeHolder, listActiveDevices, recoveryAdvice, renderAuditLog, renderCluster, renderDevices, renderRevocation,
@@ -24,9 +24,14 @@ const staleTimers = new Map();
 // A panel that loads late does not take the focus from a user who has typed or clicked in the meantime.
 let hasInputSinceNavigation = false;
 let searchCursor = "";
+// shownAccount is the latest reply for the account panel.
+let shownAccount;
+// The service estimates the end of a recovery hold from a clock that advances once a minute.
+const holdEndToleranceMs = 120000;
+let shownHoldEndUnixMs = 0;
 
 function revokeDevice(account, device) {
-  const isLastDevice = listActiveDevices(account).every((active) => active.key === device.key);
+  const isLastDevice = () => listActiveDevices(shownAccount).map((active) => active.key).join() === device.key;
   const run = async () => watchRevocation(account.user, await callApi("RevokeDevice", { user: account.user, deviceKey: device.key }));
   confirmAction(device.isUnreported ? {
     title: `Report device ${formatDeviceId(device.key)} as stolen`, buttonText: "Report", nextFocusId: "user",
@@ -34,17 +39,18 @@ function revokeDevice(account, device) {
   } : {
     title: `Revoke device ${formatDeviceId(device.key)} of ${account.user}`, buttonText: "Revoke", nextFocusId: "user",
     text: `This cannot be undone. User ${account.user} loses the device "${device.name}". ${describeHolder(account)}`,
-    warning: isLastDevice ? `This is the user's only device. ${recoveryAdvice}` : "",
+    warning: () => (isLastDevice() ? `This is the user's only device. ${recoveryAdvice}` : ""),
     run,
   });
 }
 
 function deactivateAccount(account) {
   const { user } = account;
+  const isOwnAccount = account.name === getSession().user && !account.isNameReassigned;
   confirmAction({
     title: `Deactivate ${user}`, buttonText: "Deactivate", nextFocusId: "user",
     text: "This cannot be undone. Every device is revoked, the user is removed from every group, and this person cannot enrol again.",
-    warning: describeHolder(account),
+    warning: isOwnAccount ? "This is your own account. You will lose this console for good." : describeHolder(account),
     run: () => callApi("DeactivateAccount", { user }),
   });
 }
@@ -63,13 +69,14 @@ function approveRecovery(account) {
   });
 }
 
-function showRecoveryHold(account) {
+function showRecoveryHold(account, endUnixMs) {
   const onsubmit = (event) => {
     event.preventDefault();
     approveRecovery(account);
   };
-  Object.assign(getElement("recovery"), { hidden: !Number(account.recoveryHoldEndUnixMs), onsubmit });
-  updateElement("recovery-hold", account.recoveryHoldEndUnixMs, (end) =>
+  Object.assign(getElement("recovery"), { hidden: !endUnixMs, onsubmit });
+  if (Math.abs(endUnixMs - shownHoldEndUnixMs) > holdEndToleranceMs) shownHoldEndUnixMs = endUnixMs;
+  updateElement("recovery-hold", shownHoldEndUnixMs, (end) =>
     [`A device was reported as lost. Until ${formatTime(end)}, signing in is not enough to recover this account.`]);
 }
 
@@ -98,7 +105,7 @@ async function fetchAuditPage(user, beforeCursor) {
 async function loadUsers(selectedUser) {
   const { matches } = await callApi("FindUsers", {
     prefix: getElement("prefix").value.trim(), pendingOnly: getElement("pending-only").checked, limit: pageSize + 1,
-    afterCursor: searchCursor,
+    afterCursor: searchCursor, includesSubstrings: true,
   });
   const page = { matches, selectedUser, limit: pageSize, afterCursor: searchCursor };
   return () => updateElement("users", page, () => renderUsers(page, showSearchPage));
@@ -111,7 +118,7 @@ function showSearchPage(afterCursor) {
 
 async function loadAccount(user, beforeCursor) {
   const requestTime = performance.now();
-  const { revocations, ...account } = await callApi("GetAccount", { user });
+  const { revocations, recoveryHoldEndUnixMs, ...account } = await callApi("GetAccount", { user });
   const lostKeys = listLostRevocations(user, revocations, requestTime);
   revocations.sort((a, b) => b.revocationCount - a.revocationCount);
   const statuses = await Promise.all(revocations.map((summary) => fetchRevocation(user, summary)));
@@ -120,7 +127,9 @@ async function loadAccount(user, beforeCursor) {
     updateElement("user", account.user, () => [account.user]);
     Object.assign(getElement("deactivate"), { hidden: account.deactivated, onclick: () => deactivateAccount(account) });
     updateElement("devices", account, () => renderDevices(account, revokeDevice));
-    showRecoveryHold(account);
+    showRecoveryHold(account, Number(recoveryHoldEndUnixMs));
+    shownAccount = account;
+    updateWarning();
     updateElement("revocations", { account, statuses, lostKeys }, () =>
       [...lostKeys.map(renderLostRevocation), ...statuses.map((status) => renderRevocation(account, status))]);
     updateElement("audit", { page, route: { user } }, renderAuditLog);
@@ -189,11 +198,14 @@ function showPanel({ id, subject, headingId }, update) {
   scheduleStaleMark(panel);
   if (headingId && panel.hidden) {
     panel.hidden = false;
-    if (hasInputSinceNavigation) return pollMs;
-    getElement(headingId).focus();
-    getElement(headingId).closest(".card").scrollIntoView({ block: "nearest" });
+    if (!hasInputSinceNavigation) focusHeading(headingId);
   }
   return pollMs;
+}
+
+function focusHeading(id) {
+  getElement(id).focus();
+  getElement(id).closest(".card").scrollIntoView({ block: "nearest" });
 }
 
 // refreshView polls each panel separately, so that an unavailable shard delays only the panels that need it.
@@ -234,6 +246,10 @@ addEventListener("actionend", () => {
   getElement("account").classList.add("stale");
   refreshView();
 });
+// A link to the current route fires no hashchange event.
+getElement("revocations").onclick = ({ target }) => {
+  if (target.href === location.href && !getElement("review").hidden) focusHeading("review-title");
+};
 addEventListener("pagehide", closeConfirmation);
 for (const type of ["input", "pointerdown"]) addEventListener(type, () => { hasInputSinceNavigation = true; });
 addEventListener("hashchange", () => {

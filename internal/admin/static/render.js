@@ -89,7 +89,7 @@ function describeChanges(account, { deviceKey, membershipChangeCount, review }) 
     return createNote("The device made no recent membership change. ", createReviewLink(review.isOpen ? "Review and decide" : "Review its messages"));
   }
   return createElement("p", {},
-    createLabel("warning", `Recent membership changes by the device: ${membershipChangeCount ?? "unknown"}.`),
+    createLabel(review.isOpen ? "warning" : "muted", `Recent membership changes by the device: ${membershipChangeCount ?? "unknown"}.`),
     " ",
     createReviewLink("Review and undo"));
 }

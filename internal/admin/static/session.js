@@ -11,7 +11,7 @@ export function endSession() {
 }
 
 // explainFailure says what happened and what to do. status is that of HTTP, or undefined without a reply.
-function explainFailure(method, status, hadSession) {
+function explainFailure(method, status, text, hadSession) {
   switch (status) {
     case undefined:
       return "This node is unreachable. Check your network connection, or open the console on another node.";
@@ -22,6 +22,7 @@ function explainFailure(method, status, hadSession) {
     case 401:
       return hadSession ? "Your session has expired. Sign in again to continue." : "The sign-in failed. Try again.";
     case 403:
+      if (text.trim().endsWith("is deactivated")) return "Your own account is deactivated. Another administrator must continue.";
       return "This account is not an administrator. Sign in with another account, or ask for the administrator role.";
     case 404:
       return "Your organization has no such user or device. Search for the user by name.";
@@ -40,7 +41,7 @@ export async function callApi(method, request = {}) {
   if (status === 200) return JSON.parse(text);
   const needsSignIn = status === 401 || status === 403;
   if (needsSignIn) endSession();
-  const error = new Error(explainFailure(method, status, Boolean(session)), { cause: text });
+  const error = new Error(explainFailure(method, status, text, Boolean(session)), { cause: text });
   throw Object.assign(error, { needsSignIn, isOutcomeUnknown: status === undefined || status >= 500 });
 }
 

@@ -116,9 +116,11 @@ type FindUsersRequest struct {
 	// Default 100, at most 1000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The cursor of the previous page's last match.
-	AfterCursor   []byte `protobuf:"bytes,4,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterCursor []byte `protobuf:"bytes,4,opt,name=after_cursor,json=afterCursor,proto3" json:"after_cursor,omitempty"`
+	// A word of prefix may also be inside a word of the name. Such matches come last. The search reads the organization's whole index.
+	IncludesSubstrings bool `protobuf:"varint,5,opt,name=includes_substrings,json=includesSubstrings,proto3" json:"includes_substrings,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FindUsersRequest) Reset() {
@@ -177,6 +179,13 @@ func (x *FindUsersRequest) GetAfterCursor() []byte {
 		return x.AfterCursor
 	}
 	return nil
+}
+
+func (x *FindUsersRequest) GetIncludesSubstrings() bool {
+	if x != nil {
+		return x.IncludesSubstrings
+	}
+	return false
 }
 
 type FindUsersResponse struct {
@@ -1340,12 +1349,13 @@ var File_proto_korvel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/admin.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"\x86\x01\n" +
+	"\x1bproto/korvel/v1/admin.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\"\xb7\x01\n" +
 	"\x10FindUsersRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
-	"\fafter_cursor\x18\x04 \x01(\fR\vafterCursor\"Y\n" +
+	"\fafter_cursor\x18\x04 \x01(\fR\vafterCursor\x12/\n" +
+	"\x13includes_substrings\x18\x05 \x01(\bR\x12includesSubstrings\"Y\n" +
 	"\x11FindUsersResponse\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\x12.\n" +
 	"\amatches\x18\x02 \x03(\v2\x14.korvel.v1.UserMatchR\amatches\"y\n" +

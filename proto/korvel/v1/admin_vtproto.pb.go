@@ -29,6 +29,7 @@ func (m *FindUsersRequest) CloneVT() *FindUsersRequest {
 	r.Prefix = m.Prefix
 	r.PendingOnly = m.PendingOnly
 	r.Limit = m.Limit
+	r.IncludesSubstrings = m.IncludesSubstrings
 	if rhs := m.AfterCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -497,6 +498,16 @@ func (m *FindUsersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesSubstrings {
+		i--
+		if m.IncludesSubstrings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.AfterCursor) > 0 {
 		i -= len(m.AfterCursor)
@@ -1639,6 +1650,9 @@ func (m *FindUsersRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IncludesSubstrings {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2208,6 +2222,26 @@ func (m *FindUsersRequest) UnmarshalVT(dAtA []byte) error {
 				m.AfterCursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesSubstrings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesSubstrings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
