@@ -21,7 +21,7 @@ nothing can be displaced. Only decisions are stored, one for each device and one
 A detailed status makes one more call to each group shard for each revoked device of the list, beside the count and within the same 2 s. No step of the revocation waits for it.
 
 **Wrong guess.** At first a decision counted if its device was outside the reviewed device's subtree. A thief with two linked devices could then add a user from one, revoke
-that one, and close its review from the other. Now any revoked approver confines a decision.
+that one, and close its review from the other. Now any revoked approver confines a decision. So does a later recovery, which needs only the sign-in that a link needs too.
 
 **A hidden entry.** A thief's second device can leave a group, after which the owner sees no change there. The list then says that it needs an administrator, and the owner's call does not close it.
 

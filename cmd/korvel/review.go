@@ -168,7 +168,7 @@ func (c *changeCommands) printReview(review *korvelv1.Review) error {
 		}
 		text := fmt.Sprintf("Decided by %s at %s.", decider, formatUnixMilliseconds(decision.UnixMs))
 		if review.IsOpen {
-			text += " A revoked device approved that device, so its decision counts only there."
+			text += " That device could be a thief's, so its decision counts only there."
 		}
 		rows = append(rows, []any{text})
 	}

@@ -80,13 +80,18 @@ func (t approvalTree) listDecisions(deviceKey []byte) []*korvelv1.ReviewDecision
 	})
 }
 
+// isIndependent is false if a thief of reviewed could have created decider: by a link that a revoked device approved,
+// or by a recovery. Such a thief can also sign in, and can report the stolen device.
+func (t approvalTree) isIndependent(decider, reviewed *korvelv1.Device) bool {
+	deciderChain, reviewedChain := append([]*korvelv1.Device{decider}, t.listApprovers(decider)...), t.listApprovers(reviewed)
+	return !slices.ContainsFunc(deciderChain, isRevoked) && slices.Contains(reviewedChain, deciderChain[len(deciderChain)-1])
+}
+
 // findDecidedCount returns the highest revocation count of the decisions on device that count for the caller.
-// A thief who has linked a device can also sign in, and can report the stolen device from it. So a device that
-// descends from a revoked one decides only for itself.
 func (t approvalTree) findDecidedCount(device *korvelv1.Device) (count uint64) {
 	for _, decision := range t.listDecisions(device.Key) {
 		if decision.Administrator != "" || bytes.Equal(decision.DeviceKey, t.caller.DeviceKey) ||
-			!slices.ContainsFunc(t.listApprovers(t.devices[string(decision.DeviceKey)]), isRevoked) {
+			t.isIndependent(t.devices[string(decision.DeviceKey)], device) {
 			count = max(count, decision.RevocationCount)
 		}
 	}

@@ -201,3 +201,13 @@ func countSignIns(signIn func(context.Context, string) (string, error), count *i
 		return signIn(ctx, nonce)
 	}
 }
+
+func TestRecoveringDeviceClosesOnlyItsOwnReview(t *testing.T) {
+	s := newScenario(t, nil)
+	helpDesk := s.dialHelpDesk()
+	s.requireSuccess(s.laptop.CreateGroupWith(s.ctx, s.colleague.User()))
+	client := s.startDevice(deviceengine.Recover, s.user, "implant", nil).NewReviewClient()
+	s.requireSuccess(client.DecideReview(s.ctx, s.requireReview(client, true, s.colleague.User()), nil, nil))
+	s.requireReview(client, false)
+	s.requireReview(helpDesk, true, s.colleague.User())
+}

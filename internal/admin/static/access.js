@@ -78,7 +78,7 @@ function renderAccess({ target, review }) {
   };
   const decisions = review.decisions.map(({ administrator, deviceKey, unixMs }) => createNote(
     "Decided by ", administrator ? createName(`administrator ${administrator}`) : nameDevice(deviceKey), `, ${formatTime(unixMs)}.`,
-    review.isOpen ? " A revoked device approved that device, so confirm the decision with the user." : ""));
+    review.isOpen ? " That device could be a thief's, so confirm the decision with the user." : ""));
   if (!review.isOpen) return [createElement("p", {}, createLabel("good", "The review is closed.")), ...decisions];
 
   const shown = { devices: review.devices, additions: review.additions.slice(0, maxListedAdditions) };

@@ -1132,7 +1132,7 @@ type Review struct {
 	// An added user has added another in a group that the owner is no longer in. Only the help desk sees that user.
 	NeedsAdministrator bool `protobuf:"varint,7,opt,name=needs_administrator,json=needsAdministrator,proto3" json:"needs_administrator,omitempty"`
 	// The latest decision of the help desk and of each active device. That of a device which a revoked one approved,
-	// to any depth, counts only for that device: it may be the thief's.
+	// to any depth, or which stems from a later recovery, counts only for that device: it may be the thief's.
 	Decisions []*ReviewDecision `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// The device that first reported the theft, if any. No DecideReviewRequest revokes it.
 	ReporterKey []byte `protobuf:"bytes,9,opt,name=reporter_key,json=reporterKey,proto3" json:"reporter_key,omitempty"`
