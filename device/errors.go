@@ -13,6 +13,7 @@ var (
 	ErrRevoked            = deviceengine.ErrRevoked
 	ErrDeactivated        = deviceengine.ErrDeactivated
 	ErrNotMember          = deviceengine.ErrNotMember
+	ErrGroupExists        = deviceengine.ErrGroupExists
 	ErrAlreadyMember      = deviceengine.ErrAlreadyMember
 	ErrKeyPackageRejected = deviceengine.ErrKeyPackageRejected
 	ErrNoKeyPackage       = deviceengine.ErrNoKeyPackage

@@ -53,7 +53,7 @@ func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {
 	return d.engine.CreateGroup(ctx)
 }
 
-// CreateGroupWithID is CreateGroup with an ID that the caller chose.
+// CreateGroupWithID is CreateGroup with an ID that the caller chose. It returns ErrGroupExists if the ID is taken.
 func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 	return d.engine.CreateGroupWithID(ctx, id)
 }

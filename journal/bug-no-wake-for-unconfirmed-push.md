@@ -14,3 +14,12 @@ wake most users who have just read it. Counting background sessions as asleep wo
 end of the connection.
 
 **Test.** `TestDeviceIsWokenIfItsSessionEndsBeforeItConfirmsAPush` in `internal/wake`.
+
+## A confirmed push that was not processed
+
+The transport confirms a push on arrival, so a device that disconnected with the record still in its queue got no wake. `close_session` now says so, and the gateway
+reports the messages again. Confirming only after processing was rejected, because the same acknowledgements drive flow control for all sessions of a connection.
+Draining the queue in `Disconnect` was rejected, because a backlog or a download has no bound. The user's own messages do not count, or a send just before
+`Disconnect` would wake its sender. A process that is killed in that state is still not woken.
+
+**Test.** `TestDeviceIsWokenIfItDisconnectsBeforeItProcessesAPush`.

@@ -138,7 +138,7 @@ func (b *commitBuilder) collectProposals() error {
 	}
 	now := cmp.Or(b.options.Now, g.config.readClock())
 	for _, proposal := range b.options.Proposals {
-		if err := checkOwnProposal(proposal, now); err != nil {
+		if err := checkOwnProposal(proposal, now, g.config.MaxLifetime); err != nil {
 			return err
 		}
 		proposals = append(proposals, VerifiedProposal{Proposal: proposal, Sender: g.ownSender()})

@@ -49,6 +49,8 @@ type Config struct {
 	// VerifyKeyPackage and the sender of an Add check them, so that receivers agree
 	// on the validity of a commit whenever they process it.
 	Now func() time.Time
+	// MaxLifetime bounds the total lifetime of a KeyPackage in the same checks (RFC 9420, section 7.2). Zero means no bound.
+	MaxLifetime time.Duration
 }
 
 var defaultConfig Config

@@ -98,7 +98,7 @@ type ProposalResult struct {
 
 // Propose signs proposal. Use [Group.ProposeUpdate] for an Update.
 func (g *Group) Propose(proposal *Proposal, options ProposalOptions) (*ProposalResult, error) {
-	if err := checkOwnProposal(proposal, g.config.readClock()); err != nil {
+	if err := checkOwnProposal(proposal, g.config.readClock(), g.config.MaxLifetime); err != nil {
 		return nil, err
 	}
 	if err := g.public.checkActive(); err != nil {
@@ -117,12 +117,12 @@ func (g *Group) Propose(proposal *Proposal, options ProposalOptions) (*ProposalR
 	return &ProposalResult{Group: next, Message: message}, nil
 }
 
-func checkOwnProposal(proposal *Proposal, now time.Time) error {
+func checkOwnProposal(proposal *Proposal, now time.Time, maxLifetime time.Duration) error {
 	if !proposal.isComplete() {
 		return fmt.Errorf("%w: unknown type, or the field for its type is nil", ErrInvalidProposal)
 	}
 	if proposal.Type == ProposalAdd {
-		return proposal.KeyPackage.checkLifetime(now)
+		return proposal.KeyPackage.checkLifetime(now, maxLifetime)
 	}
 	return nil
 }
@@ -184,7 +184,7 @@ func NewExternalProposal(
 	suite *ciphersuite.Suite, groupID []byte, epoch uint64, senderIndex uint32, signatureKey []byte, proposal *Proposal,
 	items ...ComponentData,
 ) (*Message, error) {
-	if err := checkOwnProposal(proposal, time.Now()); err != nil {
+	if err := checkOwnProposal(proposal, time.Now(), 0); err != nil {
 		return nil, err
 	}
 	content, err := signContent(&GroupContext{Suite: suite, GroupID: groupID, Epoch: epoch}, wirePublicMessage, FramedContent{

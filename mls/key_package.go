@@ -100,13 +100,15 @@ func VerifyKeyPackage(config *Config, keyPackage *KeyPackage) error {
 	if err := validator.validateKeyPackage(keyPackage); err != nil {
 		return err
 	}
-	return keyPackage.checkLifetime(validator.config.readClock())
+	return keyPackage.checkLifetime(validator.config.readClock(), validator.config.MaxLifetime)
 }
 
-func (k *KeyPackage) checkLifetime(now time.Time) error {
+func (k *KeyPackage) checkLifetime(now time.Time, maxLifetime time.Duration) error {
 	if lifetime := k.Leaf.Lifetime; !lifetime.Contains(now) {
 		return fmt.Errorf("%w: time %d is outside the lifetime [%d, %d]", ErrInvalidKeyPackage,
 			now.Unix(), lifetime.NotBefore, lifetime.NotAfter)
+	} else if seconds := lifetime.NotAfter - lifetime.NotBefore; maxLifetime > 0 && seconds > uint64(maxLifetime/time.Second) {
+		return fmt.Errorf("%w: not_after is %d s after not_before, the limit is %d s", ErrInvalidKeyPackage, seconds, maxLifetime/time.Second)
 	}
 	return nil
 }

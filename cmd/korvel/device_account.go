@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,13 +87,35 @@ func (s *deviceSession) recoverAccount(ctx context.Context, arguments []string) 
 			`Give this code to the help desk, or to "korvel device approve-recovery" on one of your devices:`)
 		_ = s.printRecord("code", code) // The error of Recover names the code too.
 	}
-	if err := s.startWith(device.Recover)(ctx, arguments); err != nil {
+	if err := s.startWith(recoverOrResume)(ctx, arguments); err != nil {
 		return err
 	}
 	if err := s.finishRevocations(ctx); err != nil {
 		return err
 	}
 	return s.device.Sync(ctx) // A revocation is also done in a group that has evicted the user.
+}
+
+// recoverOrResume opens the store's device if a recovery has created it and no device has been linked since.
+func recoverOrResume(ctx context.Context, config device.Config) (*device.Device, error) {
+	recovered, cause := device.Recover(ctx, config)
+	if !errors.Is(cause, device.ErrAlreadyEnrolled) || !deviceengine.HoldsRecoveredDevice(config.Store, config.User) {
+		return recovered, cause
+	}
+	recovered, err := device.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	devices, err := recovered.ListDevices(ctx)
+	if err == nil && slices.ContainsFunc(devices, func(listed *korvelv1.Device) bool {
+		return listed.State == korvelv1.Device_ACTIVE && device.ID(listed.Key) != recovered.ID()
+	}) {
+		err = cause
+	}
+	if err != nil {
+		return nil, errors.Join(err, recovered.Close())
+	}
+	return recovered, nil
 }
 
 func (s *deviceSession) approveRecovery(ctx context.Context, arguments []string) error {

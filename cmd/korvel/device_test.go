@@ -113,6 +113,13 @@ func TestDeviceCommands(t *testing.T) {
 		t.Fatal("the store of an active device was erased")
 	}
 	runWithApproval("phone", "approve-recovery", "replacement", "recover")
+	// A repetition, as after a timeout, finishes the same recovery.
+	requireSubstring(runCommand("replacement", "list"), runCommand("replacement", "recover", "kofi", "replacement")[:8])
+	for name, user := range map[string]string{"ama": "ama", "replacement": "ama"} {
+		if err := executeCommand(io.Discard, name, "recover", user, name); !errors.Is(err, device.ErrAlreadyEnrolled) {
+			t.Fatalf("recover of %s with the store %s returned %v, expected ErrAlreadyEnrolled", user, name, err)
+		}
+	}
 	for _, name := range []string{"laptop", "phone"} {
 		runCommand(name, "erase")
 		if err := executeCommand(io.Discard, name, "list"); !errors.Is(err, device.ErrNotEnrolled) {

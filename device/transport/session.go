@@ -213,30 +213,47 @@ func (s *Session) observeAttempt(conn *connection, request *korvelv1.Request, re
 
 // Close ends the session. The Client stays open.
 func (s *Session) Close() {
-	s.unregister(ErrClosed)
+	s.unregister(ErrClosed, &korvelv1.CloseSessionRequest{})
+}
+
+// CloseWithWake is Close for a device that has received messages which it has not processed, so the service wakes
+// it again. waitForReply returns once the service has that request, or after a second.
+func (s *Session) CloseWithWake() (waitForReply func()) {
+	_, reply := s.unregister(ErrClosed, &korvelv1.CloseSessionRequest{HasUnprocessedPushes: true})
+	return func() {
+		if reply == nil {
+			return
+		}
+		select {
+		case <-reply:
+		case <-s.client.stopped:
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 func (s *Session) end(cause error) {
-	if s.unregister(cause) && s.handler.Ended != nil {
+	wasOpen, _ := s.unregister(cause, &korvelv1.CloseSessionRequest{})
+	if wasOpen && s.handler.Ended != nil {
 		s.handler.Ended(cause)
 	}
 }
 
-// unregister ends the session with cause and reports whether it was still open.
-func (s *Session) unregister(cause error) bool {
+// unregister ends the session with cause. reply is nil unless it has queued request.
+func (s *Session) unregister(cause error, request *korvelv1.CloseSessionRequest) (wasOpen bool, reply <-chan *korvelv1.Response) {
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	if s.client.sessions[s.id] == nil {
-		return false
+		return false, nil
 	}
 	delete(s.client.sessions, s.id)
 	s.client.sessionCount.Add(-1)
 	s.cancel(cause)
 	if conn := s.client.current; conn != nil {
-		body := &korvelv1.Request_CloseSession{CloseSession: &korvelv1.CloseSessionRequest{}}
-		conn.enqueue(conn.ctx, &korvelv1.Request{SessionId: s.id, Body: body}, callOptions{})
+		body := &korvelv1.Request_CloseSession{CloseSession: request}
+		reply = conn.enqueue(conn.ctx, &korvelv1.Request{SessionId: s.id, Body: body}, callOptions{})
 	}
-	return true
+	return true, reply
 }
 
 // WaitForHello returns the connected node's Hello, waiting for a connection if there is none.

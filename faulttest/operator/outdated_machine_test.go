@@ -18,6 +18,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
+	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
@@ -110,7 +111,7 @@ func TestFaultOneFailedLedgerBlocksTheRebuildOfADeadNode(t *testing.T) {
 	})
 }
 
-// A device that exits right after it has read the RESTORE record forgets the rebuild (docs/restore.md#what-devices-do).
+// A device that exits after the first step of a rebuild, its resync, must resume the rebuild (docs/restore.md#what-devices-do).
 func TestFaultRestartCancelsTheRebuildAfterARestore(t *testing.T) {
 	runWithControl(t, func(t *testing.T, exitsAfterSync bool) {
 		c := startCluster(t, clusterOptions{})
@@ -128,15 +129,29 @@ func TestFaultRestartCancelsTheRebuildAfterARestore(t *testing.T) {
 		ama.closeDevice()
 		c.restoreCluster(backupDirectory)
 		if exitsAfterSync {
-			commandLine{c, c.binary}.requireDevice("user-1-phone", "sync")
+			exiting := c.installApplication(users[1], "phone")
+			exiting.openStoreAndClient()
+			engine, err := deviceengine.Open(deviceengine.Config{
+				Client: exiting.config.Client, Store: exiting.config.Store, Hooks: deviceengine.Hooks{DisableRefresh: true},
+			})
+			harness.RequireSuccess(t, "open", err)
+			harness.RequireSuccess(t, "Sync", engine.Sync(exiting.createContext()))
+			for _, group := range groups {
+				harness.RequireSuccess(t, "resync", engine.ResyncGroup(exiting.createContext(), group))
+			}
+			harness.RequireSuccess(t, "close", engine.Close())
+			exiting.closeDevice()
 		}
 		member := c.installApplication(users[1], "phone").openDevice()
-		time.Sleep(30 * time.Second)
-		for _, group := range groups {
-			if listed, err := member.ListMembers(group); err != nil || slices.Contains(listed, users[0]) {
-				t.Errorf("after 30 s online, ListMembers still has the removed user: %d users, expected 50; error %v", len(listed), err)
+		harness.ExpectSuccess(t, "after 30 s online", retryCall(30*time.Second, func() error {
+			for _, group := range groups {
+				listed, err := member.ListMembers(group)
+				if err != nil || len(listed) == 0 || slices.Contains(listed, users[0]) {
+					return fmt.Errorf("ListMembers still has the removed user: %d users, expected 50; error %w", len(listed), err)
+				}
 			}
-		}
+			return nil
+		}))
 	})
 }
 

@@ -160,6 +160,9 @@ func (a *Admitter) admitKeyPackage(
 		return nil, 0, newInvalidError("key_package is marked as a replacement: %t, expected %t", !isReplacement, isReplacement)
 	case leaf.Lifetime.NotAfter > uint64(now.Add(maxKeyPackageLifetime).Unix()):
 		return nil, 0, newInvalidError("key_package has not_after %d, more than %s from now", leaf.Lifetime.NotAfter, maxKeyPackageLifetime)
+	case leaf.Lifetime.NotAfter-leaf.Lifetime.NotBefore > uint64(korvelv1.MaxKeyPackageLifetime.Seconds()):
+		return nil, 0, newInvalidError("key_package has not_before %d, more than %s before not_after",
+			leaf.Lifetime.NotBefore, korvelv1.MaxKeyPackageLifetime)
 	}
 	row := &accountpb.KeyPackageRow{
 		KeyPackage: data, LastResort: keyPackage.IsLastResort(), ExpiryUnixMs: int64(leaf.Lifetime.NotAfter+1) * 1000,

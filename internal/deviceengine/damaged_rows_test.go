@@ -51,6 +51,7 @@ func TestDamagedRowsCostAtMostAGap(t *testing.T) {
 		"chunk":              {prefixes: "chunk/", needsGap: true},
 		"delta":              {prefixes: "delta/", needsGap: true},
 		"membership":         {prefixes: "membership/"},
+		"keyring":            {prefixes: "keyring/"},
 		"others":             {prefixes: "removal/ history-receipts"},
 	} {
 		t.Run(name, func(t *testing.T) {

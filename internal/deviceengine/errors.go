@@ -20,6 +20,7 @@ var (
 	ErrDeactivated        = errors.New("device: the account is deactivated")
 	ErrNotMember          = errors.New("device: not a member of the group")
 	ErrAlreadyMember      = errors.New("device: already a member of the group")
+	ErrGroupExists        = errors.New("device: a group has this ID")
 	ErrKeyPackageRejected = errors.New("device: KeyPackage is stale, unknown or already used")
 	ErrNoKeyPackage       = errors.New("device: no KeyPackage is available")
 	ErrQuotaExceeded      = errors.New("device: a daily quota is exceeded")

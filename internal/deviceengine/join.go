@@ -356,7 +356,10 @@ func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {
 func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
-	if err := g.submitCreation(ctx); err != nil {
+	err := g.submitCreation(ctx)
+	if hasCode(err, korvelv1.Error_ALREADY_EXISTS) {
+		return fmt.Errorf("%w: %w", ErrGroupExists, err)
+	} else if err != nil {
 		return err
 	} else if view := g.getView(); isLaterIncarnation(view.Sequence, view.CredentialEpoch) {
 		// A restore may have lost an earlier copy of the request, whose secrets a sibling has used and deleted.
@@ -372,7 +375,7 @@ func (g *group) submitCreation(ctx context.Context) error {
 	}
 	defer g.logMutex.unlock()
 	if view := g.getView(); !view.IsNew() && !view.IsRemoved() { // A restore may have lost the group.
-		return fmt.Errorf("%w: group %s exists", ErrAlreadyMember, id)
+		return fmt.Errorf("%w: %w: group %s", ErrGroupExists, ErrAlreadyMember, id)
 	}
 	defer g.schedule()
 	return d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {

@@ -58,6 +58,7 @@ func (d *Device) submitChange(ctx context.Context, id GroupID, change Change) (P
 	g := d.acquireGroup(id)
 	defer g.release()
 	plan := commitPlan{needsPath: change.UpdateLeaf, remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
+	isAdded := map[string]bool{}
 	for index, claimed := range change.Add {
 		if claimed == nil {
 			return Position{}, fmt.Errorf("%w: Change.Add[%d] is nil", ErrInvalidArgument, index)
@@ -66,7 +67,11 @@ func (d *Device) submitChange(ctx context.Context, id GroupID, change Change) (P
 		if err != nil {
 			return Position{}, fmt.Errorf("%w: Change.Add[%d]: %w", ErrInvalidArgument, index, err)
 		}
-		plan.add = append(plan.add, keyPackage)
+		user := readCredential(keyPackage.Leaf.Credential).User
+		if isAdded[user] {
+			return Position{}, fmt.Errorf("%w: Change.Add[%d] is a second KeyPackage of user %q", ErrInvalidArgument, index, user)
+		}
+		plan.add, isAdded[user] = append(plan.add, keyPackage), true
 	}
 	if plan.canPropose() {
 		return g.updateLeaf(ctx)
@@ -158,6 +163,7 @@ func (d *Device) syncCredentialEpochs(ctx context.Context, id GroupID, users []s
 func (d *Device) claimAndCommit(
 	ctx context.Context, id GroupID, users []string, change Change, minCredentialEpochs map[string]uint64,
 ) (Position, error) {
+	users = deleteDuplicates(slices.Clone(users), func(user string) string { return user })
 	if len(users) == 0 || len(users) >= korvelv1.MaxGroupMembers {
 		return Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
 	}
@@ -172,7 +178,9 @@ func (d *Device) claimAndCommit(
 		return Position{}, err
 	}
 	for {
-		position, err := d.submitChange(ctx, id, change)
+		distinct := change // Several spellings can name one user.
+		distinct.Add = deleteDuplicates(slices.Clone(change.Add), func(claimed *KeyPackage) string { return claimed.User })
+		position, err := d.submitChange(ctx, id, distinct)
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		index := slices.IndexFunc(change.Add, func(claimed *KeyPackage) bool { return claimed.User == refusal.GetUser() })
 		if !errors.Is(err, ErrKeyPackageRejected) || index < 0 || claimCounts[index] == maxClaimsPerUser {
@@ -181,6 +189,16 @@ func (d *Device) claimAndCommit(
 			return Position{}, err
 		}
 	}
+}
+
+// deleteDuplicates keeps the first element of each user, in order.
+func deleteDuplicates[T any](elements []T, getUser func(T) string) []T {
+	isSeen := map[string]bool{}
+	return slices.DeleteFunc(elements, func(element T) bool {
+		wasSeen := isSeen[getUser(element)]
+		isSeen[getUser(element)] = true
+		return wasSeen
+	})
 }
 
 // RemoveMembers removes users in one commit.

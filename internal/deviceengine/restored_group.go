@@ -68,9 +68,7 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 	}
 	t.restore = restore
 	t.reportGap(record.Sequence - 1)
-	if restore.HasRemovedLeaves {
-		t.scheduleRebuild()
-	}
+	t.HasRemovedLeaves = t.HasRemovedLeaves || restore.HasRemovedLeaves
 	if !survives {
 		t.loseSecrets(t.scaleByMembers(repairDelayPerMember))
 		t.RollBack(record.Epoch)
@@ -78,7 +76,7 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 	}
 	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
 	window := restoredCommitWindow
-	if restore.HasRemovedLeaves { // The task of scheduleRebuild is not stored.
+	if restore.HasRemovedLeaves {
 		window = t.scaleByMembers(proposalDelayPerMember)
 	}
 	dueTime := t.computeDueTime(backoff.DrawJitter(window))
@@ -87,21 +85,30 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 }
 
 // scheduleRebuild does not use RepairTime, which a refresh or a resync would clear without a rebuild.
-func (t *transaction) scheduleRebuild() {
-	g, delay := t.group, backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember))
-	if g.device.config.Hooks.DisableRefresh {
-		return
+func (g *group) scheduleRebuild(view groupstate.State) {
+	if view.HasRemovedLeaves && view.IsMember() && !g.device.config.Hooks.DisableRefresh {
+		g.device.scheduleTask(&g.rebuildTask, g.rebuildInBackground)
 	}
-	g.device.scheduleTask(&task{}, func(ctx context.Context) error {
-		if err := backoff.Sleep(ctx, delay); err != nil {
-			return err
-		}
-		return g.device.runDeferred(ctx, func(ctx context.Context) error {
-			if _, err := g.ensureRebuilt(ctx); !errors.Is(err, ErrNotMember) {
-				return err
-			}
-			return nil
-		})
+}
+
+func (g *group) rebuildInBackground(ctx context.Context) error {
+	view := g.getView()
+	if !view.HasRemovedLeaves {
+		return nil
+	} else if err := backoff.Sleep(ctx, backoff.DrawJitter(proposalDelayPerMember*time.Duration(view.MemberCount))); err != nil {
+		return err
+	}
+	err := g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
+		_, err = g.ensureRebuilt(ctx)
+		return err
+	})
+	if err != nil && !errors.Is(err, ErrNotMember) {
+		return err
+	}
+	return g.update(func(t *transaction) error {
+		// After another restore the task runs again.
+		t.HasRemovedLeaves = t.HasRemovedLeaves && isLaterIncarnation(t.Sequence, view.Sequence)
+		return nil
 	})
 }
 

@@ -48,7 +48,7 @@ func (t *trustDomain) buildMLSConfig(clock *serviceClock, hasStore bool) *mls.Co
 	config := &mls.Config{
 		MinAbridgedRecipients: minAbridgedRecipientCount,
 		Identity:              ReadIdentity, ValidateCredential: t.validateLeaf,
-		MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime,
+		MaxPastEpochs: korvelv1.MessageEpochWindow, Now: clock.readTime, MaxLifetime: korvelv1.MaxKeyPackageLifetime,
 	}
 	// The tree of a device with a store loads from that store, so it cannot be shared.
 	if !hasStore {

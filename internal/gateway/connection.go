@@ -216,6 +216,7 @@ func (c *connection) handleRequest(r request) *korvelv1.Error {
 		return nil
 	case r.kind.name == "close_session":
 		c.closeSession(r.sessionID)
+		s.reportUnprocessedPushes(r)
 		c.outbox.sendResponse(r.id, nil)
 		return nil
 	case c.gateway.isDraining.Load():

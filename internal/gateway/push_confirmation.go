@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/wirefield"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // An account wakes no device that has a session. It asks the session's gateway to confirm that the pushes arrive.
@@ -71,6 +72,14 @@ func (s *clientSession) reportUnconfirmedPushes() {
 	delete(o.confirmations.offsets, s)
 	o.mutex.Unlock()
 	if isUnconfirmed {
+		s.reportMessages()
+	}
+}
+
+// reportUnprocessedPushes follows r, a close_session request. s may be nil.
+func (s *clientSession) reportUnprocessedPushes(r request) {
+	var body korvelv1.CloseSessionRequest
+	if s != nil && s.IsActive() && body.UnmarshalVT(r.body) == nil && body.HasUnprocessedPushes {
 		s.reportMessages()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/deviceengine"
@@ -46,5 +47,36 @@ func TestDeviceIsWokenIfItsSessionEndsBeforeItConfirmsAPush(t *testing.T) {
 	phone.Disconnect()
 	for !slices.Contains(found.Devices, phone.ID().String()) {
 		found, _ = h.waitForWake("kofi", "message")
+	}
+}
+
+func TestDeviceIsWokenIfItDisconnectsBeforeItProcessesAPush(t *testing.T) {
+	h := startHookTest(t)
+	config := h.BuildConfig("kofi", "phone")
+	config.Store = nil // The inbox then holds 4 MiB, and further messages stay in the queue.
+	phone := requireValue(h.StartDevice(h.ctx, deviceengine.Enrol, config))
+	requireValue(h.StartDevice(h.ctx, phone.LinkSibling, h.BuildConfig("kofi", "tablet"))).Disconnect()
+	colleague, _ := h.enrolWithSleepingPhone("ama")
+	group := requireValue(colleague.CreateGroupWith(h.ctx, "kofi"))
+	if err := phone.SyncGroup(h.ctx, group); err != nil {
+		t.Fatal(err)
+	}
+	for range 120 {
+		requireValue(colleague.Send(h.ctx, group, make([]byte, 48<<10)))
+	}
+	// A group reports its messages at intervals of 5 s. After the last report, the phone has confirmed every push.
+	for isQuiet := false; !isQuiet; {
+		select {
+		case <-h.wakes:
+		case <-time.After(8 * time.Second):
+			isQuiet = true
+		}
+	}
+	phone.Disconnect()
+	var cancel context.CancelFunc
+	h.ctx, cancel = context.WithTimeout(h.ctx, 6*time.Second) // A later change of leader would repeat the wake.
+	defer cancel()
+	if found, _ := h.waitForWake("kofi", "message"); !slices.Contains(found.Devices, phone.ID().String()) {
+		t.Errorf("the wake has the devices %v, expected %s", found.Devices, phone.ID())
 	}
 }

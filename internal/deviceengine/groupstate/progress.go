@@ -70,6 +70,8 @@ type Progress struct {
 	// MayReuseGenerations reports that an earlier release entered Epoch. It may have skipped siblings' expired messages
 	// without setting RepairTime, so a commit must precede the next message (P7).
 	MayReuseGenerations bool
+	// HasRemovedLeaves reports that a restore has brought back the leaves of ended memberships, until the rebuild.
+	HasRemovedLeaves bool
 }
 
 // IsNew reports that the device has never held the group's secrets, and has no cursor.
@@ -212,7 +214,7 @@ func (p Progress) Encode() *storepb.Progress {
 		RepairUnixMs: p.RepairTime, UpdateUnixMs: p.UpdateTime, UnconfirmedEpoch: p.Repair.UnconfirmedEpoch,
 		JoinSequence: new(p.JoinSequence), LastEpochs: []byte(p.LastEpochs),
 		FirstVerifiedEpoch: p.Verified.First, LastVerifiedEpoch: p.Verified.Last, UnreportedEpoch: p.UnreportedEpoch,
-		KnowsUsedGenerations: !p.MayReuseGenerations,
+		KnowsUsedGenerations: !p.MayReuseGenerations, HasRemovedLeaves: p.HasRemovedLeaves,
 	}
 	if p.Repair.UnrepairedEpoch != 0 {
 		stored.UnrepairedEpoch = new(p.Repair.UnrepairedEpoch)
@@ -232,7 +234,7 @@ func DecodeProgress(stored *storepb.Progress) Progress {
 		Repair:       PendingRepair{UnrepairedEpoch: stored.GetUnrepairedEpoch(), UnconfirmedEpoch: stored.UnconfirmedEpoch},
 		JoinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence), LastEpochs: string(stored.LastEpochs),
 		Verified: EpochRange{stored.FirstVerifiedEpoch, stored.LastVerifiedEpoch}, UnreportedEpoch: stored.UnreportedEpoch,
-		MayReuseGenerations: !stored.KnowsUsedGenerations,
+		MayReuseGenerations: !stored.KnowsUsedGenerations, HasRemovedLeaves: stored.HasRemovedLeaves,
 	}
 	if p.phase == phaseLost && stored.DesynchronizedEpoch != nil {
 		p.phase, p.desynchronizedEpoch = phaseDesynchronized, *stored.DesynchronizedEpoch

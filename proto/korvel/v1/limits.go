@@ -15,7 +15,9 @@ const (
 	MaxMessageBytes = 256 << 10
 	// MaxNameBytes bounds a user name or a device name.
 	MaxNameBytes = 255
-	// MaxGroupMembers bounds the leaves of an outer group.
+	// MaxKeyPackageLifetime bounds the time from a KeyPackage's not_before to its not_after.
+	MaxKeyPackageLifetime = 367 * 24 * time.Hour
+	// MaxGroupMembers bounds the leaves and the evicted users of an outer group.
 	MaxGroupMembers = 8192
 	// MaxDevices bounds the active and linking devices of an account.
 	MaxDevices = 32
