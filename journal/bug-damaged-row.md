@@ -19,4 +19,7 @@
 A tree's chunks load on demand, also outside transactions and through the readers of replaced snapshots, for which a missing chunk is normal.
 So the mark is on the reader, and only that of the current snapshot counts.
 
+Wrong guess: an inner resync repairs any damaged derivation epoch. If that epoch held the escrow key and the only sibling was then revoked, the refresh finished, but every
+later link failed for its unknown escrow key. Each adopted credential now copies that key's seed into the account's row.
+
 **Tests.** `TestDamagedRowsCostAtMostAGap`, `TestDamagedEventIsAGap`, `TestFailedReadDiscardsNoState`, `TestFaultDamagedRowOfOneGroupIsNeverRepaired`.

@@ -1,10 +1,13 @@
 package deviceengine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"korvel.example/korvel/device/store"
@@ -169,4 +172,17 @@ func (t *transaction) discardStoredState() error {
 	}
 	t.loseSecrets(0)
 	return nil
+}
+
+// copyEscrowSeed puts the escrow key into the account's row too. No other party may hold it, and without it the device
+// could link no sibling after damage to the row of its derivation epoch. The caller holds the mutex.
+func (a *account) copyEscrowSeed() {
+	for _, epoch := range a.device.keyring.Epochs() {
+		if !bytes.Equal(epoch.SigningPublicKey(), a.credential.GetEscrowKey()) {
+			continue
+		}
+		if seed := epoch.ExportSigningKey().Private[:ed25519.SeedSize]; !bytes.Contains(a.stored.RetiredSigningSeeds, seed) {
+			a.stored.RetiredSigningSeeds = slices.Concat(a.stored.RetiredSigningSeeds, seed)
+		}
+	}
 }

@@ -147,6 +147,9 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 		return nil
 	}
 	a.credential, a.stored.Credential = issued, record.Credential
+	if len(issued.EscrowKey) > 0 || record.Kind == korvelv1.AccountRecord_INNER_CREATION {
+		a.copyEscrowSeed()
+	}
 	return d.keyring.SetCredential(epoch.ID(), record.Credential)
 }
 

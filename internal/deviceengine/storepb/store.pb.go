@@ -853,6 +853,7 @@ type Progress struct {
 	UnreportedEpoch    uint64 `protobuf:"varint,33,opt,name=unreported_epoch,json=unreportedEpoch,proto3" json:"unreported_epoch,omitempty"`
 	// Absent until an epoch after the upgrade from format version 2.
 	KnowsUsedGenerations bool `protobuf:"varint,50,opt,name=knows_used_generations,json=knowsUsedGenerations,proto3" json:"knows_used_generations,omitempty"`
+	HasRemovedLeaves     bool `protobuf:"varint,200,opt,name=has_removed_leaves,json=hasRemovedLeaves,proto3" json:"has_removed_leaves,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1002,6 +1003,13 @@ func (x *Progress) GetUnreportedEpoch() uint64 {
 func (x *Progress) GetKnowsUsedGenerations() bool {
 	if x != nil {
 		return x.KnowsUsedGenerations
+	}
+	return false
+}
+
+func (x *Progress) GetHasRemovedLeaves() bool {
+	if x != nil {
+		return x.HasRemovedLeaves
 	}
 	return false
 }
@@ -1877,7 +1885,7 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x122\n" +
 	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\x12B\n" +
 	"\vepoch_chain\x18\x0f \x03(\v2!.korvel.device.store.ChainedEpochR\n" +
-	"epochChain\"\xfc\x05\n" +
+	"epochChain\"\xab\x06\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1896,7 +1904,8 @@ const file_internal_deviceengine_storepb_store_proto_rawDesc = "" +
 	"\x14first_verified_epoch\x18\x1f \x01(\x04R\x12firstVerifiedEpoch\x12.\n" +
 	"\x13last_verified_epoch\x18  \x01(\x04R\x11lastVerifiedEpoch\x12)\n" +
 	"\x10unreported_epoch\x18! \x01(\x04R\x0funreportedEpoch\x124\n" +
-	"\x16knows_used_generations\x182 \x01(\bR\x14knowsUsedGenerationsB\x17\n" +
+	"\x16knows_used_generations\x182 \x01(\bR\x14knowsUsedGenerations\x12-\n" +
+	"\x12has_removed_leaves\x18\xc8\x01 \x01(\bR\x10hasRemovedLeavesB\x17\n" +
 	"\x15_desynchronized_epochB\x13\n" +
 	"\x11_unrepaired_epochB\x10\n" +
 	"\x0e_join_sequence\"\x85\x03\n" +

@@ -425,6 +425,7 @@ func (m *Progress) CloneVT() *Progress {
 	r.LastVerifiedEpoch = m.LastVerifiedEpoch
 	r.UnreportedEpoch = m.UnreportedEpoch
 	r.KnowsUsedGenerations = m.KnowsUsedGenerations
+	r.HasRemovedLeaves = m.HasRemovedLeaves
 	if rhs := m.DesynchronizedEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.DesynchronizedEpoch = &tmpVal
@@ -1604,6 +1605,18 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRemovedLeaves {
+		i--
+		if m.HasRemovedLeaves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.KnowsUsedGenerations {
 		i--
@@ -2818,6 +2831,9 @@ func (m *Progress) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreportedEpoch))
 	}
 	if m.KnowsUsedGenerations {
+		n += 3
+	}
+	if m.HasRemovedLeaves {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5954,6 +5970,26 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnowsUsedGenerations = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRemovedLeaves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRemovedLeaves = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

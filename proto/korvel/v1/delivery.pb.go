@@ -738,9 +738,11 @@ func (x *AuthenticateResponse) GetRetentionClockMs() int64 {
 }
 
 type CloseSessionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The device has received messages that it has not processed, so it needs a wake.
+	HasUnprocessedPushes bool `protobuf:"varint,1,opt,name=has_unprocessed_pushes,json=hasUnprocessedPushes,proto3" json:"has_unprocessed_pushes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CloseSessionRequest) Reset() {
@@ -771,6 +773,13 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
 	return file_proto_korvel_v1_delivery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CloseSessionRequest) GetHasUnprocessedPushes() bool {
+	if x != nil {
+		return x.HasUnprocessedPushes
+	}
+	return false
 }
 
 // PingRequest is answered by the node itself and needs no session.
@@ -2208,8 +2217,9 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\aunix_ms\x18\x0f \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0ehome_addresses\x18\f \x03(\tR\rhomeAddresses\x12B\n" +
 	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12,\n" +
-	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"\x15\n" +
-	"\x13CloseSessionRequest\"\r\n" +
+	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"K\n" +
+	"\x13CloseSessionRequest\x124\n" +
+	"\x16has_unprocessed_pushes\x18\x01 \x01(\bR\x14hasUnprocessedPushes\"\r\n" +
 	"\vPingRequest\"\x9a\x1a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
