@@ -115,7 +115,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 		return nil, nil
 	}
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
-	progress := t.Progress.Encode()
+	progress := t.Encode()
 	e.changes = append(t.removalChanges, encodeChange(progressPrefix+name, progress))
 	if !t.IsNew() && t.group.getView().IsNew() {
 		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
