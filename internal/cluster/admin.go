@@ -202,7 +202,7 @@ func (n *Node) SelectRecoverySource(ctx context.Context, id shard.ID) (rafthost.
 	best := slices.MaxFunc(replicas, func(a, b rafthost.ReplicaStatus) int { return a.Tail.Compare(b.Tail) })
 	voters, electorCount := rafthost.FindNewestMembership(replicas).Voters, 0
 	for _, replica := range replicas {
-		if slices.Contains(voters, replica.ID) && replica.Trust == rafthost.TrustVerified &&
+		if slices.Contains(voters, replica.ID) && replica.Trust == rafthost.TrustVerified && !replica.NeedsWitness &&
 			best.Tail.Compare(replica.VoteFloor) >= 0 {
 			electorCount++
 		}

@@ -164,7 +164,7 @@ func (r *replica) sendVoteRequest(request *raftpb.Message) {
 	case request.GetType() == raftpb.MsgVote:
 		// The term is durable first, so a candidate cannot win it twice.
 		r.deliverAfterSync([]*raftpb.Message{request})
-	case !r.host.disk.isFull.Load() && !r.needsEpochQuery:
+	case !r.host.disk.isFull.Load() && !r.witnessSearch.isPending():
 		r.sendMessage(request)
 	}
 }

@@ -170,7 +170,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 			h.stopReplicas()
 			return nil, errors.Join(err, h.Close())
 		}
-		r.commitMark, r.needsEpochQuery = commitMarks[id], r.record.Trust == TrustVerified
+		r.commitMark, r.witnessSearch = commitMarks[id], newWitnessSearch()
 	}
 	h.goroutines.Go(h.runEventLoop)
 	h.goroutines.Go(h.runLogWriter)

@@ -88,9 +88,9 @@ type replica struct {
 	isPolling        bool
 	isRestoring      bool // the state is being replaced; Raft is suspended
 	isStopped        bool
-	// needsEpochQuery suppresses the campaigns of a restarted replica until its first epoch query has ended.
-	needsEpochQuery bool
-	isQueryingEpoch bool
+	isQueryingEpoch  bool
+	// witnessSearch is nil unless the replica was recovered from the disk.
+	witnessSearch *witnessSearch
 }
 
 func (r *replica) ShardID() shard.ID { return r.id }
@@ -111,9 +111,6 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 	r.service = factory(r, h.config.Router)
 	r.startApplier(state.appliedState)
 	r.startSegmentMaintenance()
-	if r.record.Trust == TrustVerified {
-		r.startRaft()
-	}
 	h.setReplica(id, r)
 	return r, nil
 }
@@ -125,11 +122,15 @@ func (h *Host) createReplica(id shard.ID, state appliedState, trust Trust) error
 		raftLog{base: state.Applied}, state.Applied.Index,
 	}
 	r, err := h.addReplica(id, recoveredReplica{logged, state})
-	if err == nil {
-		r.resetToState(state)
-		r.saveRecord()
+	if err != nil {
+		return err
 	}
-	return err
+	if trust == TrustVerified {
+		r.startRaft()
+	}
+	r.resetToState(state)
+	r.saveRecord()
+	return nil
 }
 
 func (r *replica) startRaft() {
@@ -205,6 +206,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.pollPeersIfDue()
+	r.queryWitnessesIfDue()
 	if r.raft == nil {
 		return
 	}

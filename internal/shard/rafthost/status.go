@@ -33,10 +33,12 @@ type ReplicaStatus struct {
 	Epochs map[ReplicaID]uint64 `json:"epochs,omitempty"`
 	// PendingMemberships are in the log but not applied.
 	PendingMemberships []Membership `json:"pending_memberships,omitempty"`
-	IsLeader           bool         `json:"is_leader"`
-	IsDamaged          bool         `json:"is_damaged,omitempty"`
-	IsFenced           bool         `json:"is_fenced,omitempty"`
-	WaitReason         string       `json:"wait_reason,omitempty"`
+	// NeedsWitness means that the replica is verified, but does not yet run Raft after a restart.
+	NeedsWitness bool   `json:"needs_witness,omitempty"`
+	IsLeader     bool   `json:"is_leader"`
+	IsDamaged    bool   `json:"is_damaged,omitempty"`
+	IsFenced     bool   `json:"is_fenced,omitempty"`
+	WaitReason   string `json:"wait_reason,omitempty"`
 }
 
 // FindNewestMembership returns the newest membership that one of statuses has applied.
@@ -130,7 +132,7 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
 		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil,
 		WaitReason: cmp.Or(r.explainWait(), r.explainPeerFault()), CommitMark: r.commitMark, Epochs: r.record.Epochs,
-		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "",
+		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "", NeedsWitness: r.needsWitness(),
 	}
 	for _, entry := range r.log.listCachedAfter(r.applied.Index) {
 		if entry.GetType() == raftpb.EntryConfChange {

@@ -62,7 +62,7 @@ func (r *replica) storeEpochs(epochs verificationEpochs) {
 
 // checkEpoch takes the epoch that another member has stored for this replica.
 func (r *replica) checkEpoch(epoch uint64) {
-	if r.raft == nil || epoch <= r.record.Epochs[r.record.ID] {
+	if r.record.Trust != TrustVerified || epoch <= r.record.Epochs[r.record.ID] {
 		return
 	}
 	r.distrustDisk("another copy of this replica has been verified later")
@@ -75,20 +75,17 @@ func (r *replica) distrustDisk(cause string) {
 	r.saveRecord()
 }
 
-// queryEpochIfDue asks other voters for this replica's epoch. Former copies of a majority have none of each other's
-// later epochs, and receive no Raft message from the remaining voters. So a restarted replica asks every voter, and
-// a leader asks the silent ones. See journal/bug-machines-copied-together-form-a-quorum.md.
+// queryEpochIfDue makes a leader ask the silent voters for its epoch. Former copies of a majority have none of each
+// other's later epochs, and receive no Raft message from the remaining voters.
+// See journal/bug-machines-copied-together-form-a-quorum.md.
 func (r *replica) queryEpochIfDue() {
 	h, l := r.host, r.leadership.Load()
-	if r.isQueryingEpoch || !r.needsEpochQuery && (l == nil || h.loop.tickCount%membershipCheckTicks != 0) {
+	if r.isQueryingEpoch || l == nil || h.loop.tickCount%membershipCheckTicks != 0 {
 		return
 	}
 	voters := excludeReplica(r.membership.Voters, r.record.ID)
-	if !r.needsEpochQuery {
-		voters = slices.DeleteFunc(voters, func(voter ReplicaID) bool { return l.getFollower(voter).isActive() })
-	}
+	voters = slices.DeleteFunc(voters, func(voter ReplicaID) bool { return l.getFollower(voter).isActive() })
 	if len(voters) == 0 {
-		r.needsEpochQuery = false
 		return
 	}
 	r.isQueryingEpoch = true
@@ -96,19 +93,25 @@ func (r *replica) queryEpochIfDue() {
 		request := peer.Message{Method: methodQueryEpoch, Tag: uint64(r.id)}
 		statuses := collectStatuses(h.ctx, h.config.Transport, peer.LaneAnyMachine, request, ListNodes(voters), pollTimeout)
 		h.events.push(func() {
-			r.isQueryingEpoch, r.needsEpochQuery = false, false
+			r.isQueryingEpoch = false
 			for _, status := range statuses {
-				r.checkEpoch(status.Epochs[r.record.ID])
-				r.checkSuccessors(status.Membership)
+				r.acceptEpochAnswer(status)
 			}
 		})
 	})
 }
 
+func (r *replica) acceptEpochAnswer(status ReplicaStatus) {
+	if !r.isStopped {
+		r.checkEpoch(status.Epochs[r.record.ID])
+		r.checkSuccessors(status.Membership)
+	}
+}
+
 // checkSuccessors stops a replica whose members have all been replaced, because their successors may lack its epoch.
 // Any other removed replica keeps running, since a remaining member may need its vote to learn of the removal.
 func (r *replica) checkSuccessors(committed Membership) {
-	if r.raft != nil && r.membership.Version != 0 && r.isExcludedBy(committed) &&
+	if r.record.Trust == TrustVerified && r.membership.Version != 0 && r.isExcludedBy(committed) &&
 		!slices.ContainsFunc(r.membership.listMembers(), committed.HasMember) {
 		r.distrustDisk("all members that this replica knows have been replaced")
 	}

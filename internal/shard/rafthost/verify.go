@@ -45,7 +45,7 @@ const (
 
 func (r *replica) needsReadmission() bool {
 	return r.record.Trust == TrustStale && !r.isRestoring ||
-		r.record.Trust == TrustUnverified && r.ignoredTickCount > readmissionTicks
+		(r.record.Trust == TrustUnverified || r.needsWitness()) && r.ignoredTickCount > readmissionTicks
 }
 
 // ignoreHeartbeat counts ticks, because a leader also sends a heartbeat for each round of reads.
@@ -69,6 +69,11 @@ type peerPoll struct {
 	maxTerm    uint64
 	bestTail   EntryID
 	commitMark EntryID // the latest of any voter
+	// voterSets holds the voters of membership, and those of each later one that is in a log.
+	voterSets [][]ReplicaID
+	// intact holds the voters whose disks are verified, except the copies that a later epoch supersedes.
+	// running holds those of them that run Raft.
+	intact, running []ReplicaID
 	// absent holds the voters whose durable state is unavailable or stale.
 	absent []ReplicaID
 	// hasLaggingVoter means that some voter has not applied membership.
@@ -127,28 +132,39 @@ func (h *Host) pollPeers(id shard.ID, nodes []shard.NodeID, encodedEpochs []byte
 
 func summarizePoll(statuses []ReplicaStatus) peerPoll {
 	poll := peerPoll{membership: FindNewestMembership(statuses)}
-	voters := slices.Clone(poll.membership.Voters)
+	poll.voterSets = [][]ReplicaID{poll.membership.Voters}
 	for _, status := range statuses {
 		poll.epochs = mergeEpochs(poll.epochs, status.Epochs)
 		for _, pending := range status.PendingMemberships {
 			if pending.Version > poll.membership.Version {
-				voters = append(voters, pending.Voters...)
+				poll.voterSets = append(poll.voterSets, pending.Voters)
 			}
 		}
 	}
+	voters := slices.Concat(poll.voterSets...)
 	slices.Sort(voters)
 	for _, voter := range slices.Compact(voters) {
-		index := slices.IndexFunc(statuses, func(status ReplicaStatus) bool { return status.ID == voter })
-		if index < 0 || statuses[index].Trust == TrustStale {
+		index := slices.IndexFunc(statuses, func(status ReplicaStatus) bool { return status.ID == voter && status.Trust != TrustStale })
+		if index < 0 {
 			poll.absent = append(poll.absent, voter)
-			continue
+		} else {
+			poll.addVoter(statuses[index])
 		}
-		poll.hasLaggingVoter = poll.hasLaggingVoter || statuses[index].Membership.Version < poll.membership.Version
-		poll.maxTerm = max(poll.maxTerm, statuses[index].Term, statuses[index].CommitMark.Term)
-		poll.commitMark = selectLatestEntry(poll.commitMark, statuses[index].CommitMark)
-		poll.bestTail = selectLatestEntry(poll.bestTail, statuses[index].Tail, statuses[index].VoteFloor)
 	}
 	return poll
+}
+
+func (p *peerPoll) addVoter(status ReplicaStatus) {
+	p.hasLaggingVoter = p.hasLaggingVoter || status.Membership.Version < p.membership.Version
+	p.maxTerm = max(p.maxTerm, status.Term, status.CommitMark.Term)
+	p.commitMark = selectLatestEntry(p.commitMark, status.CommitMark)
+	p.bestTail = selectLatestEntry(p.bestTail, status.Tail, status.VoteFloor)
+	if status.Trust == TrustVerified && status.Epochs[status.ID] == p.epochs[status.ID] {
+		p.intact = append(p.intact, status.ID)
+		if !status.NeedsWitness {
+			p.running = append(p.running, status.ID)
+		}
+	}
 }
 
 func selectLatestEntry(ids ...EntryID) EntryID { return slices.MaxFunc(ids, EntryID.Compare) }
@@ -206,6 +222,8 @@ func (r *replica) explainWait() string {
 		return "the disk is old or corrupt; waiting for a quorum of the other replicas to replace this one"
 	case r.record.Trust == TrustUnverified:
 		return fmt.Sprintf("the disk is unverified after a reboot; waiting for intact replicas on nodes %v", ListNodes(r.absentVoters))
+	case r.needsWitness():
+		return fmt.Sprintf("restarted; waiting for a running replica, or for those on nodes %v", ListNodes(r.absentVoters))
 	case r.host.scrub.isDamaged.Load():
 		return "a file is damaged; the node stops, to be rebuilt, once its shards have a quorum without it"
 	case r.host.disk.isFull.Load():
