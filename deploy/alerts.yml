@@ -51,6 +51,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} cannot write to its ledger directory." }
+      - alert: KorvelArchiveBehind
+        expr: max(korvel_archive_lag_seconds) > 10
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The archive is behind. Revocations are enforced, but not acknowledged." }
       - alert: KorvelLedgerCopyBehind
         expr: min(korvel_ledger_copy_lag_seconds) > 60
         for: 2m

@@ -28,4 +28,4 @@ so a replica also stops once all the members that it knows have been replaced. S
 A drained node that is stopped leaves the case above.
 
 **Tests.** `TestFaultMachinesCopiedTogetherFormASecondQuorum`, `TestFaultSecondQuorumOutlastsAPartition`, `TestFaultFormerMachinesFormAQuorumBesideADrainedNode`, and
-`TestRemovedReplicaStopsOnlyIfAllItsMembersAreReplaced` in `internal/shard/rafthost`. `TestFaultIsolatedFormerMachinesFormASecondQuorum` is expected to fail.
+`TestRemovedReplicaStopsOnlyIfAllItsMembersAreReplaced` in `internal/shard/rafthost`. `TestFaultIsolatedFormerMachinesFormASecondQuorum` failed until replicas needed a [witness](witness.md).

@@ -38,11 +38,12 @@ func newClusterCommand() *cobra.Command {
 func newClusterCreateCommand() *cobra.Command {
 	template := node.Config{DataDirectory: "/var/lib/korvel", RuntimeDirectory: "/run/korvel"}
 	var isLoadTest bool
+	var archiveLocation string
 	command := &cobra.Command{
 		Use:   "create DIRECTORY HOST[:PORT][@ZONE]...",
 		Short: "Write the secrets of a new cluster and the files of its nodes",
 		Example: "  korvel cluster create prod a.example.com@1 b.example.com@2 c.example.com@3 " +
-			"--issuer-url https://id.example.com --client-id korvel",
+			"--archive https://s3.example.com/korvel --issuer-url https://id.example.com --client-id korvel",
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var hosts []deployment.Host
@@ -52,6 +53,10 @@ func newClusterCreateCommand() *cobra.Command {
 					return err
 				}
 				hosts = append(hosts, host)
+			}
+			var err error
+			if template.Archive, err = parseArchiveLocation(archiveLocation); err != nil {
+				return err
 			}
 			if isLoadTest {
 				template.Quotas = node.LoadTestQuotas
@@ -82,6 +87,7 @@ func newClusterCreateCommand() *cobra.Command {
 	flags.BoolVar(&template.SignIn.AllowDevelopmentIssuer, "allow-development-issuer", false,
 		"for load tests only: accept tokens of the development issuer, which checks no password")
 	addLoadTestFlag(command, &isLoadTest)
+	flags.StringVar(&archiveLocation, "archive", "", archiveUsage)
 	flags.IntVar(&template.Cluster.AccountShards, "account-shards", 0, "number of account shards, which cannot change (default 8)")
 	flags.IntVar(&template.Cluster.GroupShards, "group-shards", 0, "number of group shards, which cannot change (default 16)")
 	flags.IntVar(&template.Cluster.ReplicationFactor, "replication-factor", 0, "replicas of each shard (default 3)")

@@ -15,9 +15,14 @@ func newClusterUpgradeCommand() *cobra.Command {
 	}
 	requiredACR := command.Flags().StringSlice("required-acr", nil,
 		`for each provider without required_acr: the levels that need a second factor, or "any" to accept every sign-in`)
+	archiveLocation := command.Flags().String("archive", "", archiveUsage)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		directory := deployment.Directory(arguments[0])
-		if err := directory.Upgrade(*requiredACR); err != nil {
+		archive, err := parseArchiveLocation(*archiveLocation)
+		if err != nil {
+			return err
+		}
+		if err := directory.Upgrade(*requiredACR, archive); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(),

@@ -89,10 +89,10 @@ func printMembershipStatus(output io.Writer, status cluster.Status) error {
 	fmt.Fprintf(table, "%d of %d shards are healthy\n", len(status.Shards)-len(waiting), len(status.Shards))
 	for _, s := range waiting {
 		state := "serving"
-		if s.Leader == 0 {
-			state = "unavailable"
-		} else if s.IsFenced {
+		if s.IsFenced {
 			state = "fenced"
+		} else if s.Leader == 0 {
+			state = "unavailable"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", s.Name, state, s.WaitReason)
 	}

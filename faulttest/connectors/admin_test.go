@@ -172,7 +172,7 @@ func TestFaultMixedLineEndsSkipRowsSilently(t *testing.T) {
 func TestFaultAddNodeRewritesRelativePaths(t *testing.T) {
 	runWithControl(t, func(t *testing.T, isRelative bool) {
 		directory, prefix := filepath.Join(t.TempDir(), "prod"), map[bool]string{false: "/etc/korvel/"}[isRelative]
-		runKorvel(t, nil, "cluster", "create", directory, "a.example.com", "b.example.com", "c.example.com",
+		runKorvel(t, nil, "cluster", "create", directory, "a.example.com", "b.example.com", "c.example.com", "--archive", "/mnt/archive",
 			"--required-acr", "any", "--issuer-url", "https://id.example.com", "--client-id", harness.ClientID)
 		path := filepath.Join(directory, "node-3", "node.toml")
 		harness.WriteFile(t, path, fmt.Sprintf("%s\n[tls]\ncertificate_file = '%[2]sshared.pem'\nkey_file = '%[2]sshared.key'\n", harness.ReadFile(t, path), prefix))

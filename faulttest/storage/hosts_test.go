@@ -50,9 +50,13 @@ func createHostCluster(t *testing.T, options clusterOptions, gatewayCount, cores
 		c.startIssuer(n.commandPrefix...)
 		hosts = append(hosts, fmt.Sprintf("%s:%d@%d", getHostAddress(n.id), n.port, (n.id-1)%zoneCount+1))
 	}
+	arguments := hosts[:options.nodeCount:options.nodeCount]
+	if os.Getenv("USE_SECOND_RELEASE") == "" {
+		arguments = append(arguments, "--archive", t.TempDir())
+	}
 	runProgram(t, c.binary, append([]string{"cluster", "create", c.buildPath("config"), "--allow-development-issuer", "--issuer-url", issuerURL,
 		"--client-id", "korvel", "--administrator-group", "korvel-administrators", "--load-test-quotas",
-		"--account-shards", fmt.Sprint(options.accountShards), "--group-shards", fmt.Sprint(options.groupShards)}, hosts[:options.nodeCount]...)...)
+		"--account-shards", fmt.Sprint(options.accountShards), "--group-shards", fmt.Sprint(options.groupShards)}, arguments...)...)
 	for _, host := range hosts[options.nodeCount:] {
 		runProgram(t, c.binary, "cluster", "add-node", c.buildPath("config"), host, "--gateway-only")
 	}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"korvel.example/korvel/internal/archive/archivetest"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/peer/peertest"
 	"korvel.example/korvel/internal/shard"
@@ -87,6 +88,7 @@ func TestStartRejectsInvalidConfig(t *testing.T) {
 		"lists node 1 twice":      func(c *Config) { c.InitialMembers = []Member{{ID: 1}, {ID: 1}} },
 		"is inside DataDirectory": func(c *Config) { c.RuntimeDirectory = c.DataDirectory + "/run" },
 		"gateway-only node 1":     func(c *Config) { c.GatewayOnly = true },
+		"requires Archive":        func(c *Config) { c.Archive = nil },
 		"shard counts":            func(c *Config) { c.Layout.GroupShardCount = -1 },
 		"of node 1, expected":     func(c *Config) { c.NodeID = 2 },
 		"the cluster has layout":  func(c *Config) { c.Layout.GroupShardCount = 5 },
@@ -99,7 +101,7 @@ func TestStartRejectsInvalidConfig(t *testing.T) {
 	} {
 		config := Config{
 			NodeID: 1, ListenAddress: "127.0.0.1:0", TLS: peertest.NewTLSConfig(t.Name()),
-			InitialMembers: []Member{{ID: 1}}, Logger: slog.New(slog.DiscardHandler),
+			InitialMembers: []Member{{ID: 1}}, Archive: archivetest.NewStore().Open(), Logger: slog.New(slog.DiscardHandler),
 			DataFS: vfs.NewMem(), DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Services: newLedgerServices(&sync.Map{}),
 		}
 		node, err := Start(config)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"korvel.example/korvel/internal/archive"
 	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/pki"
 	"korvel.example/korvel/internal/shard"
@@ -57,6 +58,8 @@ type Config struct {
 	RuntimeDirectory string
 	// LedgerDirectory, if set, exists on Environment.FS. It is never restored either, but survives a reboot.
 	LedgerDirectory string
+	// Archive is required on a data node.
+	Archive *archive.Archive
 
 	// InitialMembers are the data nodes that create the cluster, which happens
 	// when all of them are running with empty disks. Any other node joins.
@@ -103,6 +106,8 @@ func (c *Config) applyDefaults() {
 func (c *Config) validate() error {
 	if c.TLS == nil {
 		return errors.New("TLS is required")
+	} else if c.Archive == nil && !c.GatewayOnly {
+		return errors.New("a data node requires Archive")
 	}
 	return errors.Join(c.validateMembers(), c.validateDirectories())
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"korvel.example/korvel/internal/archive/archivetest"
 	"korvel.example/korvel/internal/peer/peertest"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/rafthost"
@@ -46,6 +47,9 @@ type testCluster struct {
 	// addresses maps a running node to its listen address.
 	addresses sync.Map
 	gateway   *Node
+	// wrapService, if set, applies to each service.
+	wrapService func(shard.Service) shard.Service
+	archive     *archivetest.Store
 }
 
 type machine struct {
@@ -53,7 +57,8 @@ type machine struct {
 	disk             *vfs.MemFS
 	wrapDisk         func(vfs.FS) vfs.FS
 	runtimeDirectory string
-	ledgerDirectory  string // optional
+	ledgerDirectory  string             // optional
+	archive          *archivetest.Store // replaces that of the cluster
 	zone             string
 	replicas         *sync.Map // shard.ID to shard.Replica
 }
@@ -68,7 +73,7 @@ func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *
 func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{},
-		proxies: map[[2]shard.NodeID]*peertest.Proxy{},
+		proxies: map[[2]shard.NodeID]*peertest.Proxy{}, archive: archivetest.NewStore(),
 	}
 	c.template = Config{
 		TLS: peertest.NewTLSConfig(t.Name()), DataDirectory: "/data", Layout: shard.Layout{AccountShardCount: 1, GroupShardCount: 3},
@@ -117,7 +122,7 @@ func (c *testCluster) getProxy(from, to shard.NodeID) *peertest.Proxy {
 func (c *testCluster) buildConfig(id shard.NodeID) Config {
 	m, config := c.machines[id], c.template
 	config.NodeID, config.Zone, config.GatewayOnly, config.AddressOverrides = id, m.zone, id == gatewayID, map[shard.NodeID]string{}
-	config.LedgerDirectory = m.ledgerDirectory
+	config.LedgerDirectory, config.Archive = m.ledgerDirectory, cmp.Or(m.archive, c.archive).Open()
 	if config.DataFS, config.RuntimeDirectory = m.disk, m.runtimeDirectory; m.wrapDisk != nil {
 		config.DataFS = m.wrapDisk(m.disk)
 	}
@@ -133,6 +138,13 @@ func (c *testCluster) startNode(id shard.NodeID) *Node {
 	config.AdvertiseAddress = c.getProxy(gatewayID, id).Address // A machine keeps its address across restarts.
 	m.replicas = &sync.Map{}
 	config.Services = newLedgerServices(m.replicas)
+	for kind, factory := range config.Services {
+		if c.wrapService != nil {
+			config.Services[kind] = func(replica shard.Replica, router shard.Router) shard.Service {
+				return c.wrapService(factory(replica, router))
+			}
+		}
+	}
 	var err error
 	config.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c.t, err)

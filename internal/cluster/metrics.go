@@ -62,6 +62,8 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("shard_log_sync_seconds_total", "Time spent writing and syncing the write-ahead log.", host.LogSyncDuration.Seconds())
 	emit("shard_congested_seconds_total", "Time for which the log or a replica's state was more than a heartbeat interval behind.",
 		host.CongestedDuration.Seconds())
+	emit("archive_lag_seconds", "Longest time since the archive of a shard that this node leads was known to be current.",
+		host.ArchiveLag.Seconds())
 	store := n.host.GetStoreStatistics()
 	emit("store_bytes", "Size of the replicas' state on disk, without the write-ahead log and the segments.", float64(store.LiveBytes))
 	emit("store_segment_bytes", "Size of the segments on disk.", float64(store.SegmentBytes))

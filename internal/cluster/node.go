@@ -31,6 +31,8 @@ const (
 	methodRecoverUnsafely
 	methodGetSpeeds
 	methodGetWallClock
+	methodReadChunk
+	methodAcceptRollbacks
 )
 
 const (
@@ -116,7 +118,7 @@ func (n *Node) openStorage() (err error) {
 		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
 		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile, ListDataNodes: n.ListDataNodes,
-		LedgerFS: n.config.Environment.FS, LedgerDirectory: n.config.LedgerDirectory, MaxVersion: n.config.Versions.Max,
+		LedgerFS: n.config.Environment.FS, LedgerDirectory: n.config.LedgerDirectory, OpenChain: n.openChain, MaxVersion: n.config.Versions.Max,
 	}
 	if err := n.prepareExchangedVolume(hostConfig); err != nil {
 		return err
@@ -145,6 +147,8 @@ func (n *Node) registerHandlers() {
 		n.transport.RegisterHandler(methodGetWallClock, handleGetWallClock)
 		n.transport.RegisterHandler(methodShardRequest, n.router.handleShardRequest)
 		n.transport.RegisterHandler(methodFindLeader, n.router.handleFindLeader)
+		n.transport.RegisterHandler(methodReadChunk, n.handleReadChunk)
+		n.transport.RegisterHandler(methodAcceptRollbacks, n.handleAcceptRollbacks)
 		n.transport.RegisterHandler(methodRecoverUnsafely, n.handleRecoverUnsafely)
 	}
 }

@@ -49,7 +49,7 @@ type ShardStatus struct {
 	Name string   `json:"name"`
 	// Leader is 0 if the shard is unavailable.
 	Leader shard.NodeID `json:"leader"`
-	// IsFenced means that the leader refuses all requests until the shard is resumed.
+	// IsFenced means that the shard serves no request until it is resumed. It may then have no leader.
 	IsFenced bool `json:"is_fenced,omitempty"`
 	// Replicas are the nodes of the voters.
 	Replicas []shard.NodeID `json:"replicas"`
@@ -146,6 +146,9 @@ func describeShard(id shard.ID, targets []shard.NodeID, replicas []rafthost.Repl
 		if replica.WaitReason != "" {
 			reasons = append(reasons, fmt.Sprintf("node %d: %s", replica.ID.NodeID(), replica.WaitReason))
 		}
+	}
+	if status.Leader == 0 {
+		status.IsFenced = slices.ContainsFunc(replicas, func(replica rafthost.ReplicaStatus) bool { return replica.IsFenced })
 	}
 	status.Replicas = rafthost.ListNodes(membership.Voters)
 	isBehind := func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version < membership.Version }

@@ -65,9 +65,11 @@ func (h Host) formatAddress(name string, portOffset int) string {
 	return net.JoinHostPort(name, strconv.Itoa(h.Port+portOffset))
 }
 
+func (h Host) isLoopback() bool { return h.Name == "localhost" || net.ParseIP(h.Name).IsLoopback() }
+
 func (h Host) buildListenConfig() node.ListenConfig {
 	bindHost := ""
-	if h.Name == "localhost" || net.ParseIP(h.Name).IsLoopback() {
+	if h.isLoopback() {
 		bindHost = h.Name
 	}
 	return node.ListenConfig{
@@ -118,6 +120,9 @@ func (d Directory) Create(hosts []Host, template node.Config) (err error) {
 		member := node.Member{ID: shard.NodeID(index + 1), Address: host.formatAddress(host.Name, 1), Zone: host.Zone}
 		template.Cluster.InitialMembers = append(template.Cluster.InitialMembers, member)
 	}
+	if err := d.createDefaultArchive(hosts, &template.Archive); err != nil {
+		return err
+	}
 	if err := d.GetSecrets().Create(); err != nil {
 		return err
 	}
@@ -131,6 +136,9 @@ func (d Directory) Create(hosts []Host, template node.Config) (err error) {
 
 func (d Directory) writeNode(id shard.NodeID, host Host, config node.Config) error {
 	config.NodeID, config.Zone, config.Listen = id, host.Zone, host.buildListenConfig()
+	if config.GatewayOnly {
+		config.Archive = node.ArchiveConfig{}
+	}
 	config.SecretsDirectory, config.Cluster.AdvertiseAddress = "", host.formatAddress(host.Name, 1)
 	if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(id)), config.GetPrincipal(), []string{host.Name}); err != nil {
 		return err
@@ -166,6 +174,7 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 	template := *configs[len(configs)-1]
 	template.GatewayOnly, template.Cluster.SeedMembers, template.Cluster.ClientAddress = gatewayOnly, nil, ""
 	for _, config := range configs {
+		template.Archive = cmp.Or(config.Archive, template.Archive)
 		if !config.GatewayOnly && config.Cluster.AdvertiseAddress != "" {
 			template.Cluster.SeedMembers = append(template.Cluster.SeedMembers,
 				node.Member{ID: config.NodeID, Address: config.Cluster.AdvertiseAddress})

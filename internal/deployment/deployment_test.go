@@ -18,7 +18,7 @@ import (
 
 var (
 	testHosts    = []Host{{"a.example.com", DefaultPort, "1"}, {"::1", 8000, "2"}}
-	testTemplate = node.Config{DataDirectory: "/data", RuntimeDirectory: "/run", SignIn: node.SignInConfig{IssuerURL: "https://id.example.com", ClientID: "korvel", RequiredACR: []string{"any"}}}
+	testTemplate = node.Config{DataDirectory: "/data", RuntimeDirectory: "/run", Archive: node.ArchiveConfig{Directory: "/archive"}, SignIn: node.SignInConfig{IssuerURL: "https://id.example.com", ClientID: "korvel", RequiredACR: []string{"any"}}}
 )
 
 func createDirectory(t *testing.T) Directory {

@@ -15,15 +15,18 @@ import (
 
 // Upgrade converts the directory of a release before 0.4.0: it adds a root key, gives each node a certificate with its
 // role and only the keys of that role, and pins the root key in the profile. It sets requiredACR for each provider
-// that has no required_acr. It may be repeated.
-func (d Directory) Upgrade(requiredACR []string) error {
+// that has no required_acr, and archive if no node has one. It may be repeated.
+func (d Directory) Upgrade(requiredACR []string, archive node.ArchiveConfig) error {
 	configs, err := d.readConfigs(node.ParseConfig)
 	if err != nil {
 		return err
 	}
-	var editedConfigs []*node.Config
+	editedConfigs, err := d.setMissingArchive(configs, archive)
+	if err != nil {
+		return err
+	}
 	for _, config := range configs {
-		if setMissingACR(config, requiredACR) {
+		if setMissingACR(config, requiredACR) && !slices.Contains(editedConfigs, config) {
 			editedConfigs = append(editedConfigs, config)
 		}
 		if err := config.Validate(); err != nil {

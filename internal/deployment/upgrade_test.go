@@ -84,12 +84,12 @@ func TestUpgradeKeepsTheDeploymentAndSeparatesTheKeys(t *testing.T) {
 	if !errors.Is(identityErr, pki.ErrNeedsUpgrade) || !errors.Is(keysErr, pki.ErrNeedsUpgrade) {
 		t.Errorf("loading the old files returned %v and %v, expected %v", identityErr, keysErr, pki.ErrNeedsUpgrade)
 	}
-	if err := directory.Upgrade(nil); err == nil || !strings.Contains(err.Error(), "required_acr") {
+	if err := directory.Upgrade(nil, testTemplate.Archive); err == nil || !strings.Contains(err.Error(), "required_acr") {
 		t.Errorf("without a level, Upgrade returned %v", err)
 	}
 	var signedLists [][]byte
 	for range 2 {
-		if err := directory.Upgrade([]string{"mfa"}); err != nil {
+		if err := directory.Upgrade([]string{"mfa"}, testTemplate.Archive); err != nil {
 			t.Fatal(err)
 		}
 		checkRoles(t, directory)

@@ -27,7 +27,7 @@ func TestRestoreWithoutLedgersServesNoDeviceUntilRecovery(t *testing.T) {
 		rollBack := recordState(s)
 		s.revokeLaptop(phone)
 		newcomer := s.enrolUser("newcomer")
-		rollBack((*localcluster.Node).EraseLedger)
+		rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 		s.requireFence()
 		_, err := s.Cluster.ResumeShards(s.ctx, restore.Options{})
 		s.requireErrorIs(err, restore.ErrUnverifiedLedger)

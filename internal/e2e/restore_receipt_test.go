@@ -24,16 +24,27 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// copyVolumes is copyDirectories for the data and the ledgers together.
+// copyVolumes is copyDirectories for the data, the ledgers and the archive together. Only receipts reveal that rollback.
 func (s *restoreScenario) copyVolumes() (rollBack func()) {
+	directory := s.Cluster.GetArchiveDirectory()
+	return s.copyNodeVolumes(func(from, to string) error { return replaceDirectory(directory+from, directory+to) })
+}
+
+// copyNodeVolumes is copyDirectories for the data and the ledgers together. It calls copyOthers with the suffixes of the
+// source and the destination.
+func (s *restoreScenario) copyNodeVolumes(copyOthers func(from, to string) error) (rollBack func()) {
 	copyLedger := func(from, to string) func(*localcluster.Node) error {
 		return func(n *localcluster.Node) error {
-			return errors.Join(os.RemoveAll(n.DataDirectory+to), os.CopyFS(n.DataDirectory+to, os.DirFS(n.DataDirectory+from)))
+			return errors.Join(replaceDirectory(n.DataDirectory+"-ledger"+from, n.DataDirectory+"-ledger"+to), copyOthers(from, to))
 		}
 	}
-	s.requireNoError(s.Cluster.RollBackDisks((*localcluster.Node).SaveDisk, copyLedger("-ledger", "-ledger.saved")))
+	s.requireNoError(s.Cluster.RollBackDisks((*localcluster.Node).SaveDisk, copyLedger("", ".saved")))
 	s.requireNoError(s.Cluster.WaitHealthy(s.ctx))
-	return func() { s.requireNoError(s.Cluster.RollBackDisks(copyLedger("-ledger.saved", "-ledger"))) }
+	return func() { s.requireNoError(s.Cluster.RollBackDisks(copyLedger(".saved", ""))) }
+}
+
+func replaceDirectory(source, destination string) error {
+	return errors.Join(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(source)))
 }
 
 // sumMetric adds the values of all nodes.

@@ -40,6 +40,8 @@ type Environment struct {
 	Processor
 	// FS holds the data and ledger directories, and RuntimeFS the runtime directory.
 	FS, RuntimeFS vfs.FS
+	// ArchiveFS, if set, holds an archive directory instead of FS.
+	ArchiveFS vfs.FS
 	// HTTPClient reaches identity providers. Nil selects their default client.
 	HTTPClient *http.Client
 	LogOutput  io.Writer

@@ -103,6 +103,9 @@ func (c Copies) checkMajority(position uint64) error {
 		return fmt.Errorf("no copy of incarnation %d was found", incarnation)
 	}
 	latest := slices.MaxFunc(heads, func(a, b *ledgerpb.Head) int { return cmp.Compare(a.MembershipVersion, b.MembershipVersion) })
+	if len(latest.VoterNodeIds) == 0 {
+		return fmt.Errorf("no node's copy of incarnation %d was found", incarnation)
+	}
 	count := 0
 	for _, voter := range latest.VoterNodeIds {
 		if slices.ContainsFunc(heads, func(head *ledgerpb.Head) bool {

@@ -48,7 +48,7 @@ func (g *Guards) WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) 
 	return func(replica shard.Replica, router shard.Router) shard.Service {
 		wrapper := &guard{
 			Guards: g, replica: replica.(listingReplica), router: router, fenceChanged: make(chan struct{}, 1),
-			logger: logger.With("shard", replica.ShardID().String()),
+			logger: logger.With("shard", replica.ShardID().String()), archiveRequests: make(chan struct{}, 1),
 		}
 		wrapper.Service = factory(&guardedReplica{replica, wrapper}, router)
 		return wrapper
@@ -70,6 +70,8 @@ type guard struct {
 	// needsTick is set by each of the service's commands, and cleared by a tick.
 	needsTick    atomic.Bool
 	fenceChanged chan struct{}
+	// archiveRequests wakes the writer that calls FillChunk.
+	archiveRequests chan struct{}
 	// awaitsCopies is set while this replica leads, and serves nothing until a majority of the copies answer.
 	awaitsCopies atomic.Bool
 	// replicator belongs to the latest period in which this replica served.
@@ -100,7 +102,7 @@ func (g *guard) WaitForCopies(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	for g.ExplainFence() == "" {
-		if current := g.replicator.Load(); current != nil && current.waitForPosition(ctx, status.State.Position) == nil {
+		if current := g.replicator.Load(); current != nil && current.waitForCopies(ctx, status.State.Position) == nil {
 			break
 		} else if g.replica.LeaderContext() == nil {
 			return errLeadershipEnded

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"korvel.example/korvel/internal/archive/archivetest"
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
 	"korvel.example/korvel/internal/shard/shardtest"
@@ -68,19 +69,20 @@ type fixture struct {
 	cluster *shardtest.Cluster
 	// replica is that of the service which has last handled a request.
 	replica *atomic.Pointer[guardedReplica]
+	archive *archivetest.Store
 }
 
 func newFixture(t *testing.T) fixture {
 	t.Parallel()
-	serving := &atomic.Pointer[guardedReplica]{}
+	serving, store := &atomic.Pointer[guardedReplica]{}, archivetest.NewStore()
 	factory := NewGuards([]byte("secret")).WrapFactory(func(replica shard.Replica, _ shard.Router) shard.Service {
 		return &appendingService{replica: replica, serving: serving}
 	}, slog.New(slog.DiscardHandler))
 	return fixture{t, shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
 		shard.KindAccount: func(replica shard.Replica, router shard.Router) shard.Service {
-			return factory(threeVoterReplica{replica, &atomic.Pointer[shard.Members]{}}, router)
+			return archivingGuard{factory(threeVoterReplica{replica, &atomic.Pointer[shard.Members]{}}, router).(*guard), store}
 		},
-	}), serving}
+	}), serving, store}
 }
 
 func requireNoError(t *testing.T, err error) {

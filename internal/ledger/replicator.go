@@ -36,6 +36,8 @@ type replicator struct {
 	ctx   context.Context
 	// startPosition is the shard's position before this leader served.
 	startPosition uint64
+	// archivedPosition is one up to which the archive has every entry.
+	archivedPosition atomic.Uint64
 	// receipt is nil until a majority has stored a position of this leader.
 	receipt atomic.Pointer[korvelv1.HistoryReceipt]
 
@@ -86,17 +88,26 @@ func (r *replicator) waitForMajority(ctx context.Context) error {
 
 // markReplicated records that a majority has a copy, so that the data never again serves without one.
 func (r *replicator) markReplicated(position uint64) error {
-	if err := r.waitForPosition(r.ctx, position); err != nil {
+	if err := r.waitForCopies(r.ctx, position); err != nil {
 		return err
 	}
 	_, err := r.guard.executeTick(r.ctx, &ledgerpb.Tick{IsReplicated: true})
 	return err
 }
 
+// waitForPosition returns once both the archive and a majority of the copies have position.
 func (r *replicator) waitForPosition(ctx context.Context, position uint64) error {
+	return r.waitForStorage(ctx, position, true)
+}
+
+func (r *replicator) waitForCopies(ctx context.Context, position uint64) error {
+	return r.waitForStorage(ctx, position, false)
+}
+
+func (r *replicator) waitForStorage(ctx context.Context, position uint64, needsArchive bool) error {
 	for {
 		isStored, progressed := r.requestPosition(position)
-		if isStored {
+		if isStored && (!needsArchive || r.archivedPosition.Load() >= position) {
 			return nil
 		}
 		select {
@@ -109,8 +120,11 @@ func (r *replicator) waitForPosition(ctx context.Context, position uint64) error
 	}
 }
 
-// requestPosition wakes the senders whose copy is behind position.
+// requestPosition wakes the senders whose copy is behind position, and likewise the archive's writer.
 func (r *replicator) requestPosition(position uint64) (isOnMajority bool, progressed <-chan struct{}) {
+	if r.archivedPosition.Load() < position {
+		sendSignal(r.guard.archiveRequests)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, voter := range r.members.Voters {

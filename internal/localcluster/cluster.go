@@ -121,6 +121,9 @@ func (c *Cluster) prepareDirectory() (err error) {
 		return err
 	}
 	c.rootKey = keys.List.RootKey
+	if err := os.MkdirAll(c.GetArchiveDirectory(), 0o700); err != nil {
+		return err
+	}
 	c.tlsConfig, err = profile.Profile{CAFile: c.CACertificatePath()}.LoadTLSConfig()
 	return err
 }
@@ -215,6 +218,11 @@ func (c *Cluster) ClientTLSConfig() *tls.Config { return c.tlsConfig.Clone() }
 
 // Directory returns the directory that holds all files of the cluster.
 func (c *Cluster) Directory() string { return c.options.Directory }
+
+// GetArchiveDirectory returns the archive that the data nodes share.
+func (c *Cluster) GetArchiveDirectory() string {
+	return deployment.Directory(c.Directory()).GetArchivePath()
+}
 
 // SecretsDirectory returns the directory of the cluster's authority and service keys.
 func (c *Cluster) SecretsDirectory() pki.Directory {

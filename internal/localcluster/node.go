@@ -106,6 +106,9 @@ func (n *Node) buildConfig() (*node.Config, error) {
 			AdministratorValue: signin.DevelopmentAdministratorGroup, AllowDevelopmentIssuer: true,
 		},
 	}
+	if !n.gatewayOnly {
+		config.Archive.Directory = c.GetArchiveDirectory()
+	}
 	for index, other := range c.Nodes() {
 		if index < c.options.NodeCount {
 			member := node.Member{ID: other.ID, Address: other.PeerAddress, Zone: other.Zone}

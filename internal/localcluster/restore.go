@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -62,6 +63,12 @@ func (n *Node) EraseLedger() error {
 		return err
 	}
 	return n.GetFS().RemoveAll(config.GetLedgerDirectory())
+}
+
+// EraseArchive empties the archive, which the node shares with the others.
+func (n *Node) EraseArchive() error {
+	directory := n.cluster.GetArchiveDirectory()
+	return errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
 }
 
 // CreateBackup does what korvel backup create does.

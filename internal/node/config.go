@@ -43,6 +43,7 @@ type Config struct {
 	Limits  gateway.Limits `toml:"limits,omitempty"`
 	Quotas  QuotaConfig    `toml:"quotas,omitempty"`
 	Storage StorageConfig  `toml:"storage,omitempty"`
+	Archive ArchiveConfig  `toml:"archive,omitempty"`
 	Tracing TracingConfig  `toml:"tracing,omitempty"`
 	Cluster ClusterConfig  `toml:"cluster"`
 
@@ -177,7 +178,7 @@ func LoadConfig(path string) (*Config, error) {
 	}
 	config.SecretsDirectory = filepath.Clean(config.SecretsDirectory)
 	for _, field := range []*string{&config.DataDirectory, &config.RuntimeDirectory, &config.LedgerDirectory, &config.SecretsDirectory,
-		&config.TLS.CertificateFile, &config.TLS.KeyFile} {
+		&config.TLS.CertificateFile, &config.TLS.KeyFile, &config.Archive.Directory, &config.Archive.CAFile} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}

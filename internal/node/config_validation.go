@@ -68,6 +68,7 @@ func (c *Config) Validate() error {
 		problems = append(problems, errors.New("service.wake_webhook_url is not an http or https URL")) // It may hold a secret.
 	}
 	problems = append(problems, c.Tracing.findProblems()...)
+	problems = append(problems, c.Archive.findProblems()...)
 	if len(problems) > 0 {
 		return errors.Join(problems...)
 	}

@@ -20,6 +20,7 @@ import (
 
 	"korvel.example/korvel/internal/account/accountservice"
 	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/archive"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/gateway"
@@ -58,7 +59,8 @@ type node struct {
 	serveErrors    chan error
 	heapTuner      heapTuner
 	guards         *ledger.Guards
-	ledgers        *ledger.Store // nil on a gateway-only node
+	ledgers        *ledger.Store    // nil on a gateway-only node
+	archive        *archive.Archive // likewise
 }
 
 // Run runs a node until ctx ends or the node fails. It logs JSON, and reloads certificates and keys
@@ -101,6 +103,11 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	}
 	defer listener.Close()
 	n.guards = ledger.NewGuards(n.secrets.Load().getReceiptSecret())
+	if !config.GatewayOnly {
+		if n.archive, err = config.openArchive(environment, n.secrets.Load().keys); err != nil {
+			return err
+		}
+	}
 	if err := n.checkBeforeConversion(); err != nil {
 		return err
 	}
@@ -215,6 +222,7 @@ func (n *node) buildClusterConfig() cluster.Config {
 	config.TLS, config.Services, config.Logger = n.secrets.newPeerTLSConfig(), n.buildServices(), n.logger
 	config.Environment, config.LedgerDirectory = n.environment, n.config.GetLedgerDirectory()
 	config.Permissions = rolePermissions
+	config.Archive = n.archive
 	return config
 }
 

@@ -15,6 +15,9 @@ func (c Config) RedactSecrets() Config {
 		c.AdditionalSignIn[index].redactSecret()
 	}
 	c.Service.WakeWebhookURL, c.Tracing.EndpointURL = redactURL(c.Service.WakeWebhookURL), redactURL(c.Tracing.EndpointURL)
+	if c.Archive.SecretAccessKey != "" {
+		c.Archive.SecretAccessKey = redactedText
+	}
 	return c
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/archive"
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/shard"
 )
@@ -16,6 +17,8 @@ const copyInterval = time.Second
 type Cluster interface {
 	Router() shard.Router
 	ListDataNodes() []shard.NodeID
+	OpenChainReader(shard.ID) archive.Reader
+	AcceptRollbacks(context.Context)
 }
 
 func listNodeSources(cluster Cluster) (sources []ledger.Source) {

@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/ledger/ledgerpb"
 	"korvel.example/korvel/internal/shard"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // checkLedgers changes no shard, so a run that fails because a copy is missing can be repeated with one.
@@ -34,7 +35,12 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 	control := func(ctx context.Context, command *ledgerpb.Command) (*ledgerpb.Status, error) {
 		return r.controlLedger(ctx, id, command)
 	}
-	plan, err := ledger.FindCopies(ctx, id, r.Sources).PlanReplay(ctx, control)
+	found := ledger.FindCopies(ctx, id, r.Sources)
+	copies, err := retryCall(ctx, func() (ledger.Copies, error) { return found.IncludeArchive(ctx, r.cluster.OpenChainReader(id)) })
+	if err != nil && r.Policy != TrustNewestCopy {
+		return fmt.Errorf("the archive may have entries that the ledgers lack; repair it, or configure an empty one: %w", err)
+	}
+	plan, err := copies.PlanReplay(ctx, control)
 	if err != nil {
 		return err
 	}
@@ -43,6 +49,7 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(copies.GetNewestHead().GetPosition()))
 	r.rolledBack[id].plan, r.commonIncarnation = plan, max(r.commonIncarnation, plan.GetCommonIncarnation())
 	return nil
 }

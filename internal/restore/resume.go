@@ -59,6 +59,7 @@ type Options struct {
 // resumption is one run of Resume.
 type resumption struct {
 	Options
+	cluster     Cluster
 	router      shard.Router
 	layout      shard.Layout
 	incarnation uint64
@@ -83,6 +84,16 @@ type rolledBackShard struct {
 // Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
 // Every shard needs a leader. It returns the new incarnation, or zero if no shard is fenced.
 func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
+	// Replicas that are older than the archive elect no leader unasked.
+	ctx, cancel := context.WithCancel(ctx)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	requests.Go(func() {
+		for isActive := true; isActive; isActive = shard.SleepContext(ctx, retryDelay) {
+			cluster.AcceptRollbacks(ctx)
+		}
+	})
 	for {
 		incarnation, err = attemptResume(ctx, cluster, options)
 		if !errors.Is(err, errOutdatedInspection) {
@@ -98,7 +109,7 @@ func attemptResume(ctx context.Context, cluster Cluster, options Options) (incar
 	options.Sources = append(listNodeSources(cluster), options.Sources...)
 	options.Progress = cmp.Or(options.Progress, io.Discard)
 	r := &resumption{
-		Options: options, router: cluster.Router(), layout: cluster.Router().Layout(),
+		Options: options, cluster: cluster, router: cluster.Router(), layout: cluster.Router().Layout(),
 		rolledBack: map[shard.ID]*rolledBackShard{},
 	}
 	if err := r.findRolledBackShards(ctx); err != nil {

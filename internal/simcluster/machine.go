@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/localcluster"
@@ -18,8 +19,9 @@ import (
 )
 
 const (
-	defaultSyncDuration = time.Millisecond
-	providerTimeout     = 10 * time.Second
+	defaultSyncDuration  = time.Millisecond
+	archiveWriteDuration = 10 * time.Millisecond
+	providerTimeout      = 10 * time.Second
 	// keptPercentAtPowerLoss of the unsynced blocks reach the disk.
 	keptPercentAtPowerLoss = 50
 )
@@ -33,10 +35,22 @@ type machine struct {
 	// losesPower turns the next kill into a power loss.
 	losesPower atomic.Bool
 	configure  func(*node.Config)
+	// archiveFS is shared by all machines, and no fault of theirs affects it.
+	archiveFS vfs.FS
 }
 
-func newMachine(host *simnet.Host, configure func(*node.Config)) *machine {
-	m := &machine{host: host, configure: configure}
+// newArchiveFS returns a file system in memory on which the creation of an object takes archiveWriteDuration.
+func newArchiveFS() vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpLink {
+			time.Sleep(archiveWriteDuration)
+		}
+		return nil
+	}))
+}
+
+func newMachine(host *simnet.Host, archiveFS vfs.FS, configure func(*node.Config)) *machine {
+	m := &machine{host: host, configure: configure, archiveFS: archiveFS}
 	m.syncDuration.Store(int64(defaultSyncDuration))
 	m.disk.Store(newDisk(vfs.NewCrashableMem(), &m.syncDuration))
 	m.runtimeFS.Store(vfs.NewMem())
@@ -54,10 +68,11 @@ func (m *machine) CopyDirectory(destination, source string) error {
 
 func (m *machine) StartNode(config *node.Config, log io.WriteCloser) localcluster.Process {
 	m.configure(config)
+	_ = m.archiveFS.MkdirAll(config.Archive.Directory, 0o700) // It cannot fail in memory.
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{machine: m, sockets: m.host.StartProcess(), cancel: cancel, result: make(chan error, 2), log: log}
 	environment := &env.Environment{
-		Network: p.sockets, Processor: p, FS: m.GetFS(), RuntimeFS: m.runtimeFS.Load(), LogOutput: log,
+		Network: p.sockets, Processor: p, FS: m.GetFS(), RuntimeFS: m.runtimeFS.Load(), ArchiveFS: m.archiveFS, LogOutput: log,
 		HTTPClient:    &http.Client{Timeout: providerTimeout, Transport: &http.Transport{DialContext: p.sockets.DialContext}},
 		NotifyReloads: func(chan<- os.Signal) func() { return func() {} },
 	}

@@ -22,8 +22,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"korvel.example/korvel/internal/archive"
+	"korvel.example/korvel/internal/archive/objectstore"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/peer/peertest"
 	"korvel.example/korvel/internal/shard"
@@ -132,8 +135,13 @@ func startNode(config workerConfig, socket *os.File) (*cluster.Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	store, err := objectstore.New(objectstore.NewDirectory(vfs.Default, config.Directory), make([]byte, 32))
+	if err != nil {
+		return nil, err
+	}
 	return cluster.Start(cluster.Config{
-		NodeID: shard.NodeID(*workerID), Listener: listener, TLS: peertest.NewTLSConfig(config.Secret), InitialMembers: config.Members,
+		Archive: archive.New(store),
+		NodeID:  shard.NodeID(*workerID), Listener: listener, TLS: peertest.NewTLSConfig(config.Secret), InitialMembers: config.Members,
 		DataDirectory: config.getDataDirectory(), RuntimeDirectory: filepath.Join(config.Directory, "run"),
 		Layout:   shard.Layout{AccountShardCount: 1, GroupShardCount: *shardCount},
 		Services: map[shard.Kind]shard.ServiceFactory{shard.KindAccount: newAppendService, shard.KindGroup: newAppendService},

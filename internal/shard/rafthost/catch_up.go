@@ -40,6 +40,7 @@ type catchUp struct {
 // pendingAppend belongs to the log reader, except for byteCount.
 type pendingAppend struct {
 	message   *raftpb.Message
+	epochs    []byte
 	uncached  []uncachedEntry
 	byteCount int
 }
@@ -77,7 +78,7 @@ func (r *replica) routeAppend(to ReplicaID, message *raftpb.Message) {
 	case c != nil && (c.lane != lane || len(c.held) > 0 || lane != peer.LaneReplication && c.pendingBytes > maxLimitedBytes):
 		c.held = append(c.held, message)
 	default:
-		pending := &pendingAppend{message: message, uncached: uncached}
+		pending := &pendingAppend{message: message, epochs: r.appendEpochs(nil, to), uncached: uncached}
 		for _, entry := range message.Entries {
 			pending.byteCount += len(entry.Data)
 		}
@@ -166,7 +167,7 @@ func (r *replica) readAndSendAppend(c *catchUp, pending *pendingAppend) {
 		finish(nil, nil)
 		return
 	}
-	frame := peer.Message{Method: methodRaft, Payload: appendRaftMessage(nil, r.id, pending.message)}
+	frame := peer.Message{Method: methodRaft, Payload: appendRaftMessage(nil, r.id, pending.message, pending.epochs)}
 	if c.lane != peer.LaneReplication {
 		h.config.Transport.Call(to.NodeID(), c.lane, frame, finish)
 	} else {

@@ -3,6 +3,7 @@ package rafthost
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,8 @@ type leadership struct {
 	cancel context.CancelCauseFunc
 	term   uint64
 	// isUsingReserve makes CheckDiskSpace fail.
-	isUsingReserve atomic.Bool
+	isUsingReserve  atomic.Bool
+	archiveProgress archiveProgress
 
 	// The event loop owns the remaining fields.
 	appended    []appendedProposals // in index order, not yet committed
@@ -68,6 +70,7 @@ func (r *replica) beginLeadership() {
 	for index := range current.recentCommits {
 		current.recentCommits[index] = r.commitIndex
 	}
+	current.archiveProgress.startTime = time.Now()
 	r.updateReserveUse(current)
 	r.leadership.Store(current)
 	r.host.counters.leaderships.Add(1)
@@ -80,6 +83,9 @@ func (r *replica) beginLeadership() {
 			<-previous
 		}
 		r.compareStates(current)
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		writer.Go(func() { r.runArchiveWriter(current) })
 		r.service.RunLeader(current.ctx)
 	})
 }
@@ -164,7 +170,7 @@ func (r *replica) sendVoteRequest(request *raftpb.Message) {
 	case request.GetType() == raftpb.MsgVote:
 		// The term is durable first, so a candidate cannot win it twice.
 		r.deliverAfterSync([]*raftpb.Message{request})
-	case !r.host.disk.isFull.Load() && !r.witnessSearch.isPending():
+	case !r.host.disk.isFull.Load() && !r.awaitsEpochs():
 		r.sendMessage(request)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"korvel.example/korvel/internal/archive"
 	"korvel.example/korvel/internal/pacing"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
@@ -68,6 +69,8 @@ type HostConfig struct {
 	LedgerDirectory string
 	// MaxVersion is the highest stamp that the host applies. It defaults to shard.LatestVersion.
 	MaxVersion shard.Version
+	// OpenChain returns a shard's chain in the archive. It is called after Start, and must not block.
+	OpenChain func(shard.ID) archive.Chain
 	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
 	RepairMetadata func(*Host) error
 	// ListDataNodes, if set, returns the nodes that may store segments. It must not block.

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"korvel.example/korvel/internal/archive"
+	"korvel.example/korvel/internal/archive/archivetest"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/peer/peertest"
 	"korvel.example/korvel/internal/shard"
@@ -52,9 +54,11 @@ var (
 func startTestHost(t *testing.T, disk vfs.FS, runtimeDirectory string, voters map[shard.ID][]ReplicaID) (*Host, *recordingService) {
 	logger, leaders := slog.New(slog.DiscardHandler), make(chan *recordingService, 2)
 	transport := peer.NewTransport(peer.Config{NodeID: 1, TLS: peertest.NewTLSConfig(""), Logger: logger, ListAddresses: func(shard.NodeID, string) []string { return nil }})
+	testArchive := archivetest.NewStore().Open()
 	host, err := OpenHost(HostConfig{
 		Tuning:    Tuning{TickInterval: 2 * time.Millisecond, LogRetentionBytes: 64 << 10},
 		Transport: transport, DataFS: disk, DataDirectory: "/data", RuntimeDirectory: runtimeDirectory, Logger: logger,
+		OpenChain: func(id shard.ID) archive.Chain { return testArchive.OpenChain(1, id) },
 		Services: map[shard.Kind]shard.ServiceFactory{shard.KindGroup: func(r shard.Replica, _ shard.Router) shard.Service {
 			return &recordingService{Replica: r, leaders: leaders}
 		}},

@@ -42,6 +42,8 @@ type replicaRecord struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	// Epochs includes the replica's own.
 	Epochs verificationEpochs `json:"epochs,omitempty"`
+	// ArchivedTerm is the highest term that the archive is known to have had. It exposes an old or wrong archive.
+	ArchivedTerm uint64 `json:"archived_term,omitempty"`
 }
 
 func appendJSONRecord(batch *wal.Batch, recordType byte, id shard.ID, value any) {

@@ -13,9 +13,8 @@ import (
 
 // A methodRaft payload is a sequence of messages, each of which is these varints: shard, type, to,
 // from, term, log term, index, commit, reject, reject hint and entry count. The entries follow, and
-// then the context. An entry is its type, term, index and data. Data and context follow their
-// length. Reject is the lowest bit of its varint. The bits above it are the recipient's verification
-// epoch, which the sender puts in Vote. The other fields of raftpb.Message never leave a node.
+// then the context and the result of appendEpochs. An entry is its type, term, index and data. Data, context and
+// epochs follow their length. The other fields of raftpb.Message never leave a node.
 //
 // Protobuf would copy each entry's data and allocate each integer separately.
 
@@ -29,7 +28,7 @@ type shardMessage struct {
 	message                                            raftpb.Message
 	messageType                                        raftpb.MessageType
 	to, from, term, logTerm, index, commit, rejectHint uint64
-	epoch                                              uint64
+	epochs                                             []byte
 	isRejection                                        bool
 }
 
@@ -40,14 +39,14 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
-func appendRaftMessage(buffer []byte, id shard.ID, m *raftpb.Message) []byte {
+func appendRaftMessage(buffer []byte, id shard.ID, m *raftpb.Message, epochs []byte) []byte {
 	buffer = appendVarints(buffer, uint64(id), uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(),
-		m.GetIndex(), m.GetCommit(), m.GetVote()<<1|protowire.EncodeBool(m.GetReject()), m.GetRejectHint(), uint64(len(m.Entries)))
+		m.GetIndex(), m.GetCommit(), protowire.EncodeBool(m.GetReject()), m.GetRejectHint(), uint64(len(m.Entries)))
 	for _, entry := range m.Entries {
 		buffer = appendVarints(buffer, uint64(entry.GetType()), entry.GetTerm(), entry.GetIndex())
 		buffer = protowire.AppendBytes(buffer, entry.Data)
 	}
-	return protowire.AppendBytes(buffer, m.Context)
+	return protowire.AppendBytes(protowire.AppendBytes(buffer, m.Context), epochs)
 }
 
 // decodeRaftMessages returns messages whose byte slices may alias payload.
@@ -71,8 +70,7 @@ func (d *messageDecoder) readMessage() *shardMessage {
 		id: shard.ID(d.readVarint()), messageType: raftpb.MessageType(d.readVarint()), to: d.readVarint(), from: d.readVarint(),
 		term: d.readVarint(), logTerm: d.readVarint(), index: d.readVarint(), commit: d.readVarint(),
 	}
-	epochAndReject := d.readVarint()
-	m.epoch, m.isRejection, m.rejectHint = epochAndReject>>1, epochAndReject&1 != 0, d.readVarint()
+	m.isRejection, m.rejectHint = d.readVarint() != 0, d.readVarint()
 	m.message = raftpb.Message{
 		Type: &m.messageType, To: &m.to, From: &m.from, Term: &m.term, LogTerm: &m.logTerm,
 		Index: &m.index, Commit: &m.commit, Reject: &m.isRejection, RejectHint: &m.rejectHint,
@@ -83,6 +81,9 @@ func (d *messageDecoder) readMessage() *shardMessage {
 		})
 	}
 	m.message.Context = d.readBytes()
+	epochs, size := protowire.ConsumeBytes(d.input) // No replica retains them, so they need no copy.
+	m.epochs = epochs
+	d.skipBytes(size)
 	return m
 }
 

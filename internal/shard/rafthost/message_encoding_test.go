@@ -23,15 +23,16 @@ func buildTestMessage(largeEntryBytes int) *raftpb.Message {
 
 func TestRaftMessageEncoding(t *testing.T) {
 	expected := buildTestMessage(1 << 10)
-	payload := appendRaftMessage(nil, followerShard, expected)
+	payload := appendRaftMessage(nil, followerShard, expected, []byte("epochs"))
 	for size := 1; size < len(payload); size++ {
 		if _, err := decodeRaftMessages(payload[:size]); err == nil {
 			t.Errorf("a prefix of %d of %d bytes was accepted", size, len(payload))
 		}
 	}
-	payload = appendRaftMessage(payload, soleVoterShard, expected)
+	payload = appendRaftMessage(payload, soleVoterShard, expected, []byte("epochs"))
 	messages, err := decodeRaftMessages(payload)
-	if err != nil || len(messages) != 2 || messages[0].id != followerShard || messages[1].id != soleVoterShard || !proto.Equal(&messages[1].message, expected) {
+	if err != nil || len(messages) != 2 || messages[0].id != followerShard || messages[1].id != soleVoterShard ||
+		string(messages[1].epochs) != "epochs" || !proto.Equal(&messages[1].message, expected) {
 		t.Fatalf("decoded %v with error %v, expected two copies of %v", messages, err, expected)
 	}
 	clear(payload)
@@ -55,11 +56,11 @@ func TestRaftMessageEncodingKnowsEveryField(t *testing.T) {
 }
 
 func FuzzRaftMessageEncoding(f *testing.F) {
-	f.Add(appendRaftMessage(nil, followerShard, buildTestMessage(8)))
+	f.Add(appendRaftMessage(nil, followerShard, buildTestMessage(8), nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		messages, _ := decodeRaftMessages(payload)
 		for _, m := range messages {
-			decoded, err := decodeRaftMessages(appendRaftMessage(nil, m.id, &m.message))
+			decoded, err := decodeRaftMessages(appendRaftMessage(nil, m.id, &m.message, m.epochs))
 			if err != nil || len(decoded) != 1 || !proto.Equal(&decoded[0].message, &m.message) {
 				t.Errorf("decoded %v with error %v, expected %v", decoded, err, &m.message)
 			}

@@ -25,10 +25,9 @@ func (h *Host) handleRaftFrame(from shard.NodeID, frame peer.Message, reply peer
 	}
 	h.events.push(func() {
 		for _, m := range messages {
-			if r := h.getReplicas()[m.id]; r != nil && uint64(r.record.ID) == m.to {
-				r.checkEpoch(m.epoch)
+			if r := h.getReplicas()[m.id]; r == nil || uint64(r.record.ID) != m.to || r.acceptEpochs(m.epochs, ReplicaID(m.from)) {
+				h.deliverMessage(m.id, &m.message)
 			}
-			h.deliverMessage(m.id, &m.message)
 		}
 	})
 }
@@ -54,9 +53,6 @@ func (h *Host) deliverMessage(id shard.ID, message *raftpb.Message) {
 // sendMessage queues a Raft message for the end of the loop iteration.
 func (r *replica) sendMessage(message *raftpb.Message) {
 	to := ReplicaID(message.GetTo())
-	if epoch := r.record.Epochs[to]; epoch != 0 {
-		message.Vote = new(epoch)
-	}
 	switch messageType := message.GetType(); {
 	case to == 0: // the response to learnCommit
 	case messageType == raftpb.MsgApp && len(message.Entries) == 0:
@@ -84,7 +80,8 @@ func (r *replica) sendEmptyAppends() {
 
 func (r *replica) queueMessage(lane peer.Lane, message *raftpb.Message) {
 	h, key := r.host, outboxKey{ReplicaID(message.GetTo()).NodeID(), lane}
-	payload := appendRaftMessage(h.loop.outbox[key], r.id, message)
+	h.loop.epochBuffer = r.appendEpochs(h.loop.epochBuffer[:0], ReplicaID(message.GetTo()))
+	payload := appendRaftMessage(h.loop.outbox[key], r.id, message, h.loop.epochBuffer)
 	if h.loop.outbox[key] = payload; len(payload) > maxEntryBytes {
 		h.sendRaftFrame(key, payload)
 		delete(h.loop.outbox, key)

@@ -91,6 +91,13 @@ type replica struct {
 	isQueryingEpoch  bool
 	// witnessSearch is nil unless the replica was recovered from the disk.
 	witnessSearch *witnessSearch
+	// archiveFailure is the result of the latest use of the archive, other than by a leader's writer.
+	archiveFailure error
+	// checkedArchivedTerm is the latest term that this process has read from the archive.
+	checkedArchivedTerm uint64
+	isCheckingArchive   bool
+	// acceptsRollback lets the present verification contradict the archive.
+	acceptsRollback bool
 }
 
 func (r *replica) ShardID() shard.ID { return r.id }
@@ -211,6 +218,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.queryEpochIfDue()
+	r.checkArchiveIfDue()
 	r.dispatchBatchIfDue()
 	r.sendEmptyAppends()
 	r.raft.Tick()

@@ -30,7 +30,8 @@ type ReplicaStatus struct {
 	// CommitMark is an entry that the replica had applied when its node started. The data directory may lack it.
 	CommitMark EntryID `json:"commit_mark,omitzero"`
 	// Epochs are the verification epochs that the replica has stored.
-	Epochs map[ReplicaID]uint64 `json:"epochs,omitempty"`
+	Epochs       map[ReplicaID]uint64 `json:"epochs,omitempty"`
+	ArchivedTerm uint64               `json:"archived_term,omitempty"`
 	// PendingMemberships are in the log but not applied.
 	PendingMemberships []Membership `json:"pending_memberships,omitempty"`
 	// NeedsWitness means that the replica is verified, but does not yet run Raft after a restart.
@@ -132,7 +133,8 @@ func (r *replica) buildStatus() (ReplicaStatus, error) {
 		ID: r.record.ID, Trust: r.record.Trust, Term: r.record.Term, Tail: r.log.getTail(), Applied: r.applied,
 		VoteFloor: r.record.VoteFloor, Membership: r.membership, IsLeader: r.leadership.Load() != nil,
 		WaitReason: cmp.Or(r.explainWait(), r.explainPeerFault()), CommitMark: r.commitMark, Epochs: r.record.Epochs,
-		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "", NeedsWitness: r.needsWitness(),
+		IsDamaged: r.host.scrub.isDamaged.Load(), IsFenced: r.explainFence() != "" || r.contradictsArchive(),
+		NeedsWitness: r.needsWitness(), ArchivedTerm: r.record.ArchivedTerm,
 	}
 	for _, entry := range r.log.listCachedAfter(r.applied.Index) {
 		if entry.GetType() == raftpb.EntryConfChange {
@@ -225,6 +227,8 @@ type Statistics struct {
 	LogSyncDuration        time.Duration
 	// CongestedDuration is the time for which a log write or an applier was more than a tick behind.
 	CongestedDuration time.Duration
+	// ArchiveLag is the longest time since the archive of a led shard was known to be current.
+	ArchiveLag time.Duration
 }
 
 // StoreStatistics describes the Pebble store that holds the state of a host's replicas.
@@ -267,8 +271,11 @@ func (h *Host) GetStatistics() Statistics {
 		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: c.logSyncStopwatch.GetTotal(),
 		CongestedDuration: time.Duration(c.congestedTicks.Load()) * h.config.TickInterval,
 	}
-	for id := range h.getReplicas() {
+	for id, r := range h.getReplicas() {
 		statistics.ReplicaCount++
+		if l := r.leadership.Load(); l != nil {
+			statistics.ArchiveLag = max(statistics.ArchiveLag, l.archiveProgress.getLag())
+		}
 		if leader, term := h.GetLeader(id); term != 0 {
 			statistics.LeaderCount++
 		} else if leader == 0 {

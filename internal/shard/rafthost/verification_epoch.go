@@ -1,17 +1,20 @@
 package rafthost
 
 import (
+	"context"
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
+	"korvel.example/korvel/internal/archive"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 )
 
 // Copies of one data directory have the same replica IDs, and each may match its own machine's high-water mark. So
-// each verification has an epoch, which every voter stores first. A Raft message carries the epoch that its sender
-// has for the recipient, and a copy with a lower one is unverified again (I8).
+// each verification has an epoch, which every voter stores first. A Raft message carries its sender's epochs,
+// so that no term reaches a replica without them. A copy with a lower epoch is unverified again (I8).
 // See journal/bug-copied-machine-votes-again.md.
 
 // epochRandomBits tell apart two copies that verify at the same time. A counter is above them.
@@ -19,6 +22,9 @@ const epochRandomBits = 24
 
 // forwardedQueryTimeout lets a node answer within the caller's pollTimeout while a target is silent.
 const forwardedQueryTimeout = pollTimeout / 3
+
+// verificationArchiveTimeout bounds one attempt's use of the archive, which includes two polls.
+const verificationArchiveTimeout = 5 * pollTimeout
 
 // verificationEpochs holds the latest epoch of each replica that has one. It is immutable.
 type verificationEpochs map[ReplicaID]uint64
@@ -40,17 +46,51 @@ func (e verificationEpochs) selectMembers(membership Membership) verificationEpo
 	return selected
 }
 
-// pollForVerification sets hasNewEpoch if every voter has stored a new epoch of ownID. It sends that epoch only after
-// all have answered, so that a copy which cannot be verified does not stop the one that serves.
-func (h *Host) pollForVerification(id shard.ID, ownID ReplicaID, nodes []shard.NodeID) peerPoll {
-	poll := h.pollPeers(id, nodes, nil)
-	if len(poll.absent) > 0 {
-		return poll
+// pollForVerification sets hasNewEpoch if every voter has stored a new epoch of ownID, and the archive too if that is
+// needed. It sends that epoch only after all have answered, so that a copy which cannot be verified does not stop the
+// one that serves.
+func (r *replica) pollForVerification(ownID ReplicaID, nodes []shard.NodeID, acceptsRollback bool) (peerPoll, error) {
+	h := r.host
+	ctx, cancel := context.WithTimeout(h.ctx, verificationArchiveTimeout)
+	defer cancel()
+	poll := h.pollPeers(r.id, nodes, nil)
+	usesArchive, archivedTerm := poll.needsArchive(), poll.archivedTerm
+	var head archive.Chunk
+	var err error
+	if len(poll.absent) == 0 && usesArchive {
+		if head, err = r.openChain().ReadHead(ctx); err != nil {
+			return poll, err
+		}
+		poll = h.pollPeers(r.id, nodes, nil)
+		err = compareWithArchive(head, poll.bestTail, archivedTerm)
 	}
-	epoch := (poll.epochs[ownID]>>epochRandomBits+1)<<epochRandomBits | rand.Uint64N(1<<epochRandomBits)
-	poll = h.pollPeers(id, nodes, mustMarshalJSON(verificationEpochs{ownID: epoch}))
-	poll.hasNewEpoch = len(poll.absent) == 0 && poll.epochs[ownID] == epoch
-	return poll
+	if len(poll.absent) > 0 {
+		return poll, nil
+	} else if err != nil && !acceptsRollback {
+		return poll, err
+	}
+	counter := max(poll.epochs[ownID], head.GetEpochs()[uint64(ownID)]) >> epochRandomBits
+	epoch := (counter+1)<<epochRandomBits | rand.Uint64N(1<<epochRandomBits)
+	poll = h.pollPeers(r.id, nodes, mustMarshalJSON(verificationEpochs{ownID: epoch}))
+	if len(poll.absent) > 0 || poll.epochs[ownID] != epoch || poll.needsArchive() && !usesArchive {
+		return poll, nil
+	}
+	mismatch := compareWithArchive(head, poll.bestTail, archivedTerm)
+	isRolledBack := poll.needsArchive() && mismatch != nil
+	if isRolledBack && !acceptsRollback {
+		return poll, mismatch
+	}
+	if r.recordLostEntries(poll, isRolledBack) != nil {
+		poll.absent = []ReplicaID{ownID}
+		return poll, nil
+	}
+	if poll.needsArchive() {
+		if err := r.appendStartChunk(ctx, head, &poll); err != nil {
+			return poll, err
+		}
+	}
+	poll.hasNewEpoch = true
+	return poll, nil
 }
 
 func (r *replica) storeEpochs(epochs verificationEpochs) {
@@ -58,6 +98,46 @@ func (r *replica) storeEpochs(epochs verificationEpochs) {
 		r.record.Epochs = mergeEpochs(r.record.Epochs, epochs)
 		r.saveRecord()
 	}
+}
+
+// learnEpochs stores what another replica or the archive knows.
+func (r *replica) learnEpochs(epochs verificationEpochs, archivedTerm uint64) {
+	r.checkEpoch(epochs[r.record.ID])
+	if merged := mergeEpochs(r.record.Epochs, epochs); !maps.Equal(merged, r.record.Epochs) || archivedTerm > r.record.ArchivedTerm {
+		r.record.Epochs, r.record.ArchivedTerm = merged, max(r.record.ArchivedTerm, archivedTerm)
+		r.saveRecord()
+	}
+}
+
+// appendEpochs appends the varints that accompany a Raft message to recipient: ArchivedTerm, and then the ID and the
+// epoch of each member that has one.
+func (r *replica) appendEpochs(buffer []byte, recipient ReplicaID) []byte {
+	buffer = binary.AppendUvarint(buffer, r.record.ArchivedTerm)
+	for id, epoch := range r.record.Epochs {
+		if id == recipient || id == r.record.ID || r.membership.HasMember(id) {
+			buffer = appendVarints(buffer, uint64(id), epoch)
+		}
+	}
+	return buffer
+}
+
+// acceptEpochs takes the result of appendEpochs on sender. It returns false if that is a superseded copy.
+func (r *replica) acceptEpochs(encoded []byte, sender ReplicaID) bool {
+	d := messageDecoder{input: encoded}
+	archivedTerm, senderEpoch := d.readVarint(), uint64(0)
+	if archivedTerm > r.record.ArchivedTerm {
+		r.learnEpochs(nil, archivedTerm)
+	}
+	for len(d.input) > 0 {
+		id, epoch := ReplicaID(d.readVarint()), d.readVarint()
+		if epoch > r.record.Epochs[id] {
+			r.learnEpochs(verificationEpochs{id: epoch}, 0)
+		}
+		if id == sender {
+			senderEpoch = epoch
+		}
+	}
+	return senderEpoch == r.record.Epochs[sender]
 }
 
 // checkEpoch takes the epoch that another member has stored for this replica.
@@ -71,7 +151,7 @@ func (r *replica) checkEpoch(epoch uint64) {
 func (r *replica) distrustDisk(cause string) {
 	r.logger.Warn(cause + "; verifying the disk again")
 	r.stopRaft()
-	r.record.Trust, r.ignoredTickCount = TrustUnverified, 0
+	r.record.Trust, r.ignoredTickCount, r.archiveFailure = TrustUnverified, 0, nil
 	r.saveRecord()
 }
 
@@ -102,8 +182,8 @@ func (r *replica) queryEpochIfDue() {
 }
 
 func (r *replica) acceptEpochAnswer(status ReplicaStatus) {
-	if !r.isStopped {
-		r.checkEpoch(status.Epochs[r.record.ID])
+	if !r.isStopped && !r.isRestoring {
+		r.learnEpochs(status.Epochs, status.ArchivedTerm)
 		r.checkSuccessors(status.Membership)
 	}
 }

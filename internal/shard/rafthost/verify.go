@@ -1,6 +1,8 @@
 package rafthost
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"korvel.example/korvel/internal/archive"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 )
@@ -79,6 +82,7 @@ type peerPoll struct {
 	// hasLaggingVoter means that some voter has not applied membership.
 	hasLaggingVoter bool
 	epochs          verificationEpochs // the highest that any replica has stored
+	archivedTerm    uint64             // the highest that any replica has stored
 	hasNewEpoch     bool
 }
 
@@ -91,19 +95,30 @@ func (r *replica) pollPeersIfDue() {
 	}
 	r.isPolling = true
 	nodes := append(ListNodes(r.getKnownMembership().Voters), r.host.loop.targets[r.id]...)
-	isUnverified, ownID := r.record.Trust == TrustUnverified, r.record.ID
+	nodes = append(nodes, r.host.nodeID)
+	isUnverified, ownID, acceptsRollback := r.record.Trust == TrustUnverified, r.record.ID, r.acceptsRollback
 	r.host.goroutines.Go(func() {
 		var poll peerPoll
+		var err error
 		if isUnverified {
-			poll = r.host.pollForVerification(r.id, ownID, append(nodes, r.host.nodeID))
+			poll, err = r.pollForVerification(ownID, nodes, acceptsRollback)
 		} else {
-			poll = r.host.pollPeers(r.id, append(nodes, r.host.nodeID), nil)
+			poll = r.host.pollPeers(r.id, nodes, nil)
 		}
-		if isUnverified && r.recordLostEntries(poll) != nil {
-			poll.absent = []ReplicaID{ownID}
-		}
-		r.host.events.push(func() { r.finishPoll(poll) })
+		r.host.events.push(func() {
+			if isUnverified && !errors.Is(err, archive.ErrConflict) {
+				r.recordVerificationFailure(err)
+			}
+			r.finishPoll(poll)
+		})
 	})
+}
+
+func (r *replica) recordVerificationFailure(err error) {
+	if err != nil && r.archiveFailure == nil {
+		r.logger.Error("the disk cannot be verified", "error", err)
+	}
+	r.archiveFailure = err
 }
 
 func (r *replica) getKnownMembership() Membership {
@@ -134,7 +149,7 @@ func summarizePoll(statuses []ReplicaStatus) peerPoll {
 	poll := peerPoll{membership: FindNewestMembership(statuses)}
 	poll.voterSets = [][]ReplicaID{poll.membership.Voters}
 	for _, status := range statuses {
-		poll.epochs = mergeEpochs(poll.epochs, status.Epochs)
+		poll.epochs, poll.archivedTerm = mergeEpochs(poll.epochs, status.Epochs), max(poll.archivedTerm, status.ArchivedTerm)
 		for _, pending := range status.PendingMemberships {
 			if pending.Version > poll.membership.Version {
 				poll.voterSets = append(poll.voterSets, pending.Voters)
@@ -184,13 +199,14 @@ func (r *replica) finishPoll(poll peerPoll) {
 	case r.record.Trust == TrustStale:
 	case len(poll.absent) > 0:
 		r.absentVoters = poll.absent
-	case poll.hasNewEpoch:
+	case poll.hasNewEpoch && r.record.Epochs[r.record.ID] <= poll.epochs[r.record.ID]:
 		// I8. The new term is later than any in which the replica may have voted.
 		// It also deposes the leader, whose record of this replica's
 		// acknowledgements may be ahead of the disk.
 		r.record.Term, r.record.Vote = max(poll.maxTerm, r.record.Term)+1, raft.None
 		r.record.VoteFloor = selectLatestEntry(r.record.VoteFloor, poll.bestTail)
-		r.record.Epochs = mergeEpochs(r.record.Epochs, poll.epochs)
+		r.learnEpochs(poll.epochs, poll.archivedTerm)
+		r.acceptsRollback = false
 		r.record.Trust, r.createdTick, r.absentVoters = TrustVerified, r.host.loop.tickCount, nil
 		r.saveRecord()
 		r.startRaft()
@@ -220,8 +236,15 @@ func (r *replica) explainWait() string {
 	switch {
 	case r.record.Trust == TrustStale:
 		return "the disk is old or corrupt; waiting for a quorum of the other replicas to replace this one"
+	case r.contradictsArchive():
+		return r.archiveFailure.Error()
+	case r.record.Trust == TrustUnverified && r.archiveFailure != nil:
+		return fmt.Sprintf("most disks are unverified after a reboot; waiting for the archive: %v", r.archiveFailure)
 	case r.record.Trust == TrustUnverified:
 		return fmt.Sprintf("the disk is unverified after a reboot; waiting for intact replicas on nodes %v", ListNodes(r.absentVoters))
+	case r.needsWitness() && r.archiveFailure != nil:
+		return fmt.Sprintf("restarted; waiting for a running replica, for those on nodes %v, or for the archive: %v",
+			ListNodes(r.absentVoters), r.archiveFailure)
 	case r.needsWitness():
 		return fmt.Sprintf("restarted; waiting for a running replica, or for those on nodes %v", ListNodes(r.absentVoters))
 	case r.host.scrub.isDamaged.Load():
@@ -248,9 +271,18 @@ func (r *replica) explainWait() string {
 		return "verifying the data files after a start"
 	}
 	if service, canWait := r.service.(interface{ ExplainWait() string }); canWait && r.explainFence() == "" {
-		return service.ExplainWait()
+		return cmp.Or(r.explainArchiveWait(), service.ExplainWait())
 	}
-	return r.explainFence()
+	return cmp.Or(r.explainFence(), r.explainArchiveWait())
+}
+
+func (r *replica) explainArchiveWait() string {
+	if l := r.leadership.Load(); l != nil {
+		return l.archiveProgress.explainWait()
+	} else if r.archiveFailure != nil {
+		return r.archiveFailure.Error()
+	}
+	return ""
 }
 
 // explainFence returns "" unless the replica leads a shard that refuses all requests after a rollback.

@@ -4,13 +4,14 @@ import (
 	"maps"
 	"slices"
 
+	"korvel.example/korvel/internal/archive"
 	"korvel.example/korvel/internal/peer"
 	"korvel.example/korvel/internal/shard"
 )
 
 // A matching high-water mark shows that the disk is the one that this machine last wrote. It does not show that no
-// copy of the disk has run elsewhere since. So a restarted replica runs Raft only once it has a witness: replicas that
-// would know the epoch of such a copy (I8). See journal/witness.md.
+// copy of the disk has run elsewhere since. So a restarted replica runs Raft only once it has a witness: replicas, or an
+// archive, that would know the epoch of such a copy (I8). See journal/witness.md.
 
 // witnessRetryTicks spaces the queries of a replica that has waited that long.
 const witnessRetryTicks = 5
@@ -20,23 +21,30 @@ type witnessSearch struct {
 	statuses map[shard.NodeID]ReplicaStatus
 	// pendingNodes have a query in flight.
 	pendingNodes map[shard.NodeID]bool
+	// head is the result of the latest read of the archive. It is nil before the first, and after a failure.
+	head             *archive.Chunk
+	isReadingArchive bool
 }
 
 func newWitnessSearch() *witnessSearch {
 	return &witnessSearch{statuses: map[shard.NodeID]ReplicaStatus{}, pendingNodes: map[shard.NodeID]bool{}}
 }
 
-// isPending suppresses campaigns, because a late answer may still have a later epoch. s may be nil.
-func (s *witnessSearch) isPending() bool { return s != nil && len(s.pendingNodes) > 0 }
+// awaitsEpochs suppresses the campaigns of a restarted replica, because a late answer may still have a later epoch.
+func (r *replica) awaitsEpochs() bool {
+	return r.witnessSearch != nil && (len(r.witnessSearch.pendingNodes) > 0 || r.witnessSearch.isReadingArchive)
+}
 
 func (r *replica) needsWitness() bool {
 	return r.witnessSearch != nil && r.raft == nil && r.record.Trust == TrustVerified && !r.isStopped && !r.isRestoring
 }
 
-// hasWitness reports whether the answers include a copy's epoch, if there is a copy.
-func (p peerPoll) hasWitness() bool {
+// hasWitness reports whether the answers include the epoch of every verified copy. head may be nil. Its epochs must be
+// among the answers.
+func (p peerPoll) hasWitness(head *archive.Chunk) bool {
+	matchesArchive := head != nil && compareWithArchive(*head, p.bestTail, p.archivedTerm) == nil
 	return len(p.absent) == 0 || !slices.ContainsFunc(p.voterSets, func(voters []ReplicaID) bool {
-		return 2*countMembers(voters, p.intact) <= len(voters) || countMembers(voters, p.running) == 0
+		return 2*countMembers(voters, p.intact) <= len(voters) || countMembers(voters, p.running) == 0 && !matchesArchive
 	})
 }
 
@@ -62,6 +70,15 @@ func (r *replica) queryWitnessesIfDue() {
 		if node != r.host.nodeID && !r.witnessSearch.pendingNodes[node] {
 			r.queryWitness(node)
 		}
+	}
+	if search := r.witnessSearch; !search.isReadingArchive {
+		search.isReadingArchive = true
+		r.readArchiveHead(func(head *archive.Chunk) {
+			search.head, search.isReadingArchive = head, false
+			if r.needsWitness() {
+				r.checkWitnesses()
+			}
+		})
 	}
 }
 
@@ -90,7 +107,7 @@ func (r *replica) checkWitnesses() peerPoll {
 	own, err := r.buildStatus()
 	poll := summarizePoll(append(slices.Collect(maps.Values(r.witnessSearch.statuses)), own))
 	r.absentVoters = poll.absent
-	if err == nil && (r.membership.Version == 0 || poll.hasWitness()) {
+	if err == nil && (r.membership.Version == 0 || poll.hasWitness(r.witnessSearch.head)) {
 		r.createdTick, r.absentVoters = r.host.loop.tickCount, nil
 		r.startRaft()
 	}

@@ -28,8 +28,41 @@ func TestWitnessRule(t *testing.T) {
 		"pending removal":       {[]ReplicaStatus{restarted(1, four), restarted(2, four, shrunk), running(4, four)}, false},
 		"three of four running": {[]ReplicaStatus{restarted(1, four), restarted(2, four), running(4, four)}, true},
 	} {
-		if actual := summarizePoll(test.statuses).hasWitness(); actual != test.expected {
+		if actual := summarizePoll(test.statuses).hasWitness(nil); actual != test.expected {
 			t.Errorf("%s: hasWitness is %t, expected %t", name, actual, test.expected)
 		}
 	}
+}
+
+// Replica 1 has an old disk. Replica 2 answers from a former machine, which lacks what its successor has acknowledged.
+func TestSupersededCopyDoesNotVouchForADisk(t *testing.T) {
+	membership := Membership{Version: 1, Voters: []ReplicaID{1, 2, 3}}
+	for successorEpoch, expected := range map[uint64]bool{1: false, 2: true} {
+		poll := summarizePoll([]ReplicaStatus{
+			{ID: 1, Trust: TrustUnverified, Membership: membership},
+			{ID: 2, Trust: TrustVerified, Membership: membership, Epochs: verificationEpochs{2: 1}},
+			{ID: 3, Trust: TrustVerified, Membership: membership, Epochs: verificationEpochs{2: successorEpoch}},
+		})
+		if actual := poll.needsArchive(); actual != expected {
+			t.Errorf("with epoch %d, needsArchive is %t, expected %t", successorEpoch, actual, expected)
+		}
+	}
+}
+
+func TestMessagesCarryAllEpochsAndExposeSupersededCopies(t *testing.T) {
+	runWithRebootedReplica(t, func(r *replica) {
+		r.finishPoll(peerPoll{hasNewEpoch: true, membership: r.membership, epochs: verificationEpochs{1: 5}})
+		encodeEpochs := func(epochs verificationEpochs) []byte {
+			sender := &replica{membership: r.membership}
+			sender.record.Epochs = epochs
+			return sender.appendEpochs(nil, r.record.ID)
+		}
+		if !r.acceptEpochs(encodeEpochs(verificationEpochs{3: 2}), 2) || r.acceptEpochs(encodeEpochs(verificationEpochs{3: 1}), 3) {
+			t.Error("expected to accept replica 2, and then to refuse the copy of replica 3 that it knows to be superseded")
+		}
+		r.acceptEpochs(encodeEpochs(verificationEpochs{1: 6}), 2)
+		if r.record.Trust != TrustUnverified {
+			t.Errorf("the replica is %s after a later epoch of its own, expected unverified", r.record.Trust)
+		}
+	})
 }

@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"korvel.example/korvel/internal/archive/archivepb"
+	"korvel.example/korvel/internal/archive/objectstore"
+)
+
+// Writer extends a chain for one leader. It is not safe for concurrent use.
+//
+// The caller calls Refresh first, at intervals, and after each error. In between it may call Append with the result
+// of NewChunk.
+type Writer struct {
+	chain Chain
+	head  Chunk
+	// listedNumber is the head's number at the last Refresh, or 0.
+	listedNumber uint64
+	// hasMissingChunks makes the next chunk start the ledger again.
+	hasMissingChunks bool
+}
+
+// NewWriter does no I/O.
+func (c Chain) NewWriter() *Writer { return &Writer{chain: c} }
+
+// GetHead returns the last chunk that the writer knows.
+func (w *Writer) GetHead() Chunk { return w.head }
+
+// HasMissingChunks reports whether a chunk must be written to repair the chain.
+func (w *Writer) HasMissingChunks() bool { return w.hasMissingChunks }
+
+// Refresh finds the head. It also checks that the chunks since the previous call still exist: a chunk that is created
+// in a bucket that has just been emptied would hide the loss of its predecessors.
+func (w *Writer) Refresh(ctx context.Context) error {
+	known := w.head.GetNumber()
+	count := int(min(known+1-max(w.listedNumber, 1), objectstore.MaxListedKeys))
+	numbers, err := w.chain.listNumbers(ctx, max(count, 1))
+	if err != nil {
+		return err
+	}
+	if len(numbers) == 0 {
+		*w = Writer{chain: w.chain}
+		return nil
+	}
+	hasGap := len(numbers) < count || numbers[0]-numbers[len(numbers)-1] >= uint64(len(numbers))
+	if numbers[0] != known {
+		if err := w.adoptHead(ctx, numbers[0]); err != nil {
+			return err
+		}
+	} else if hasGap {
+		w.hasMissingChunks = true
+	}
+	w.listedNumber = numbers[0]
+	return nil
+}
+
+// adoptHead also checks the last chunk with entries.
+func (w *Writer) adoptHead(ctx context.Context, number uint64) error {
+	head, err := w.chain.readChunk(ctx, number)
+	if link := head.GetPreviousEntries(); link != nil {
+		_, err = w.chain.ReadLinkedChunk(ctx, link)
+		if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrCorrupted) {
+			w.hasMissingChunks, err = true, nil
+		}
+	}
+	if err == nil {
+		w.head = head
+	}
+	return err
+}
+
+// NewChunk returns the successor of the head. After the loss of a chunk, it describes an empty ledger.
+func (w *Writer) NewChunk() *archivepb.Chunk {
+	next := w.head.NewSuccessor()
+	if w.hasMissingChunks {
+		next.Ledger, next.PreviousEntries = nil, nil
+	}
+	return next
+}
+
+// Append makes next the head.
+func (w *Writer) Append(ctx context.Context, next *archivepb.Chunk) error {
+	head, err := w.chain.appendChunk(ctx, next)
+	if err == nil {
+		w.head, w.hasMissingChunks = head, false
+	}
+	return err
+}
