@@ -299,3 +299,23 @@ func TestNodeWithAnArchiveOfItsOwnIsUnhealthy(t *testing.T) {
 	c.startNode(3)
 	c.waitForReason("all data nodes need the same archive")
 }
+
+func TestLeaderThatAloneCannotReachTheArchiveHandsOver(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	for _, id := range firstNodes {
+		c.machines[id].archive = archivetest.NewStore()
+		c.machines[id].archive.Objects.Store(c.archive.Objects.Load())
+	}
+	c.startInitialMembers()
+	isolated := c.findLeader(accountShard)
+	c.machines[isolated].archive.IsUnavailable.Store(true)
+	waitUntil(t, "another leader, which has written a chunk", func() (bool, any) {
+		for _, status := range c.inspectAccountShard() {
+			if status.IsLeader && status.ID.NodeID() != isolated && c.readAccountHead().GetTerm() == status.Term {
+				return true, nil
+			}
+		}
+		return false, c.getShardStatus(accountShard)
+	})
+}

@@ -30,9 +30,14 @@ type restoreScenario struct {
 func newRestoreScenario(t *testing.T) *restoreScenario { return newRestoreScenarioWithNodes(t, 3) }
 
 func newRestoreScenarioWithNodes(t *testing.T, nodeCount int) *restoreScenario {
+	return newConfiguredRestoreScenario(t, nodeCount, func(*node.Config) {})
+}
+
+func newConfiguredRestoreScenario(t *testing.T, nodeCount int, configure func(*node.Config)) *restoreScenario {
 	options := &localcluster.Options{NodeCount: nodeCount, Configure: func(config *node.Config) {
 		config.Cluster.AccountShards, config.Cluster.GroupShards = 2, 2
 		config.Service.SiblingTimeout.Duration = time.Second
+		configure(config)
 	}}
 	return &restoreScenario{newScenario(t, options), map[*fixture.Device][]deviceengine.Event{}}
 }

@@ -40,8 +40,12 @@ func (c *Cluster) ListDataNodes() (nodes []*Node) {
 // RollBackDisks kills all data nodes and starts them on their copies from SaveDisk, as after a reboot.
 // It calls each of edits for each stopped node.
 func (c *Cluster) RollBackDisks(edits ...func(*Node) error) error {
-	eraseRuntimeDirectory := func(n *Node) error { return os.RemoveAll(filepath.Join(n.Directory, runtimeDirectoryName)) }
-	return c.RestartDataNodes(append(edits, (*Node).RestoreDisk, eraseRuntimeDirectory)...)
+	return c.RestartDataNodes(append(edits, (*Node).RestoreDisk, (*Node).EraseRuntimeDirectory)...)
+}
+
+// EraseRuntimeDirectory makes the next start of a stopped node one after a reboot.
+func (n *Node) EraseRuntimeDirectory() error {
+	return os.RemoveAll(filepath.Join(n.Directory, runtimeDirectoryName))
 }
 
 // RestartDataNodes kills all data nodes, calls each of edits for all of them in turn, and starts them.

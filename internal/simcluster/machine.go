@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"korvel.example/korvel/internal/env"
 	"korvel.example/korvel/internal/localcluster"
@@ -19,9 +18,8 @@ import (
 )
 
 const (
-	defaultSyncDuration  = time.Millisecond
-	archiveWriteDuration = 10 * time.Millisecond
-	providerTimeout      = 10 * time.Second
+	defaultSyncDuration = time.Millisecond
+	providerTimeout     = 10 * time.Second
 	// keptPercentAtPowerLoss of the unsynced blocks reach the disk.
 	keptPercentAtPowerLoss = 50
 )
@@ -35,18 +33,7 @@ type machine struct {
 	// losesPower turns the next kill into a power loss.
 	losesPower atomic.Bool
 	configure  func(*node.Config)
-	// archiveFS is shared by all machines, and no fault of theirs affects it.
-	archiveFS vfs.FS
-}
-
-// newArchiveFS returns a file system in memory on which the creation of an object takes archiveWriteDuration.
-func newArchiveFS() vfs.FS {
-	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpLink {
-			time.Sleep(archiveWriteDuration)
-		}
-		return nil
-	}))
+	archiveFS  vfs.FS
 }
 
 func newMachine(host *simnet.Host, archiveFS vfs.FS, configure func(*node.Config)) *machine {
@@ -68,7 +55,7 @@ func (m *machine) CopyDirectory(destination, source string) error {
 
 func (m *machine) StartNode(config *node.Config, log io.WriteCloser) localcluster.Process {
 	m.configure(config)
-	_ = m.archiveFS.MkdirAll(config.Archive.Directory, 0o700) // It cannot fail in memory.
+	_ = m.archiveFS.MkdirAll(config.Archive.Directory, 0o700) // It exists before any outage.
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{machine: m, sockets: m.host.StartProcess(), cancel: cancel, result: make(chan error, 2), log: log}
 	environment := &env.Environment{

@@ -85,17 +85,24 @@ func (r *replica) acceptArchiveHead(head archive.Chunk) {
 		return
 	}
 	r.learnEpochs(getArchivedEpochs(head), head.GetTerm())
-	if l := r.leadership.Load(); l != nil && head.GetTerm() > l.term {
-		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(head.GetTerm())})
+	r.stepDownIfDeposed()
+}
+
+func (r *replica) stepDownIfDeposed() {
+	if l := r.leadership.Load(); l != nil && r.record.ArchivedTerm > l.term {
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.record.ArchivedTerm)})
 	}
 }
 
 // checkArchiveIfDue makes a follower read each new term from the archive. A node with wrong credentials or a directory
-// that is not shared is then reported before it leads or reboots.
+// that is not shared is then reported before it leads or reboots. A leader that is behind tests its access too.
 func (r *replica) checkArchiveIfDue() {
-	isDue := r.archiveFailure == nil || r.host.loop.tickCount%archiveRefreshTicks == 0
-	isUnchecked := r.record.ArchivedTerm > r.checkedArchivedTerm || r.archiveFailure != nil
-	if isDue && isUnchecked && !r.isCheckingArchive {
+	r.stepDownIfDeposed()
+	isDue := r.record.ArchivedTerm > r.checkedArchivedTerm
+	if r.archiveFailure != nil || r.isArchiveBehind(r.leadership.Load(), archiveLagTicks) {
+		isDue = r.host.loop.tickCount%archiveRefreshTicks == 0
+	}
+	if isDue && !r.isCheckingArchive {
 		r.isCheckingArchive = true
 		r.readArchiveHead(func(*archive.Chunk) { r.isCheckingArchive = false })
 	}

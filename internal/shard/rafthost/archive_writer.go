@@ -17,8 +17,9 @@ const (
 	archiveRefreshTicks = 10
 	// maxHeadAge keeps the head of an idle shard from expiring.
 	maxHeadAge = 24 * time.Hour
-	// maxHealthyArchiveLag is the lag from which the status reports an archive that does not answer.
-	maxHealthyArchiveLag = 5 * time.Second
+	// From archiveLagTicks of lag, the status reports it and the node tests its access to the archive. A leader waits as
+	// long again before it hands over, so that the other nodes have noticed an outage that they share.
+	archiveLagTicks = 50
 )
 
 var errLaterTerm = errors.New("the archive has a later term")
@@ -48,11 +49,22 @@ func (p *archiveProgress) getLag() time.Duration {
 	return time.Since(p.startTime)
 }
 
-func (p *archiveProgress) explainWait() string {
+func (r *replica) isArchiveBehind(l *leadership, tickCount int) bool {
+	return l != nil && l.archiveProgress.getLag() > time.Duration(tickCount)*r.host.config.TickInterval
+}
+
+func (r *replica) explainArchiveWait() string {
+	l := r.leadership.Load()
+	if l == nil && r.archiveFailure != nil {
+		return r.archiveFailure.Error()
+	} else if l == nil {
+		return ""
+	}
+	p := &l.archiveProgress
 	switch failure := p.failure.Load(); {
 	case failure != nil:
 		return fmt.Sprintf("revocations are not acknowledged until the archive works: %v", *failure)
-	case p.getLag() > maxHealthyArchiveLag:
+	case r.isArchiveBehind(l, archiveLagTicks):
 		return fmt.Sprintf("the archive is %s behind; revocations are acknowledged once it has them", p.getLag().Round(time.Second))
 	case p.currentTime.Load() == nil:
 		return "comparing the shard with the archive"
@@ -97,11 +109,16 @@ func (r *replica) runArchiveWriter(l *leadership) {
 
 // recordFailure makes the next attempt read the head, which resolves a conflict and an unknown outcome.
 func (w *archiveWriter) recordFailure(err error) {
+	delay := w.replica.host.config.TickInterval
 	w.refreshTime = time.Time{}
-	if !errors.Is(err, archive.ErrConflict) && w.leadership.archiveProgress.failure.Swap(&err) == nil {
+	switch {
+	case errors.Is(err, archive.ErrConflict):
+	case w.leadership.archiveProgress.failure.Swap(&err) == nil:
 		w.replica.logger.Warn("archiving failed and will be retried", "error", err)
+	default:
+		delay *= archiveRefreshTicks
 	}
-	shard.SleepContext(w.leadership.ctx, w.replica.host.config.TickInterval)
+	shard.SleepContext(w.leadership.ctx, delay)
 }
 
 // extendChain writes at most one chunk.

@@ -21,6 +21,8 @@ const (
 	impairmentStalledState
 	// impairmentNeededReserve means that the revocations of some shard need the reserve of the node's low disk.
 	impairmentNeededReserve
+	// impairmentArchive means that the node cannot read the archive.
+	impairmentArchive
 )
 
 // hasSegmentsFlag accompanies the impairments of a replica that has every segment. One that lacks some reads them
@@ -42,6 +44,9 @@ func (r *replica) getImpairments() (set impairments) {
 	}
 	if r.host.isSlow.Load() {
 		set |= impairmentSlowNode
+	}
+	if r.host.loop.hasArchiveFailure {
+		set |= impairmentArchive
 	}
 	if r.isStateStalled() {
 		set |= impairmentStalledState
@@ -93,8 +98,11 @@ func (set impairments) isWithin(other impairments) bool { return set&^other == 0
 // transferIfImpaired reports whether it started a transfer to a voter with fewer impairments.
 func (r *replica) transferIfImpaired(l *leadership) bool {
 	own := r.getImpairments()
+	if !r.isArchiveBehind(l, 2*archiveLagTicks) {
+		own &^= impairmentArchive
+	}
 	return own != 0 && r.transferToAnyVoter(l, func(f *follower) bool {
-		return f.impairments != own && f.impairments.isWithin(own)
+		return !own.isWithin(f.impairments) && f.impairments.isWithin(r.getImpairments())
 	})
 }
 

@@ -276,15 +276,6 @@ func (r *replica) explainWait() string {
 	return cmp.Or(r.explainFence(), r.explainArchiveWait())
 }
 
-func (r *replica) explainArchiveWait() string {
-	if l := r.leadership.Load(); l != nil {
-		return l.archiveProgress.explainWait()
-	} else if r.archiveFailure != nil {
-		return r.archiveFailure.Error()
-	}
-	return ""
-}
-
 // explainFence returns "" unless the replica leads a shard that refuses all requests after a rollback.
 func (r *replica) explainFence() string {
 	if service, hasFence := r.service.(interface{ ExplainFence() string }); hasFence {
