@@ -1,9 +1,9 @@
 package deployment
 
 import (
-	"net"
 	"cmp"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"

@@ -139,7 +139,7 @@ func (t *transitions) proposeEntries(s *state, i int) {
 func (t *transitions) canExchange(s *state, i, j int) bool {
 	a, b := &s.machines[i], &s.machines[j]
 	hasOldEpoch := s.isSuperseded(i, b.epochs) || s.isSuperseded(j, a.epochs)
-	return a.mode == running && b.mode == running && !(hasOldEpoch && t.hasRule(peerEpochs))
+	return a.mode == running && b.mode == running && (!hasOldEpoch || !t.hasRule(peerEpochs))
 }
 
 // runRaft has machine i replicate its log to peers, or win their votes.
