@@ -15,7 +15,7 @@ func addRecoveryEntries(request *korvelv1.CommitRequest, keys *korvelv1.Recovery
 	if keys == nil {
 		return
 	}
-	request.KeyTable, request.RecoveryVersion = &korvelv1.KeyTable{Entries: entries}, keys.Version
+	request.KeyTable = &korvelv1.KeyTable{Entries: entries}
 	for _, epoch := range keys.Epochs {
 		request.KeyTable.Recipients = append(request.KeyTable.Recipients, korvelv1.EncodeRecoveryRecipient(epoch))
 	}

@@ -76,7 +76,7 @@ func (g *group) loadRecoveryState() (*recoveryState, error) {
 		defer g.secrets.mutex.Unlock()
 		return g.secrets.recovery, nil
 	}
-	encoded, err := d.writer.Find(recoveryPrefix + g.id.String())
+	encoded, err := d.writer.FindIntact(recoveryPrefix + g.id.String())
 	if encoded == nil {
 		return nil, err
 	}

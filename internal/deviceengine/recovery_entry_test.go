@@ -66,7 +66,6 @@ type hostileCommit struct {
 	hasWrongExternalKey bool
 	// forgedKeyEpochs get entries that do not decrypt.
 	forgedKeyEpochs []uint64
-	recoveryVersion uint64
 }
 
 // submitHostileCommit advances the state of c.
@@ -88,9 +87,7 @@ func (c *compromisedDevice) submitHostileCommit(hostile hostileCommit) {
 		wrong := c.replaceSecret(c.Config, result.Group, func(s *mls.MemberSecrets) { s.ExternalSecret = generateSecret() })
 		result.GroupInfo = grouptest.Must(wrong.SignGroupInfo(mls.GroupInfoOptions{}))
 	}
-	request := &korvelv1.CommitRequest{
-		Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), RecoveryVersion: hostile.recoveryVersion,
-	}
+	request := &korvelv1.CommitRequest{Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal()}
 	if len(hostile.forgedKeyEpochs) > 0 {
 		request.KeyTable = &korvelv1.KeyTable{}
 	}
@@ -195,7 +192,7 @@ func TestEntriesAreRepeatedAfterASecondTheft(t *testing.T) {
 				secondThief.submitHostileCommit(hostileCommit{victim: g.victim})
 			} else {
 				keys := secondThief.listRepair().RecoveryKeys
-				secondThief.submitHostileCommit(hostileCommit{forgedKeyEpochs: keys.Epochs, recoveryVersion: keys.Version})
+				secondThief.submitHostileCommit(hostileCommit{forgedKeyEpochs: keys.Epochs})
 			}
 			h.syncAndReport(secondPhone, g.id)
 			h.requireSuccess(g.sender.Send(h.ctx, g.id, nil))

@@ -1,6 +1,9 @@
 package group
 
 import (
+	"bytes"
+	"slices"
+
 	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -28,13 +31,32 @@ func checkRecoveryEntries(entries *korvelv1.KeyTable, commit *mls.Commit) error 
 // addRecoveryEntries ends the earlier epochs for messages, as a join does (I4): a recovered member has no key of them.
 func (a *Admission) addRecoveryEntries(request *korvelv1.CommitRequest) {
 	if request.KeyTable != nil {
-		a.Command.KeyTable, a.Command.RecoveryVersion = request.KeyTable, request.RecoveryVersion
+		a.Command.KeyTable = request.KeyTable
 		a.Command.Record.HasKeyTable, a.Command.EndsMessageWindow = true, true
 	}
 }
 
-// saveRecoveryEntries follows startEpoch. The entries count for the revoked commits only if no other device and no
-// other table has been added since their keys were listed. The caller saves group.
+// VerifyKeyCoverage lets the key table of commit count for the revoked commits, if it has all their keys and their
+// senders' leaves are gone. The entries may still be forged, so their own sender's revocation repeats those keys.
+func (v *View) VerifyKeyCoverage(id ID, commit *grouppb.Commit) {
+	p := v.newRepairPlanner(id, v.GetGroup(id), true)
+	revoked := p.group.GetRevokedCommits()
+	if len(revoked.GetChains()) == 0 || revoked.HasEntries {
+		return
+	}
+	p.addRevokedCommits(revoked)
+	p.readRecoveryKeys()
+	lacksEntry := func(epoch uint64) bool {
+		_, found := slices.BinarySearchFunc(commit.KeyTable.Recipients, korvelv1.EncodeRecoveryRecipient(epoch), bytes.Compare)
+		return !found
+	}
+	if !p.plan.AwaitsRefresh && !slices.ContainsFunc(p.plan.recoveryKeys.Epochs, lacksEntry) {
+		commit.RecoveryVersion, commit.UnlistedEpoch = p.group.RecoveryVersion, p.replaced.PathEpoch
+	}
+}
+
+// saveRecoveryEntries follows startEpoch. The entries count for the revoked commits only if none has been added since
+// VerifyKeyCoverage. The caller saves group.
 func (t *transaction) saveRecoveryEntries(group *groupState, commit *grouppb.Commit) {
 	if commit.KeyTable == nil {
 		return
@@ -43,8 +65,8 @@ func (t *transaction) saveRecoveryEntries(group *groupState, commit *grouppb.Com
 	if len(group.RevokedCommits.GetChains()) > 0 && commit.RecoveryVersion == group.RecoveryVersion {
 		group.RevokedCommits = group.RevokedCommits.CloneVT()
 		group.RevokedCommits.HasEntries = true
+		group.RevokedCommits.UnchainedEpoch = max(group.RevokedCommits.UnchainedEpoch, commit.UnlistedEpoch)
 	}
-	group.RecoveryVersion++
 }
 
 // GetRecovery releases an entry only to a user who was a member in the epoch of its key and at its commit.

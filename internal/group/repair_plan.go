@@ -73,6 +73,14 @@ type repairPlanner struct {
 	isOffender        func(user string, member *grouppb.Member) bool
 }
 
+func (v *View) newRepairPlanner(id ID, row *grouppb.Group, usesEntries bool) *repairPlanner {
+	return &repairPlanner{
+		View: v, id: id, group: row, usesEntries: usesEntries, keyEpochs: map[uint64]bool{},
+		plan:     &RepairPlan{Epoch: row.GetEpoch(), Head: v.GetPosition(id).Head, recoveryKeys: &korvelv1.RecoveryKeys{}},
+		replaced: &grouppb.DeviceCommits{}, isOffender: func(string, *grouppb.Member) bool { return false },
+	}
+}
+
 // PlanRepair answers a request of caller for unjoined users. usesEntries reports that its device can commit recovery entries.
 func (v *View) PlanRepair(id ID, caller string, request *korvelv1.LeaseRepairRequest, usesEntries bool) (*RepairPlan, error) {
 	callerRow, err := v.GetEntitledMember(id, caller)
@@ -82,11 +90,8 @@ func (v *View) PlanRepair(id ID, caller string, request *korvelv1.LeaseRepairReq
 	} else if row.GetRebuild() != nil {
 		return nil, korvelv1.Errorf(korvelv1.Error_REBUILD_REQUIRED, "the restored group must be rebuilt before a repair")
 	}
-	plan := &RepairPlan{Epoch: row.Epoch, Head: v.GetPosition(id).Head, recoveryKeys: &korvelv1.RecoveryKeys{}}
-	p := &repairPlanner{
-		View: v, plan: plan, id: id, group: row, usesEntries: usesEntries, keyEpochs: map[uint64]bool{},
-		replaced: &grouppb.DeviceCommits{}, isOffender: func(string, *grouppb.Member) bool { return false },
-	}
+	p := v.newRepairPlanner(id, row, usesEntries)
+	plan := p.plan
 	if request.AfterRevokedCommit && row.RevokedCommits != nil {
 		p.addRevokedCommits(row.RevokedCommits)
 	}
@@ -129,9 +134,7 @@ func (p *repairPlanner) addRevokedCommits(revoked *grouppb.DeviceCommits) {
 	if !p.repeatEntries(revoked.FirstPathEpoch) {
 		p.replaced.PathEpoch = revoked.PathEpoch
 	}
-	if p.plan.AwaitsRefresh = p.hasRevokedLeaf(revoked); !p.plan.AwaitsRefresh {
-		p.plan.recoveryKeys.Version = p.group.RecoveryVersion
-	}
+	p.plan.AwaitsRefresh = p.hasRevokedLeaf(revoked)
 }
 
 // hasRevokedLeaf reports that the sender of one of revoked may still have its direct path in the tree.

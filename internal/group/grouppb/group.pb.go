@@ -65,7 +65,7 @@ type Group struct {
 	HeldEpochCount uint64 `protobuf:"varint,61,opt,name=held_epoch_count,json=heldEpochCount,proto3" json:"held_epoch_count,omitempty"`
 	// Set while a member may be unable to follow a commit of a revoked device.
 	RevokedCommits *DeviceCommits `protobuf:"bytes,62,opt,name=revoked_commits,json=revokedCommits,proto3" json:"revoked_commits,omitempty"`
-	// Rises with each addition to revoked_commits that recovery entries can repair, and with each commit that has some.
+	// Rises with each addition to revoked_commits that recovery entries can repair.
 	RecoveryVersion      uint64 `protobuf:"varint,63,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
 	LastKeyTableSequence uint64 `protobuf:"varint,64,opt,name=last_key_table_sequence,json=lastKeyTableSequence,proto3" json:"last_key_table_sequence,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1768,8 +1768,11 @@ type Commit struct {
 	// The users whose Update proposals the commit covers.
 	Proposers []string `protobuf:"bytes,21,rep,name=proposers,proto3" json:"proposers,omitempty"`
 	// As in CommitRequest.
-	KeyTable        *v1.KeyTable `protobuf:"bytes,70,opt,name=key_table,json=keyTable,proto3" json:"key_table,omitempty"`
-	RecoveryVersion uint64       `protobuf:"varint,71,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	KeyTable *v1.KeyTable `protobuf:"bytes,70,opt,name=key_table,json=keyTable,proto3" json:"key_table,omitempty"`
+	// Unless zero, key_table has every key that the revoked commits need while Group.recovery_version has this value,
+	// except for the commits up to unlisted_epoch.
+	RecoveryVersion uint64 `protobuf:"varint,71,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	UnlistedEpoch   uint64 `protobuf:"varint,72,opt,name=unlisted_epoch,json=unlistedEpoch,proto3" json:"unlisted_epoch,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1898,6 +1901,13 @@ func (x *Commit) GetKeyTable() *v1.KeyTable {
 func (x *Commit) GetRecoveryVersion() uint64 {
 	if x != nil {
 		return x.RecoveryVersion
+	}
+	return 0
+}
+
+func (x *Commit) GetUnlistedEpoch() uint64 {
+	if x != nil {
+		return x.UnlistedEpoch
 	}
 	return 0
 }
@@ -3310,7 +3320,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\ffallback_key\x18\n" +
 	" \x01(\fR\vfallbackKey\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12\"\n" +
-	"\forganization\x18- \x01(\tR\forganization\"\xfb\x04\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\xa2\x05\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -3325,7 +3335,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\rcarried_edits\x18\x14 \x03(\v2\x19.korvel.group.CarriedEditR\fcarriedEdits\x12\x1c\n" +
 	"\tproposers\x18\x15 \x03(\tR\tproposers\x120\n" +
 	"\tkey_table\x18F \x01(\v2\x13.korvel.v1.KeyTableR\bkeyTable\x12)\n" +
-	"\x10recovery_version\x18G \x01(\x04R\x0frecoveryVersion\"P\n" +
+	"\x10recovery_version\x18G \x01(\x04R\x0frecoveryVersion\x12%\n" +
+	"\x0eunlisted_epoch\x18H \x01(\x04R\runlistedEpoch\"P\n" +
 	"\vCarriedEdit\x12+\n" +
 	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\"z\n" +

@@ -584,6 +584,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.CreationClock = m.CreationClock
 	r.DeviceCommit = m.DeviceCommit.CloneVT()
 	r.RecoveryVersion = m.RecoveryVersion
+	r.UnlistedEpoch = m.UnlistedEpoch
 	if rhs := m.Record; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Record }); ok {
 			r.Record = vtpb.CloneVT()
@@ -2761,6 +2762,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlistedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RecoveryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
 		i--
@@ -4914,6 +4922,9 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.RecoveryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
+	}
+	if m.UnlistedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnlistedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9974,6 +9985,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedEpoch", wireType)
+			}
+			m.UnlistedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/internal/group"
+	"korvel.example/korvel/internal/group/grouppb"
 	"korvel.example/korvel/internal/iolock"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -25,6 +26,14 @@ func (c *call) getRecovery(request *korvelv1.GetRecoveryRequest) (response *korv
 		})
 	})
 	return response, err
+}
+
+// verifyKeyCoverage reads nothing for a commit without recovery entries.
+func (c *call) verifyKeyCoverage(commit *grouppb.Commit) error {
+	if commit.KeyTable == nil {
+		return nil
+	}
+	return c.readSnapshot(func(view *group.View) error { view.VerifyKeyCoverage(c.id, commit); return nil })
 }
 
 type repairKey struct {

@@ -40,7 +40,7 @@ func (f *fixture) requireDueKeys(sender *grouptest.Member, expectedEpochs ...uin
 func (f *fixture) buildEntryCommit(sender *grouptest.Member, keys *korvelv1.RecoveryKeys) *korvelv1.CommitRequest {
 	f.syncMembers(sender)
 	request := sender.BuildCommit(nil)
-	request.KeyTable, request.RecoveryVersion = &korvelv1.KeyTable{}, keys.Version
+	request.KeyTable = &korvelv1.KeyTable{}
 	for _, epoch := range keys.Epochs {
 		request.KeyTable.Recipients = append(request.KeyTable.Recipients, korvelv1.EncodeRecoveryRecipient(epoch))
 		request.KeyTable.Entries = append(request.KeyTable.Entries, testEntry)
@@ -117,6 +117,34 @@ func TestEntriesDoNotCountAfterAnotherRevocation(t *testing.T) {
 		f.commitEntries(sender, outdated)
 		f.commitEntries(sender, f.requireDueKeys(sender, 1, 2))
 		f.requireDueKeys(sender)
+	})
+}
+
+// An accomplice must not end the repair with entries that its own revocation would not have repeated.
+func TestEntriesDoNotCountIfADueKeyIsMissing(t *testing.T) {
+	runWithGroup(t, 4, func(f *fixture) {
+		sender, owner, accomplice := f.members[0], f.members[1], f.members[2]
+		f.commitProposals(owner)
+		f.commitProposals(owner)
+		f.revokeAndRefresh(owner)
+		keys := f.requireDueKeys(accomplice, 1, 2)
+		keys.Epochs = keys.Epochs[1:]
+		f.commitEntries(accomplice, keys)
+		f.requireDueKeys(sender, 1, 2)
+	})
+}
+
+func TestEntriesDoNotCountIfASealOvertakesThem(t *testing.T) {
+	runWithGroup(t, 4, func(f *fixture) {
+		sender, first, second, phone := f.members[0], f.members[1], f.members[2], generateDeviceKey()
+		f.commitProposals(first)
+		f.commitProposals(second)
+		f.revokeAndRefresh(first)
+		request := f.buildEntryCommit(sender, f.requireDueKeys(sender, 1))
+		f.onCommandProposal.Store(new(func() { f.sealMember(second, 1, phone) }))
+		f.requireSuccess(sender, request)
+		f.refreshAs(second, phone)
+		f.requireDueKeys(sender, 1, 2)
 	})
 }
 
