@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -55,6 +56,8 @@ type adminError struct {
 
 func (e adminError) ExitCode() int { return e.exitCode }
 
+func (e adminError) Unwrap() error { return e.error }
+
 func newAdminError(exitCode int, format string, arguments ...any) error {
 	return adminError{fmt.Errorf(format, arguments...), exitCode}
 }
@@ -64,6 +67,8 @@ type adminSession struct {
 	clientSession
 	token  string
 	client korvelgrpc.AdminClient
+	// operatorConfigPath, if set, replaces the profile and the sign-in.
+	operatorConfigPath string
 }
 
 func newAdminCommand() *cobra.Command {
@@ -72,6 +77,7 @@ func newAdminCommand() *cobra.Command {
 		Use:   "admin",
 		Short: "Find users, revoke devices and inspect the cluster as an administrator",
 		Long: "Each command signs in, unless " + adminTokenVariable + ` holds a token from "korvel admin login".
+Revoking, approving and deactivating sign in again if that sign-in is not recent.
 
 Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 not found,
 5 cluster unavailable (safe to repeat), 6 revocation pending or cluster degraded.`,
@@ -105,6 +111,10 @@ func (s *adminSession) newSubcommand(
 	use, short string, check cobra.PositionalArgs, run func(ctx context.Context, arguments []string) error,
 ) *cobra.Command {
 	return &cobra.Command{Use: use, Short: short, Args: checkAdminArguments(check), RunE: func(command *cobra.Command, arguments []string) error {
+		if s.operatorConfigPath != "" {
+			s.output, s.errorOutput = command.OutOrStdout(), command.ErrOrStderr()
+			return s.runAsOperator(command.Context(), func() error { return run(command.Context(), arguments) })
+		}
 		cluster, err := s.loadProfile(command)
 		if err != nil {
 			return adminError{err, adminExitInvalid}
@@ -115,10 +125,15 @@ func (s *adminSession) newSubcommand(
 		}
 		defer connection.Close()
 		if s.token, err = s.fetchToken(command, cluster); err != nil {
-			return adminError{err, adminExitDenied}
+			return newSignInError(err)
 		}
-		s.client = korvelgrpc.NewAdminClient(connection)
-		return run(admin.AttachToken(command.Context(), s.token), arguments)
+		signedIn := &signedInConnection{
+			ClientConnInterface: connection, prompt: s.errorOutput,
+			signIn: newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput),
+		}
+		signedIn.current.Store(&adminToken{idToken: s.token})
+		s.client = korvelgrpc.NewAdminClient(signedIn)
+		return run(command.Context(), arguments)
 	}}
 }
 
@@ -138,6 +153,9 @@ func retryAdminCall(ctx context.Context, maxAttempts int, invoke func(context.Co
 		exitCode, found := adminExitCodes[status.Code(err)]
 		if !found {
 			return err
+		}
+		if admin.IsStaleSignIn(err) {
+			return adminError{staleSignInError{errors.New(status.Convert(err).Message())}, exitCode}
 		}
 		if status.Code(err) == codes.Unauthenticated && os.Getenv(adminTokenVariable) != "" {
 			return newAdminError(exitCode, `%s; renew %s with "korvel admin login"`, status.Convert(err).Message(), adminTokenVariable)

@@ -45,7 +45,12 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 	}
 	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}",
 		"Revoke devices, by name or ID, and wait until they are locked out and no restore can reverse that", parseTargets,
-		func(ctx context.Context, _ []string) error {
+		func(ctx context.Context, _ []string) (err error) {
+			if path != "" {
+				if ctx, err = s.beginJob(ctx); err != nil {
+					return err
+				}
+			}
 			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
 				return s.revokeTarget(ctx, target, selectKey)
 			})
@@ -57,6 +62,8 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 			return s.followTargets(ctx, targets, goal, timeout)
 		})
 	command.Flags().StringVar(&path, "file", "", "CSV file with one user and device per line")
+	command.Flags().StringVar(&s.operatorConfigPath, "operator-config", "",
+		"while the sign-in provider is down: authenticate with the certificate of this operator.toml `file`")
 	addWatchFlags(command, &watch, &timeout)
 	return command
 }

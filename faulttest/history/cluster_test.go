@@ -56,8 +56,7 @@ type cluster struct {
 	nodes             []*node
 	history           *history
 	// isCut stalls the bytes between two nodes and closes nothing, as packet loss does.
-	isCut      atomic.Pointer[func(from, to int) bool]
-	adminToken string
+	isCut atomic.Pointer[func(from, to int) bool]
 }
 
 type node struct {
@@ -124,7 +123,6 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	listener := c.openListener()
 	c.provider = harness.StartProvider(t)
 	go func() { _ = http.Serve(listener, http.HandlerFunc(c.serveWebhook)) }()
-	c.adminToken = c.provider.SignToken("admin", "")
 	root := filepath.Join(c.directory, "cluster")
 	commands := [][]string{{"cluster", "create", root, "--required-acr", "any", "--issuer-url", c.provider.URL, "--client-id", "korvel", "--administrator-group", "help-desk",
 		"--account-shards", "3", "--group-shards", "4", "--load-test-quotas", "--replication-factor", fmt.Sprint(c.replicaCount)}}
@@ -185,7 +183,7 @@ var adminCallCount atomic.Uint32
 
 // callAdmin makes one call of the Admin service, on the next node in turn.
 func callAdmin[In, Out any](c *cluster, method func(korvelgrpc.AdminClient, context.Context, *In, ...grpc.CallOption) (*Out, error), request *In) (*Out, error) {
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+c.adminToken), 3*time.Second)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+c.provider.SignToken("admin", "")), 3*time.Second)
 	defer cancel()
 	return method(c.nodes[int(adminCallCount.Add(1))%len(c.nodes)].admin, ctx, request)
 }

@@ -71,7 +71,7 @@ func TestFaultUndoInFlightAppliesAfterTheAcknowledgement(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		c.isCut.Store(new(func(from, to int) bool { return from == accountLeader || to == accountLeader }))
 		cutTime := time.Now()
-		adminContext := metadata.AppendToOutgoingContext(c.createContext(), "authorization", "Bearer "+c.adminToken)
+		adminContext := metadata.AppendToOutgoingContext(c.createContext(), "authorization", "Bearer "+c.provider.SignToken("admin", ""))
 		harness.RequireSuccess(t, "RevokeDevice", retryCall(callTimeout, func() error {
 			ctx, cancel := context.WithTimeout(adminContext, 500*time.Millisecond)
 			defer cancel()

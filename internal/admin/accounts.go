@@ -116,11 +116,15 @@ func (s *Server) GetRevocation(
 	ctx context.Context, request *korvelv1.GetDeviceRevocationRequest,
 ) (*korvelv1.RevocationStatus, error) {
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
+	response, err := s.callAccount(ctx, request.User, buildRevocationQuery(request))
+	return response.GetRevocation(), err
+}
+
+func buildRevocationQuery(request *korvelv1.GetDeviceRevocationRequest) *korvelv1.Request {
 	body := &korvelv1.Request_GetRevocation{GetRevocation: &korvelv1.GetRevocationRequest{
 		DeviceKey: request.DeviceKey, ListPending: request.ListPending, CountChanges: request.CountChanges,
 	}}
-	response, err := s.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
-	return response.GetRevocation(), err
+	return &korvelv1.Request{Body: body}
 }
 
 // GetAccount implements korvelgrpc.AdminServer.

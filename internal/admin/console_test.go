@@ -44,6 +44,7 @@ func TestConsole(t *testing.T) {
 		{"second click on the review", testSecondClickShowsTheReview},
 		{"outdated warning", testLastDeviceWarningFollowsTheAccount},
 		{"keyboard in a narrow window", testKeyboardInNarrowWindow},
+		{"old sign-in", testOldSignInIsRepeated},
 		{"errors", testErrorsSayWhatToDo},
 		{"stopped nodes", testStoppedNodesAreShown}, // It ends the console.
 	})

@@ -25,6 +25,7 @@ import (
 type Config struct {
 	Router           shard.Router
 	SignIn           signin.Providers
+	Jobs             JobSigner
 	GetClusterStatus func(context.Context) cluster.Status
 	Metrics          prometheus.Gatherers
 }
@@ -68,13 +69,16 @@ func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.I
 	if size := request.SizeVT(); size > maxRequestBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "request has %d bytes, the limit is %d", size, maxRequestBytes)
 	}
-	values := metadata.ValueFromIncomingContext(ctx, "authorization")
-	if len(values) != 1 || !strings.HasPrefix(values[0], "Bearer ") {
-		return nil, status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
+	idToken, err := readToken(ctx)
+	if err != nil {
+		return nil, err
 	}
-	identity, err := s.config.SignIn.VerifyAdministrator(ctx, strings.TrimPrefix(values[0], "Bearer "))
+	identity, err := s.config.SignIn.VerifyAdministrator(ctx, idToken)
 	if err != nil {
 		return nil, convertSignInError(err)
+	}
+	if err := s.checkRecentSignIn(ctx, idToken, request); err != nil {
+		return nil, err
 	}
 	_, grantsAccess := request.(*korvelv1.ApproveAccountRecoveryRequest)
 	isDeactivated, isComplete := s.deactivations.CheckIdentity(ctx, identity, grantsAccess)
@@ -92,6 +96,14 @@ func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.I
 	return identity, nil
 }
 
+func readToken(ctx context.Context) (string, error) {
+	values := metadata.ValueFromIncomingContext(ctx, "authorization")
+	if len(values) != 1 || !strings.HasPrefix(values[0], "Bearer ") {
+		return "", status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
+	}
+	return strings.TrimPrefix(values[0], "Bearer "), nil
+}
+
 // isDiagnostic reports whether request concerns no user, and is needed most when no account shard is available.
 func isDiagnostic(request sizedRequest) bool {
 	switch request.(type) {
@@ -103,6 +115,8 @@ func isDiagnostic(request sizedRequest) bool {
 
 func convertSignInError(err error) error {
 	switch {
+	case err == nil:
+		return nil
 	case errors.Is(err, signin.ErrProviderUnavailable):
 		return status.Error(codes.Unavailable, err.Error())
 	case errors.Is(err, signin.ErrNotAdministrator):

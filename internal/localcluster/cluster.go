@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/node"
@@ -266,3 +267,11 @@ func (c *Cluster) BuildNamedSignIn(subject, name string) func(ctx context.Contex
 		return c.issuer.IssueTokenWithClaims(subject, nonce, map[string]any{signin.DevelopmentNameClaim: name})
 	}
 }
+
+// IssueAgedToken returns an unexpired ID token of user, who has signed in age ago.
+func (c *Cluster) IssueAgedToken(user string, age time.Duration) (string, error) {
+	return c.issuer.IssueTokenWithClaims(user, "nonce", map[string]any{"auth_time": time.Now().Add(-age).Unix()})
+}
+
+// StopIssuer makes the sign-in provider unreachable.
+func (c *Cluster) StopIssuer() error { return c.issuer.Close() }

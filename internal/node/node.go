@@ -316,7 +316,7 @@ func (n *node) startServers(listener net.Listener) error {
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
 	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus,
-		Metrics: prometheus.Gatherers{n.buildRegistry()}})
+		Jobs: jobSigner{n}, Metrics: prometheus.Gatherers{n.buildRegistry()}})
 	korvelgrpc.RegisterAdminServer(n.server.GRPC, adminServer)
 	reflection.Register(n.server.GRPC)
 	go n.server.Serve()

@@ -28,7 +28,7 @@ var (
 		accountservice.DeactivateAccount.Method, accountservice.SaveDeactivations.Method,
 	}
 	restoreMethods         = []shard.Method{servicepb.MethodControlLedger, servicepb.MethodRestore}
-	operatorAccountMethods = []shard.Method{servicepb.LookUpAccounts.Method, servicepb.SetQuota.Method}
+	operatorAccountMethods = []shard.Method{servicepb.LookUpAccounts.Method, servicepb.SetQuota.Method, accountservice.ServeOperator.Method}
 )
 
 // rolePermissions lists the services' methods that a certificate permits. Any other is only for data nodes.

@@ -42,6 +42,8 @@ var (
 	ErrInvalidToken        = errors.New("invalid sign-in token")
 	ErrNotAdministrator    = errors.New("not an administrator")
 	ErrProviderUnavailable = errors.New("sign-in provider is unavailable")
+	// ErrStaleSignIn is the ErrInvalidToken of a token that proves no fresh authentication.
+	ErrStaleSignIn = fmt.Errorf("%w", ErrInvalidToken)
 )
 
 // Config names the trusted OIDC provider and the claims that a token must have.
@@ -174,11 +176,11 @@ func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity,
 	}
 	authTime, found := claims["auth_time"].(float64)
 	if !found {
-		return nil, fmt.Errorf("%w: claim auth_time is missing", ErrInvalidToken)
+		return nil, fmt.Errorf("%w: claim auth_time is missing", ErrStaleSignIn)
 	}
 	if age := v.readTime().Sub(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
 		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s",
-			ErrInvalidToken, age.Round(time.Second), v.config.MaxAge)
+			ErrStaleSignIn, age.Round(time.Second), v.config.MaxAge)
 	}
 	return identity, nil
 }

@@ -20,6 +20,7 @@ function explainFailure(method, status, text, hadSession) {
         ? "This is not a recovery code of this user. Compare its five blocks with those on the new device."
         : "The request is not valid. Check the name or the link.";
     case 401:
+      if (text.startsWith("a recent sign-in is required")) return "This action needs a recent sign-in. Sign in again, and repeat it.";
       return hadSession ? "Your session has expired. Sign in again to continue." : "The sign-in failed. Try again.";
     case 403:
       if (text.trim().endsWith("is deactivated")) return "Your own account is deactivated. Another administrator must continue.";

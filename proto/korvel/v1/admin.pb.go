@@ -104,7 +104,7 @@ func (x AuditEntry_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditEntry_Action.Descriptor instead.
 func (AuditEntry_Action) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type FindUsersRequest struct {
@@ -520,6 +520,87 @@ func (x *ApproveAccountRecoveryRequest) GetRecoveryCode() string {
 	return ""
 }
 
+type BeginRevocationJobRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRevocationJobRequest) Reset() {
+	*x = BeginRevocationJobRequest{}
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRevocationJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRevocationJobRequest) ProtoMessage() {}
+
+func (x *BeginRevocationJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRevocationJobRequest.ProtoReflect.Descriptor instead.
+func (*BeginRevocationJobRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+type RevocationJob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value of the metadata "korvel-job". It is valid for an hour, only with the token that has begun the job.
+	Grant         string `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationJob) Reset() {
+	*x = RevocationJob{}
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationJob) ProtoMessage() {}
+
+func (x *RevocationJob) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationJob.ProtoReflect.Descriptor instead.
+func (*RevocationJob) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RevocationJob) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
 type RevokeDeviceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -530,7 +611,7 @@ type RevokeDeviceRequest struct {
 
 func (x *RevokeDeviceRequest) Reset() {
 	*x = RevokeDeviceRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +623,7 @@ func (x *RevokeDeviceRequest) String() string {
 func (*RevokeDeviceRequest) ProtoMessage() {}
 
 func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +636,7 @@ func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeDeviceRequest.ProtoReflect.Descriptor instead.
 func (*RevokeDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeDeviceRequest) GetUser() string {
@@ -584,7 +665,7 @@ type GetDeviceRevocationRequest struct {
 
 func (x *GetDeviceRevocationRequest) Reset() {
 	*x = GetDeviceRevocationRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +677,7 @@ func (x *GetDeviceRevocationRequest) String() string {
 func (*GetDeviceRevocationRequest) ProtoMessage() {}
 
 func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +690,7 @@ func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDeviceRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetDeviceRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetDeviceRevocationRequest) GetUser() string {
@@ -649,7 +730,7 @@ type DeactivateAccountRequest struct {
 
 func (x *DeactivateAccountRequest) Reset() {
 	*x = DeactivateAccountRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +742,7 @@ func (x *DeactivateAccountRequest) String() string {
 func (*DeactivateAccountRequest) ProtoMessage() {}
 
 func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +755,7 @@ func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeactivateAccountRequest.ProtoReflect.Descriptor instead.
 func (*DeactivateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeactivateAccountRequest) GetUser() string {
@@ -718,7 +799,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +811,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +824,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditEntry) GetUnixMs() int64 {
@@ -879,7 +960,7 @@ type ReadAuditLogRequest struct {
 
 func (x *ReadAuditLogRequest) Reset() {
 	*x = ReadAuditLogRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +972,7 @@ func (x *ReadAuditLogRequest) String() string {
 func (*ReadAuditLogRequest) ProtoMessage() {}
 
 func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +985,7 @@ func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadAuditLogRequest) GetUser() string {
@@ -938,7 +1019,7 @@ type ReadAuditLogResponse struct {
 
 func (x *ReadAuditLogResponse) Reset() {
 	*x = ReadAuditLogResponse{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1031,7 @@ func (x *ReadAuditLogResponse) String() string {
 func (*ReadAuditLogResponse) ProtoMessage() {}
 
 func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1044,7 @@ func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadAuditLogResponse) GetEntries() []*AuditEntry {
@@ -983,7 +1064,7 @@ type GetNodeMetricsRequest struct {
 
 func (x *GetNodeMetricsRequest) Reset() {
 	*x = GetNodeMetricsRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1076,7 @@ func (x *GetNodeMetricsRequest) String() string {
 func (*GetNodeMetricsRequest) ProtoMessage() {}
 
 func (x *GetNodeMetricsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1089,7 @@ func (x *GetNodeMetricsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeMetricsRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeMetricsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetNodeMetricsRequest) GetNodeId() uint32 {
@@ -1029,7 +1110,7 @@ type NodeMetrics struct {
 
 func (x *NodeMetrics) Reset() {
 	*x = NodeMetrics{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1122,7 @@ func (x *NodeMetrics) String() string {
 func (*NodeMetrics) ProtoMessage() {}
 
 func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1135,7 @@ func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetrics.ProtoReflect.Descriptor instead.
 func (*NodeMetrics) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeMetrics) GetNodeId() uint32 {
@@ -1079,7 +1160,7 @@ type GetClusterHealthRequest struct {
 
 func (x *GetClusterHealthRequest) Reset() {
 	*x = GetClusterHealthRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1172,7 @@ func (x *GetClusterHealthRequest) String() string {
 func (*GetClusterHealthRequest) ProtoMessage() {}
 
 func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1185,7 @@ func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterHealthRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type ClusterHealth struct {
@@ -1118,7 +1199,7 @@ type ClusterHealth struct {
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1211,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1224,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterHealth) GetHealthy() bool {
@@ -1185,7 +1266,7 @@ type ClusterHealth_Node struct {
 
 func (x *ClusterHealth_Node) Reset() {
 	*x = ClusterHealth_Node{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1278,7 @@ func (x *ClusterHealth_Node) String() string {
 func (*ClusterHealth_Node) ProtoMessage() {}
 
 func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1291,7 @@ func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Node.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Node) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ClusterHealth_Node) GetId() uint32 {
@@ -1289,7 +1370,7 @@ type ClusterHealth_Shard struct {
 
 func (x *ClusterHealth_Shard) Reset() {
 	*x = ClusterHealth_Shard{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1382,7 @@ func (x *ClusterHealth_Shard) String() string {
 func (*ClusterHealth_Shard) ProtoMessage() {}
 
 func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1395,7 @@ func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Shard.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Shard) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15, 1}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *ClusterHealth_Shard) GetId() string {
@@ -1379,7 +1460,10 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x19recovery_hold_end_unix_ms\x18P \x01(\x03R\x15recoveryHoldEndUnixMs\"X\n" +
 	"\x1dApproveAccountRecoveryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
-	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"H\n" +
+	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"\x1b\n" +
+	"\x19BeginRevocationJobRequest\"%\n" +
+	"\rRevocationJob\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\tR\x05grant\"H\n" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1480,7 +1564,7 @@ func file_proto_korvel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_proto_korvel_v1_admin_proto_goTypes = []any{
 	(AuditEntry_Action)(0),                // 0: korvel.v1.AuditEntry.Action
 	(*FindUsersRequest)(nil),              // 1: korvel.v1.FindUsersRequest
@@ -1489,31 +1573,33 @@ var file_proto_korvel_v1_admin_proto_goTypes = []any{
 	(*GetAccountRequest)(nil),             // 4: korvel.v1.GetAccountRequest
 	(*AccountSummary)(nil),                // 5: korvel.v1.AccountSummary
 	(*ApproveAccountRecoveryRequest)(nil), // 6: korvel.v1.ApproveAccountRecoveryRequest
-	(*RevokeDeviceRequest)(nil),           // 7: korvel.v1.RevokeDeviceRequest
-	(*GetDeviceRevocationRequest)(nil),    // 8: korvel.v1.GetDeviceRevocationRequest
-	(*DeactivateAccountRequest)(nil),      // 9: korvel.v1.DeactivateAccountRequest
-	(*AuditEntry)(nil),                    // 10: korvel.v1.AuditEntry
-	(*ReadAuditLogRequest)(nil),           // 11: korvel.v1.ReadAuditLogRequest
-	(*ReadAuditLogResponse)(nil),          // 12: korvel.v1.ReadAuditLogResponse
-	(*GetNodeMetricsRequest)(nil),         // 13: korvel.v1.GetNodeMetricsRequest
-	(*NodeMetrics)(nil),                   // 14: korvel.v1.NodeMetrics
-	(*GetClusterHealthRequest)(nil),       // 15: korvel.v1.GetClusterHealthRequest
-	(*ClusterHealth)(nil),                 // 16: korvel.v1.ClusterHealth
-	nil,                                   // 17: korvel.v1.NodeMetrics.ValuesEntry
-	(*ClusterHealth_Node)(nil),            // 18: korvel.v1.ClusterHealth.Node
-	(*ClusterHealth_Shard)(nil),           // 19: korvel.v1.ClusterHealth.Shard
-	(*Device)(nil),                        // 20: korvel.v1.Device
-	(*RevocationStatus)(nil),              // 21: korvel.v1.RevocationStatus
+	(*BeginRevocationJobRequest)(nil),     // 7: korvel.v1.BeginRevocationJobRequest
+	(*RevocationJob)(nil),                 // 8: korvel.v1.RevocationJob
+	(*RevokeDeviceRequest)(nil),           // 9: korvel.v1.RevokeDeviceRequest
+	(*GetDeviceRevocationRequest)(nil),    // 10: korvel.v1.GetDeviceRevocationRequest
+	(*DeactivateAccountRequest)(nil),      // 11: korvel.v1.DeactivateAccountRequest
+	(*AuditEntry)(nil),                    // 12: korvel.v1.AuditEntry
+	(*ReadAuditLogRequest)(nil),           // 13: korvel.v1.ReadAuditLogRequest
+	(*ReadAuditLogResponse)(nil),          // 14: korvel.v1.ReadAuditLogResponse
+	(*GetNodeMetricsRequest)(nil),         // 15: korvel.v1.GetNodeMetricsRequest
+	(*NodeMetrics)(nil),                   // 16: korvel.v1.NodeMetrics
+	(*GetClusterHealthRequest)(nil),       // 17: korvel.v1.GetClusterHealthRequest
+	(*ClusterHealth)(nil),                 // 18: korvel.v1.ClusterHealth
+	nil,                                   // 19: korvel.v1.NodeMetrics.ValuesEntry
+	(*ClusterHealth_Node)(nil),            // 20: korvel.v1.ClusterHealth.Node
+	(*ClusterHealth_Shard)(nil),           // 21: korvel.v1.ClusterHealth.Shard
+	(*Device)(nil),                        // 22: korvel.v1.Device
+	(*RevocationStatus)(nil),              // 23: korvel.v1.RevocationStatus
 }
 var file_proto_korvel_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: korvel.v1.FindUsersResponse.matches:type_name -> korvel.v1.UserMatch
-	20, // 1: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
-	21, // 2: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
+	22, // 1: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
+	23, // 2: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
 	0,  // 3: korvel.v1.AuditEntry.action:type_name -> korvel.v1.AuditEntry.Action
-	10, // 4: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
-	17, // 5: korvel.v1.NodeMetrics.values:type_name -> korvel.v1.NodeMetrics.ValuesEntry
-	18, // 6: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
-	19, // 7: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
+	12, // 4: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
+	19, // 5: korvel.v1.NodeMetrics.values:type_name -> korvel.v1.NodeMetrics.ValuesEntry
+	20, // 6: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
+	21, // 7: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1533,7 +1619,7 @@ func file_proto_korvel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_admin_proto_rawDesc), len(file_proto_korvel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,12 +27,13 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\n" +
 	")proto/korvel/v1/korvelgrpc/services.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\"proto/korvel/v1/sent_message.proto2J\n" +
 	"\bDelivery\x12>\n" +
-	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xa0\t\n" +
+	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xf6\t\n" +
 	"\x05Admin\x12F\n" +
 	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
 	"\n" +
 	"GetAccount\x12\x1c.korvel.v1.GetAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12K\n" +
-	"\fRevokeDevice\x12\x1e.korvel.v1.RevokeDeviceRequest\x1a\x1b.korvel.v1.RevocationStatus\x12S\n" +
+	"\fRevokeDevice\x12\x1e.korvel.v1.RevokeDeviceRequest\x1a\x1b.korvel.v1.RevocationStatus\x12T\n" +
+	"\x12BeginRevocationJob\x12$.korvel.v1.BeginRevocationJobRequest\x1a\x18.korvel.v1.RevocationJob\x12S\n" +
 	"\rGetRevocation\x12%.korvel.v1.GetDeviceRevocationRequest\x1a\x1b.korvel.v1.RevocationStatus\x12V\n" +
 	"\x0fApproveRecovery\x12(.korvel.v1.ApproveAccountRecoveryRequest\x1a\x19.korvel.v1.AccountSummary\x12j\n" +
 	"\x15ListMembershipChanges\x12'.korvel.v1.ListMembershipChangesRequest\x1a(.korvel.v1.ListMembershipChangesResponse\x12j\n" +
@@ -50,62 +51,66 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_goTypes = []any{
 	(*v1.FindUsersRequest)(nil),              // 1: korvel.v1.FindUsersRequest
 	(*v1.GetAccountRequest)(nil),             // 2: korvel.v1.GetAccountRequest
 	(*v1.RevokeDeviceRequest)(nil),           // 3: korvel.v1.RevokeDeviceRequest
-	(*v1.GetDeviceRevocationRequest)(nil),    // 4: korvel.v1.GetDeviceRevocationRequest
-	(*v1.ApproveAccountRecoveryRequest)(nil), // 5: korvel.v1.ApproveAccountRecoveryRequest
-	(*v1.ListMembershipChangesRequest)(nil),  // 6: korvel.v1.ListMembershipChangesRequest
-	(*v1.UndoMembershipChangesRequest)(nil),  // 7: korvel.v1.UndoMembershipChangesRequest
-	(*v1.GetReviewRequest)(nil),              // 8: korvel.v1.GetReviewRequest
-	(*v1.DecideReviewRequest)(nil),           // 9: korvel.v1.DecideReviewRequest
-	(*v1.ListSentMessagesRequest)(nil),       // 10: korvel.v1.ListSentMessagesRequest
-	(*v1.DeactivateAccountRequest)(nil),      // 11: korvel.v1.DeactivateAccountRequest
-	(*v1.ReadAuditLogRequest)(nil),           // 12: korvel.v1.ReadAuditLogRequest
-	(*v1.GetClusterHealthRequest)(nil),       // 13: korvel.v1.GetClusterHealthRequest
-	(*v1.GetNodeMetricsRequest)(nil),         // 14: korvel.v1.GetNodeMetricsRequest
-	(*v1.ServerFrame)(nil),                   // 15: korvel.v1.ServerFrame
-	(*v1.FindUsersResponse)(nil),             // 16: korvel.v1.FindUsersResponse
-	(*v1.AccountSummary)(nil),                // 17: korvel.v1.AccountSummary
-	(*v1.RevocationStatus)(nil),              // 18: korvel.v1.RevocationStatus
-	(*v1.ListMembershipChangesResponse)(nil), // 19: korvel.v1.ListMembershipChangesResponse
-	(*v1.UndoMembershipChangesResponse)(nil), // 20: korvel.v1.UndoMembershipChangesResponse
-	(*v1.Review)(nil),                        // 21: korvel.v1.Review
-	(*v1.ListSentMessagesResponse)(nil),      // 22: korvel.v1.ListSentMessagesResponse
-	(*v1.ReadAuditLogResponse)(nil),          // 23: korvel.v1.ReadAuditLogResponse
-	(*v1.ClusterHealth)(nil),                 // 24: korvel.v1.ClusterHealth
-	(*v1.NodeMetrics)(nil),                   // 25: korvel.v1.NodeMetrics
+	(*v1.BeginRevocationJobRequest)(nil),     // 4: korvel.v1.BeginRevocationJobRequest
+	(*v1.GetDeviceRevocationRequest)(nil),    // 5: korvel.v1.GetDeviceRevocationRequest
+	(*v1.ApproveAccountRecoveryRequest)(nil), // 6: korvel.v1.ApproveAccountRecoveryRequest
+	(*v1.ListMembershipChangesRequest)(nil),  // 7: korvel.v1.ListMembershipChangesRequest
+	(*v1.UndoMembershipChangesRequest)(nil),  // 8: korvel.v1.UndoMembershipChangesRequest
+	(*v1.GetReviewRequest)(nil),              // 9: korvel.v1.GetReviewRequest
+	(*v1.DecideReviewRequest)(nil),           // 10: korvel.v1.DecideReviewRequest
+	(*v1.ListSentMessagesRequest)(nil),       // 11: korvel.v1.ListSentMessagesRequest
+	(*v1.DeactivateAccountRequest)(nil),      // 12: korvel.v1.DeactivateAccountRequest
+	(*v1.ReadAuditLogRequest)(nil),           // 13: korvel.v1.ReadAuditLogRequest
+	(*v1.GetClusterHealthRequest)(nil),       // 14: korvel.v1.GetClusterHealthRequest
+	(*v1.GetNodeMetricsRequest)(nil),         // 15: korvel.v1.GetNodeMetricsRequest
+	(*v1.ServerFrame)(nil),                   // 16: korvel.v1.ServerFrame
+	(*v1.FindUsersResponse)(nil),             // 17: korvel.v1.FindUsersResponse
+	(*v1.AccountSummary)(nil),                // 18: korvel.v1.AccountSummary
+	(*v1.RevocationStatus)(nil),              // 19: korvel.v1.RevocationStatus
+	(*v1.RevocationJob)(nil),                 // 20: korvel.v1.RevocationJob
+	(*v1.ListMembershipChangesResponse)(nil), // 21: korvel.v1.ListMembershipChangesResponse
+	(*v1.UndoMembershipChangesResponse)(nil), // 22: korvel.v1.UndoMembershipChangesResponse
+	(*v1.Review)(nil),                        // 23: korvel.v1.Review
+	(*v1.ListSentMessagesResponse)(nil),      // 24: korvel.v1.ListSentMessagesResponse
+	(*v1.ReadAuditLogResponse)(nil),          // 25: korvel.v1.ReadAuditLogResponse
+	(*v1.ClusterHealth)(nil),                 // 26: korvel.v1.ClusterHealth
+	(*v1.NodeMetrics)(nil),                   // 27: korvel.v1.NodeMetrics
 }
 var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
 	1,  // 1: korvel.v1.Admin.FindUsers:input_type -> korvel.v1.FindUsersRequest
 	2,  // 2: korvel.v1.Admin.GetAccount:input_type -> korvel.v1.GetAccountRequest
 	3,  // 3: korvel.v1.Admin.RevokeDevice:input_type -> korvel.v1.RevokeDeviceRequest
-	4,  // 4: korvel.v1.Admin.GetRevocation:input_type -> korvel.v1.GetDeviceRevocationRequest
-	5,  // 5: korvel.v1.Admin.ApproveRecovery:input_type -> korvel.v1.ApproveAccountRecoveryRequest
-	6,  // 6: korvel.v1.Admin.ListMembershipChanges:input_type -> korvel.v1.ListMembershipChangesRequest
-	7,  // 7: korvel.v1.Admin.UndoMembershipChanges:input_type -> korvel.v1.UndoMembershipChangesRequest
-	8,  // 8: korvel.v1.Admin.GetReview:input_type -> korvel.v1.GetReviewRequest
-	9,  // 9: korvel.v1.Admin.DecideReview:input_type -> korvel.v1.DecideReviewRequest
-	10, // 10: korvel.v1.Admin.ListSentMessages:input_type -> korvel.v1.ListSentMessagesRequest
-	11, // 11: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
-	12, // 12: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
-	13, // 13: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	14, // 14: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
-	15, // 15: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	16, // 16: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	17, // 17: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	18, // 18: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	18, // 19: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	17, // 20: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
-	19, // 21: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
-	20, // 22: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
-	21, // 23: korvel.v1.Admin.GetReview:output_type -> korvel.v1.Review
-	20, // 24: korvel.v1.Admin.DecideReview:output_type -> korvel.v1.UndoMembershipChangesResponse
-	22, // 25: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
-	17, // 26: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	23, // 27: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	24, // 28: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	25, // 29: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	4,  // 4: korvel.v1.Admin.BeginRevocationJob:input_type -> korvel.v1.BeginRevocationJobRequest
+	5,  // 5: korvel.v1.Admin.GetRevocation:input_type -> korvel.v1.GetDeviceRevocationRequest
+	6,  // 6: korvel.v1.Admin.ApproveRecovery:input_type -> korvel.v1.ApproveAccountRecoveryRequest
+	7,  // 7: korvel.v1.Admin.ListMembershipChanges:input_type -> korvel.v1.ListMembershipChangesRequest
+	8,  // 8: korvel.v1.Admin.UndoMembershipChanges:input_type -> korvel.v1.UndoMembershipChangesRequest
+	9,  // 9: korvel.v1.Admin.GetReview:input_type -> korvel.v1.GetReviewRequest
+	10, // 10: korvel.v1.Admin.DecideReview:input_type -> korvel.v1.DecideReviewRequest
+	11, // 11: korvel.v1.Admin.ListSentMessages:input_type -> korvel.v1.ListSentMessagesRequest
+	12, // 12: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
+	13, // 13: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
+	14, // 14: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
+	15, // 15: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
+	16, // 16: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	17, // 17: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
+	18, // 18: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
+	19, // 19: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
+	20, // 20: korvel.v1.Admin.BeginRevocationJob:output_type -> korvel.v1.RevocationJob
+	19, // 21: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
+	18, // 22: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
+	21, // 23: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
+	22, // 24: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
+	23, // 25: korvel.v1.Admin.GetReview:output_type -> korvel.v1.Review
+	22, // 26: korvel.v1.Admin.DecideReview:output_type -> korvel.v1.UndoMembershipChangesResponse
+	24, // 27: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
+	18, // 28: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
+	25, // 29: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
+	26, // 30: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
+	27, // 31: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
+	16, // [16:32] is the sub-list for method output_type
+	0,  // [0:16] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

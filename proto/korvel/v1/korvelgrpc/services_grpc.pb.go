@@ -127,6 +127,7 @@ const (
 	Admin_FindUsers_FullMethodName             = "/korvel.v1.Admin/FindUsers"
 	Admin_GetAccount_FullMethodName            = "/korvel.v1.Admin/GetAccount"
 	Admin_RevokeDevice_FullMethodName          = "/korvel.v1.Admin/RevokeDevice"
+	Admin_BeginRevocationJob_FullMethodName    = "/korvel.v1.Admin/BeginRevocationJob"
 	Admin_GetRevocation_FullMethodName         = "/korvel.v1.Admin/GetRevocation"
 	Admin_ApproveRecovery_FullMethodName       = "/korvel.v1.Admin/ApproveRecovery"
 	Admin_ListMembershipChanges_FullMethodName = "/korvel.v1.Admin/ListMembershipChanges"
@@ -146,12 +147,16 @@ const (
 //
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
+// RevokeDevice, BeginRevocationJob, DecideReview, ApproveRecovery and DeactivateAccount need a token with a recent
+// auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminClient interface {
 	FindUsers(ctx context.Context, in *v1.FindUsersRequest, opts ...grpc.CallOption) (*v1.FindUsersResponse, error)
 	GetAccount(ctx context.Context, in *v1.GetAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(ctx context.Context, in *v1.RevokeDeviceRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
+	// BeginRevocationJob checks the sign-in's age once, for all the RevokeDevice calls that carry its grant.
+	BeginRevocationJob(ctx context.Context, in *v1.BeginRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error)
 	GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
 	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
 	ApproveRecovery(ctx context.Context, in *v1.ApproveAccountRecoveryRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
@@ -200,6 +205,16 @@ func (c *adminClient) RevokeDevice(ctx context.Context, in *v1.RevokeDeviceReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.RevocationStatus)
 	err := c.cc.Invoke(ctx, Admin_RevokeDevice_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) BeginRevocationJob(ctx context.Context, in *v1.BeginRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.RevocationJob)
+	err := c.cc.Invoke(ctx, Admin_BeginRevocationJob_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -322,12 +337,16 @@ func (c *adminClient) GetNodeMetrics(ctx context.Context, in *v1.GetNodeMetricsR
 //
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
+// RevokeDevice, BeginRevocationJob, DecideReview, ApproveRecovery and DeactivateAccount need a token with a recent
+// auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminServer interface {
 	FindUsers(context.Context, *v1.FindUsersRequest) (*v1.FindUsersResponse, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error)
+	// BeginRevocationJob checks the sign-in's age once, for all the RevokeDevice calls that carry its grant.
+	BeginRevocationJob(context.Context, *v1.BeginRevocationJobRequest) (*v1.RevocationJob, error)
 	GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error)
 	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
 	ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error)
@@ -360,6 +379,9 @@ func (UnimplementedAdminServer) GetAccount(context.Context, *v1.GetAccountReques
 }
 func (UnimplementedAdminServer) RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeDevice not implemented")
+}
+func (UnimplementedAdminServer) BeginRevocationJob(context.Context, *v1.BeginRevocationJobRequest) (*v1.RevocationJob, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginRevocationJob not implemented")
 }
 func (UnimplementedAdminServer) GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevocation not implemented")
@@ -465,6 +487,24 @@ func _Admin_RevokeDevice_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).RevokeDevice(ctx, req.(*v1.RevokeDeviceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_BeginRevocationJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.BeginRevocationJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).BeginRevocationJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_BeginRevocationJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).BeginRevocationJob(ctx, req.(*v1.BeginRevocationJobRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -685,6 +725,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeDevice",
 			Handler:    _Admin_RevokeDevice_Handler,
+		},
+		{
+			MethodName: "BeginRevocationJob",
+			Handler:    _Admin_BeginRevocationJob_Handler,
 		},
 		{
 			MethodName: "GetRevocation",

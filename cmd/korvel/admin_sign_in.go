@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
+)
+
+// repeatedSignInTimeout ends a script whose token is too old, and whose prompt nobody reads.
+const repeatedSignInTimeout = 3 * time.Minute
+
+// staleSignInError is the refusal of a call that succeeds after a new sign-in.
+type staleSignInError struct{ error }
+
+// signedInConnection attaches an administrator's token to each call, and signs in again if a call needs a recent sign-in.
+type signedInConnection struct {
+	grpc.ClientConnInterface
+	signIn func(ctx context.Context, nonce string) (string, error)
+	prompt io.Writer
+	// current is replaced once for all the calls that it has failed.
+	current atomic.Pointer[adminToken]
+}
+
+type adminToken struct {
+	idToken   string
+	renewOnce sync.Once
+	renewErr  error
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (c *signedInConnection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	token := c.current.Load()
+	err := c.ClientConnInterface.Invoke(admin.AttachToken(ctx, token.idToken), method, request, reply, options...)
+	if _, isStale := errors.AsType[staleSignInError](err); !isStale {
+		return err
+	}
+	token.renewOnce.Do(func() { token.renewErr = c.renewToken(ctx) })
+	if token.renewErr != nil {
+		return newSignInError(fmt.Errorf("%w; signing in again failed: %w", err, token.renewErr))
+	}
+	return c.ClientConnInterface.Invoke(admin.AttachToken(ctx, c.current.Load().idToken), method, request, reply, options...)
+}
+
+func (c *signedInConnection) renewToken(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, repeatedSignInTimeout)
+	defer cancel()
+	fmt.Fprintln(c.prompt, "This action needs a recent sign-in.")
+	idToken, err := c.signIn(ctx, rand.Text())
+	if err == nil {
+		c.current.Store(&adminToken{idToken: idToken})
+	}
+	return err
+}
+
+func newSignInError(err error) error {
+	if errors.Is(err, signin.ErrProviderUnavailable) {
+		err = fmt.Errorf(`%w. Meanwhile an operator can revoke with "korvel admin revoke --operator-config"`, err)
+	}
+	return adminError{err, adminExitDenied}
+}
+
+// beginJob returns a context whose revocations need no further sign-in, however long they take.
+func (s *adminSession) beginJob(ctx context.Context) (context.Context, error) {
+	if s.operatorConfigPath != "" {
+		return ctx, nil
+	}
+	job, err := s.client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return admin.AttachJob(ctx, job), nil
+}
+
+// operatorConnection gives the calls of an admin.OperatorConnection retries and exit codes.
+type operatorConnection struct{ admin.OperatorConnection }
+
+// Invoke implements grpc.ClientConnInterface.
+func (c operatorConnection) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	return retryAdminCall(ctx, minAdminCallAttempts, func(ctx context.Context) error {
+		return c.OperatorConnection.Invoke(ctx, method, request, reply)
+	})
+}
+
+// runAsOperator calls run with a client that authenticates with the certificate of s.operatorConfigPath.
+func (s *adminSession) runAsOperator(ctx context.Context, run func() error) error {
+	err := node.RunAsOperator(ctx, s.operatorConfigPath, func(client *cluster.Node) error {
+		s.client = korvelgrpc.NewAdminClient(operatorConnection{admin.OperatorConnection{Router: client.Router()}})
+		return run()
+	})
+	if _, hasExitCode := errors.AsType[adminError](err); !hasExitCode && errors.Is(err, context.DeadlineExceeded) {
+		return adminError{err, adminExitUnavailable}
+	}
+	return err
+}
