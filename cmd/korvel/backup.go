@@ -46,13 +46,21 @@ func (o *membershipOptions) newBackupCreateCommand() *cobra.Command {
 		Use: "create DIRECTORY", Short: "Copy all shards of the running cluster to a directory", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return o.runWithClient(command.Context(), func(client *cluster.Node) error {
+				keys, err := loadOperatorKeys(o.configPath)
+				if err != nil {
+					return err
+				}
 				output, layout := command.OutOrStdout(), client.Router().Layout()
 				printProgress := newProgressPrinter(output, "copied", layout.AccountShardCount+layout.GroupShardCount)
 				deploymentID, err := restore.FindDeployment(command.Context(), client)
 				if err != nil {
 					return err
 				}
-				if err := client.CreateBackup(command.Context(), arguments[0], deploymentID, printProgress); err != nil {
+				if deploymentID != keys.ComputeDeploymentID() && deploymentID != "" { // No node could decrypt the backup.
+					return fmt.Errorf("%s belongs to deployment %s, and the cluster to %s", pki.ServiceKeysFile, keys.ComputeDeploymentID(), deploymentID)
+				}
+				key := keys.DeriveStorageKey(backup.KeyLabel)
+				if err := client.CreateBackup(command.Context(), arguments[0], deploymentID, key, printProgress); err != nil {
 					return err
 				}
 				fmt.Fprintf(output, "The backup in %s is complete.\n", arguments[0])
@@ -60,6 +68,14 @@ func (o *membershipOptions) newBackupCreateCommand() *cobra.Command {
 			})
 		},
 	}
+}
+
+func loadOperatorKeys(configPath string) (*pki.ServiceKeys, error) {
+	config, err := node.LoadOperatorConfig(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return pki.LoadServiceKeys(filepath.Join(config.SecretsDirectory, pki.ServiceKeysFile))
 }
 
 func newBackupVerifyCommand() *cobra.Command {
@@ -111,6 +127,8 @@ func restoreNode(ctx context.Context, output io.Writer, nodeConfig *node.Config,
 	if err != nil {
 		return err
 	} else if err := source.CheckDeployment(keys.ComputeDeploymentID()); err != nil {
+		return err
+	} else if err := source.SetKey(keys.DeriveStorageKey(backup.KeyLabel)); err != nil {
 		return err
 	}
 	config := nodeConfig.BuildClusterConfig()

@@ -2,8 +2,8 @@
 //
 // Each account and group shard has a file of its rows in key order. A row is a key
 // and a value, each after its length as a varint. A directory named after the shard
-// holds its segments. manifest.json lists the size
-// and checksum of every file. It is written last, so a backup without it is
+// holds its segments. From format version 3, both kinds of file are encrypted. manifest.json lists the size
+// and checksum of every file as it is stored, so a verification needs no key. It is written last, so a backup without it is
 // incomplete. Other entries of the directory are ignored.
 package backup
 
@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	manifestName  = "manifest.json"
 	// maxFieldBytes bounds what a damaged length can allocate.
 	maxFieldBytes = 4 * shard.MaxCommandBytes
@@ -40,6 +40,8 @@ type Manifest struct {
 	ID      string `json:"id"`
 	// DeploymentID is empty in format version 1.
 	DeploymentID string `json:"deployment_id,omitempty"`
+	// KeyID identifies the key of an encrypted backup.
+	KeyID string `json:"key_id,omitempty"`
 	// StartTime precedes the moment at which each shard was copied.
 	StartTime time.Time    `json:"start_time"`
 	Layout    shard.Layout `json:"layout"`
@@ -52,6 +54,8 @@ type ShardFiles struct {
 	Rows durable.Digest `json:"rows"`
 	// Segments are those that the rows list.
 	Segments []shard.Segment `json:"segments,omitempty"`
+	// EncryptedSegments has the digest of each segment's encrypted file, by the segment's number.
+	EncryptedSegments map[uint64]durable.Digest `json:"encrypted_segments,omitempty"`
 }
 
 // CountBytes returns the total size of the files.
@@ -75,6 +79,7 @@ type ProgressFunc func(id shard.ID, byteCount int64)
 type Backup struct {
 	Manifest
 	directory string
+	key       []byte
 }
 
 func (b *Backup) getRowsPath(id shard.ID) string {
@@ -139,7 +144,11 @@ func (b *Backup) VerifyShards(ctx context.Context, ids []shard.ID, reportProgres
 func (b *Backup) verifyShard(ctx context.Context, id shard.ID) error {
 	files := b.Shards[id.String()]
 	for _, segment := range files.Segments {
-		if err := cmp.Or(b.CopySegment(id, segment, io.Discard), ctx.Err()); err != nil {
+		expected := durable.GetSegmentDigest(segment)
+		if b.IsEncrypted() {
+			expected = files.EncryptedSegments[segment.Number]
+		}
+		if err := cmp.Or(durable.VerifyFile(vfs.Default, b.getSegmentPath(id, segment), expected), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -148,7 +157,27 @@ func (b *Backup) verifyShard(ctx context.Context, id shard.ID) error {
 
 // CopySegment passes output the file of a segment. The bytes are valid only if it succeeds.
 func (b *Backup) CopySegment(id shard.ID, segment shard.Segment, output io.Writer) error {
-	return durable.CopyVerified(output, vfs.Default, b.getSegmentPath(id, segment), durable.GetSegmentDigest(segment))
+	if !b.IsEncrypted() {
+		return durable.CopyVerified(output, vfs.Default, b.getSegmentPath(id, segment), durable.GetSegmentDigest(segment))
+	}
+	_, err := b.decryptSegment(id, segment, output)
+	return err
+}
+
+// decryptSegment returns the digest of the encrypted file.
+func (b *Backup) decryptSegment(id shard.ID, segment shard.Segment, output io.Writer) (stored durable.Digest, _ error) {
+	path := b.getSegmentPath(id, segment)
+	file, err := vfs.Default.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return stored, err
+	}
+	defer file.Close()
+	var actual durable.Digest
+	plaintext, err := b.decryptFile(io.TeeReader(file, &stored), path, b.newSegmentCipher(id, segment))
+	if err == nil {
+		_, err = io.Copy(io.MultiWriter(&actual, output), plaintext)
+	}
+	return stored, cmp.Or(err, actual.CheckEqual(path, durable.GetSegmentDigest(segment)))
 }
 
 // ReadRows passes the rows of a shard to visit. They are valid only if it succeeds.
@@ -161,10 +190,16 @@ func (b *Backup) ReadRows(id shard.ID, visit shard.RowFunc) error {
 	defer file.Close()
 	var actual durable.Digest
 	var key, value []byte
-	input := bufio.NewReaderSize(io.TeeReader(io.LimitReader(file, expected.Size), &actual), 256<<10)
+	plaintext, err := b.decryptFile(io.TeeReader(io.LimitReader(file, expected.Size), &actual), path, b.newRowsCipher(id))
+	if err != nil {
+		return err
+	}
+	input := bufio.NewReaderSize(plaintext, 256<<10)
 	for {
 		if _, err := input.Peek(1); errors.Is(err, io.EOF) {
 			return actual.CheckEqual(path, expected)
+		} else if err != nil {
+			return err
 		}
 		key, err = readField(input, key)
 		if err == nil {

@@ -10,6 +10,8 @@ import (
 	"korvel.example/korvel/internal/shard"
 )
 
+var testKey = bytes.Repeat([]byte{1}, 32)
+
 func requireNoError(t *testing.T, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
@@ -20,6 +22,9 @@ func requireNoError(t *testing.T, errs ...error) {
 // readBackup returns the concatenated rows, and the results of verifying and of reading them.
 func readBackup(t *testing.T, directory string) (rows string, verificationErr, readErr error) {
 	b, err := Open(directory)
+	if err == nil {
+		err = b.SetKey(testKey)
+	}
 	if err != nil {
 		return "", err, err
 	}
@@ -36,13 +41,13 @@ func TestEveryFlippedBitAndTruncationIsRefused(t *testing.T) {
 	directory, layout, store := t.TempDir(), shard.Layout{AccountShardCount: 1, GroupShardCount: 1}, shard.NewMemoryStore()
 	store.Set(nil, nil)
 	store.Set([]byte("key"), []byte("value"))
-	writer, err := Create(directory, "", layout)
+	writer, err := Create(directory, "", testKey, layout)
 	requireNoError(t, err, writer.CopyShard(shard.NewID(shard.KindAccount, 0), store))
 	if writer.Commit() == nil {
 		t.Fatal("a backup without its group shard was committed")
 	}
 	requireNoError(t, writer.CopyShard(shard.NewID(shard.KindGroup, 0), store), writer.Commit(), writer.Close())
-	if _, err := Create(directory, "", layout); err == nil {
+	if _, err := Create(directory, "", testKey, layout); err == nil {
 		t.Error("Create accepted the directory of a complete backup")
 	}
 	for _, name := range []string{manifestName, "group-0.rows"} {
@@ -74,13 +79,13 @@ func TestEveryFlippedBitAndTruncationIsRefused(t *testing.T) {
 
 func TestDirectoryHasOneWriter(t *testing.T) {
 	directory := t.TempDir()
-	first, err := Create(directory, "", shard.Layout{})
+	first, err := Create(directory, "", testKey, shard.Layout{})
 	requireNoError(t, err)
-	if _, err := Create(directory, "", shard.Layout{}); err == nil {
+	if _, err := Create(directory, "", testKey, shard.Layout{}); err == nil {
 		t.Fatal("Create accepted the directory of a backup in progress")
 	}
 	requireNoError(t, first.Close())
-	second, err := Create(directory, "", shard.Layout{})
+	second, err := Create(directory, "", testKey, shard.Layout{})
 	requireNoError(t, err)
 	requireNoError(t, second.Close())
 }

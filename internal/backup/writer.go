@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/crypto/chacha20poly1305"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"korvel.example/korvel/internal/shard"
@@ -29,9 +30,12 @@ type Writer struct {
 	backup Backup
 }
 
-// Create starts a backup in directory, which it creates if necessary. It refuses a directory that holds a complete
+// Create starts a backup under key in directory, which it creates if necessary. It refuses a directory that holds a complete
 // backup or has another Writer, and overwrites an incomplete one. The caller must close the Writer.
-func Create(directory, deploymentID string, layout shard.Layout) (*Writer, error) {
+func Create(directory, deploymentID string, key []byte, layout shard.Layout) (*Writer, error) {
+	if len(key) != chacha20poly1305.KeySize {
+		return nil, fmt.Errorf("the backup's key has %d bytes, expected %d", len(key), chacha20poly1305.KeySize)
+	}
 	if err := durable.CreateDirectory(vfs.Default, filepath.Clean(directory)); err != nil {
 		return nil, err
 	}
@@ -44,9 +48,9 @@ func Create(directory, deploymentID string, layout shard.Layout) (*Writer, error
 	}
 	manifest := Manifest{
 		Version: formatVersion, ID: rand.Text(), DeploymentID: deploymentID, StartTime: time.Now().UTC().Truncate(time.Second),
-		Layout: layout, Shards: map[string]ShardFiles{},
+		KeyID: computeKeyID(key), Layout: layout, Shards: map[string]ShardFiles{},
 	}
-	return &Writer{lock: lock, backup: Backup{manifest, directory}}, nil
+	return &Writer{lock: lock, backup: Backup{manifest, directory, key}}, nil
 }
 
 // Close releases the directory.
@@ -55,7 +59,8 @@ func (w *Writer) Close() error { return w.lock.Close() }
 // WriteShard stores the rows that produceRows passes to its argument, in ascending key order.
 // A repeated call replaces the shard. The caller then writes each of the returned segments.
 func (w *Writer) WriteShard(id shard.ID, produceRows func(shard.RowFunc) error) (files ShardFiles, err error) {
-	files.Rows, err = durable.CreateFile(vfs.Default, w.backup.getRowsPath(id), func(output io.Writer) error {
+	files.EncryptedSegments = map[uint64]durable.Digest{}
+	encryptRows := w.backup.newRowsCipher(id).wrapProducer(func(output io.Writer) error {
 		var row []byte
 		return produceRows(func(key, value []byte) error {
 			if segment, isSegment := shard.ParseSegmentRow(key, value); isSegment {
@@ -66,6 +71,7 @@ func (w *Writer) WriteShard(id shard.ID, produceRows func(shard.RowFunc) error) 
 			return err
 		})
 	})
+	files.Rows, err = durable.CreateFile(vfs.Default, w.backup.getRowsPath(id), encryptRows)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.backup.Shards[id.String()] = files
@@ -77,15 +83,21 @@ func (w *Writer) WriteShard(id shard.ID, produceRows func(shard.RowFunc) error) 
 
 // WriteSegment stores the file that download produces, unless an earlier attempt has stored it.
 func (w *Writer) WriteSegment(id shard.ID, segment shard.Segment, download func(io.Writer) error) error {
-	if w.backup.CopySegment(id, segment, io.Discard) == nil {
-		return nil
+	stored, err := w.backup.decryptSegment(id, segment, io.Discard)
+	if err != nil {
+		path := w.backup.getSegmentPath(id, segment)
+		if err := durable.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+			return err
+		}
+		stored, err = durable.WriteFile(vfs.Default, path, w.backup.newSegmentCipher(id, segment).wrapProducer(download))
+		if err != nil {
+			return err
+		}
 	}
-	path := w.backup.getSegmentPath(id, segment)
-	if err := durable.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
-		return err
-	}
-	_, err := durable.WriteFile(vfs.Default, path, download)
-	return err
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.backup.Shards[id.String()].EncryptedSegments[segment.Number] = stored
+	return nil
 }
 
 // CopyShard stores every row of source, a state that was built offline.
@@ -100,9 +112,10 @@ func (w *Writer) Commit() error {
 		return err
 	}
 	for _, id := range w.backup.ListShards() {
-		for _, segment := range w.backup.Shards[id.String()].Segments {
-			if _, err := os.Stat(w.backup.getSegmentPath(id, segment)); err != nil {
-				return fmt.Errorf("the backup is incomplete: %w", err)
+		files := w.backup.Shards[id.String()]
+		for _, segment := range files.Segments {
+			if _, found := files.EncryptedSegments[segment.Number]; !found {
+				return fmt.Errorf("the backup is incomplete: it lacks segment %d of shard %s", segment.Number, id)
 			}
 		}
 	}

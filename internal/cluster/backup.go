@@ -25,10 +25,12 @@ const (
 	exportRetryInterval = 500 * time.Millisecond
 )
 
-// CreateBackup copies every account and group shard of the running cluster to directory.
+// CreateBackup copies every account and group shard of the running cluster to directory, encrypted under key.
 // The backup holds all that was acknowledged before the call.
-func (n *Node) CreateBackup(ctx context.Context, directory, deploymentID string, reportProgress backup.ProgressFunc) error {
-	writer, err := backup.Create(directory, deploymentID, n.config.Layout)
+func (n *Node) CreateBackup(
+	ctx context.Context, directory, deploymentID string, key []byte, reportProgress backup.ProgressFunc,
+) error {
+	writer, err := backup.Create(directory, deploymentID, key, n.config.Layout)
 	if err != nil {
 		return err
 	}

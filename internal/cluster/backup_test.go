@@ -19,13 +19,16 @@ import (
 	"korvel.example/korvel/internal/shard/rafthost"
 )
 
+var backupKey = make([]byte, 32)
+
 func ignoreProgress(shard.ID, int64) {}
 
 func (c *testCluster) createBackup() (source *backup.Backup, directory string) {
 	directory = c.t.TempDir()
-	requireNoError(c.t, c.gateway.CreateBackup(c.t.Context(), directory, "", ignoreProgress))
+	requireNoError(c.t, c.gateway.CreateBackup(c.t.Context(), directory, "", backupKey, ignoreProgress))
 	source, err := backup.Open(directory)
 	requireNoError(c.t, err)
+	requireNoError(c.t, source.SetKey(backupKey))
 	return source, directory
 }
 
@@ -206,13 +209,14 @@ func BenchmarkRestore(b *testing.B) {
 	for index := range rowCount {
 		state.Set(fmt.Appendf(nil, "%032d", index), make([]byte, rowBytes-32))
 	}
-	writer, err := backup.Create(directory, "", layout)
+	writer, err := backup.Create(directory, "", backupKey, layout)
 	for _, id := range ids {
 		requireNoError(b, err, writer.CopyShard(id, state))
 	}
 	requireNoError(b, writer.Commit())
 	source, err := backup.Open(directory)
 	requireNoError(b, err)
+	requireNoError(b, source.SetKey(backupKey))
 	b.SetBytes(int64(len(ids)) * rowCount * rowBytes)
 	for b.Loop() {
 		config := Config{NodeID: 1, InitialMembers: []Member{{ID: 1}}, Layout: layout, DataDirectory: b.TempDir()}

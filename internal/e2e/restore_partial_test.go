@@ -19,8 +19,10 @@ func (s *restoreScenario) mixBackups(older, newer string, olderKind shard.Kind) 
 	olderBackup, olderErr := backup.Open(older)
 	newerBackup, newerErr := backup.Open(newer)
 	s.requireNoError(errors.Join(olderErr, newerErr))
+	key := s.Cluster.GetBackupKey()
+	s.requireNoError(errors.Join(olderBackup.SetKey(key), newerBackup.SetKey(key)))
 	directory := s.t.TempDir()
-	writer, err := backup.Create(directory, olderBackup.DeploymentID, olderBackup.Layout)
+	writer, err := backup.Create(directory, olderBackup.DeploymentID, key, olderBackup.Layout)
 	s.requireNoError(err)
 	for _, id := range olderBackup.ListShards() {
 		source := newerBackup

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/backup"
 	"korvel.example/korvel/internal/deployment"
 	"korvel.example/korvel/internal/node"
 	"korvel.example/korvel/internal/pki"
@@ -63,6 +64,7 @@ type Cluster struct {
 	isTemporary bool
 	issuer      *signin.DevelopmentIssuer
 	tlsConfig   *tls.Config
+	backupKey   []byte
 	rootKey     ed25519.PublicKey
 	emulator    *emulatorProcess // nil without Options.EnablePartitions
 	// failure is cancelled when a node exits by itself.
@@ -121,7 +123,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 	if err != nil {
 		return err
 	}
-	c.rootKey = keys.List.RootKey
+	c.rootKey, c.backupKey = keys.List.RootKey, keys.DeriveStorageKey(backup.KeyLabel)
 	if err := os.MkdirAll(c.GetArchiveDirectory(), 0o700); err != nil {
 		return err
 	}
@@ -275,3 +277,6 @@ func (c *Cluster) IssueAgedToken(user string, age time.Duration) (string, error)
 
 // StopIssuer makes the sign-in provider unreachable.
 func (c *Cluster) StopIssuer() error { return c.issuer.Close() }
+
+// GetBackupKey returns the key that encrypts the cluster's backups.
+func (c *Cluster) GetBackupKey() []byte { return c.backupKey }

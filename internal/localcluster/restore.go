@@ -82,13 +82,16 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) error {
 		if err != nil {
 			return err
 		}
-		return client.CreateBackup(ctx, directory, deploymentID, func(shard.ID, int64) {})
+		return client.CreateBackup(ctx, directory, deploymentID, c.GetBackupKey(), func(shard.ID, int64) {})
 	})
 }
 
 // RestoreBackup kills all data nodes, calls each of edits for each, loads the backup and starts them.
 func (c *Cluster) RestoreBackup(ctx context.Context, directory string, edits ...func(*Node) error) error {
 	source, err := backup.Open(directory)
+	if err == nil {
+		err = source.SetKey(c.GetBackupKey())
+	}
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func TestOperatorCertificateBacksUpAndResumes(t *testing.T) {
 	requireNoError(t, err)
 	defer store.Close()
 	requireNoError(t, node.RunAsOperator(ctx, writeOperatorFiles(t, f.Cluster), func(client *cluster.Node) error {
-		requireNoError(t, client.CreateBackup(ctx, filepath.Join(t.TempDir(), "backup"), "deployment", func(shard.ID, int64) {}))
+		requireNoError(t, client.CreateBackup(ctx, t.TempDir(), "deployment", f.Cluster.GetBackupKey(), func(shard.ID, int64) {}))
 		requireNoError(t, restore.CopyLedgers(ctx, client, store))
 		_, err := restore.Resume(ctx, client, restore.Options{IncludesAllShards: true, Progress: io.Discard})
 		return err
