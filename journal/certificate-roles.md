@@ -1,0 +1,37 @@
+# Certificates have roles
+
+## Problem
+
+Every node had the same `service-keys.pem`, with the issuer, next issuer and sender private keys, and peers checked one shared name. With a
+gateway's files, `korvel backup create` and `backup ledger` exported all 24 shards. Gateways face the internet, and a large deployment has 57.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A second authority, or a second port, for gateways | Two rotations and two firewall rules, and each method still needs a decision. Not built |
+| A check in each handler | About 50 handlers, and a new one is open by default. Not built |
+| **The role in the subject, and one allowlist that the transport consults before any handler** | Chosen. A new method is closed to gateways until it is listed. A data node's message costs one comparison |
+
+## What a list of methods does not cover
+
+I first thought that the allowlist was enough. Reading the callers showed other ways in which a node believes a peer:
+
+- The handshake's node ID was a claim. A gateway could claim a data node's ID with a higher generation, and so receive its Raft traffic. A gateway's certificate now names its ID.
+- A placement report registered any ID, as a data node, and raised the topology's and the cluster's version. `checkReport` bounds a gateway's.
+- Nodes adopted a newer topology from any peer, unsafe recovery asked every node for its replica, and any peer could announce a later restore, which stops a node. Only data nodes count now.
+- `methodInspect` looks like a read, but stores the epochs in its payload. Gateways may send it only without one.
+- Any node saved the provider's keys for the cluster. A gateway could have planted its own, and forged sign-ins during an outage. Only data nodes save them now, so
+  a key set that only gateways have downloaded is not kept.
+
+A data node's certificate keeps every right, because that node has all keys and data anyway. Procedures that run on a data node are unchanged.
+
+## What failed
+
+- A gateway panicked at its start: it built the group service, which it never used, with the sender key.
+- With a gateway's certificate, `backup ledger` and `backup resume` retried the refusal for 15 to 30 s and then said that no ledger was reachable. The commands now refuse that file at once.
+
+## What remains
+
+A gateway vouches for the devices and administrators that it has authenticated. A compromised one can therefore make their requests, which includes revoking and
+deactivating. Closing that needs the shards to verify a signature or token for each request.
