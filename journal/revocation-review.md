@@ -18,7 +18,8 @@ nothing can be displaced. Only decisions are stored, one for each device and one
 | List the additions of active approved devices too | They are mostly the owner's phone's, and a thief could read them through the review of a retired device |
 
 **Cost.** In the usual case, where the laptop has approved the phone, the help desk still sees an open review after the owner's decision, with that decision beside it.
-A detailed status makes one more call to each group shard for each revoked device of the list, beside the count and within the same 2 s. No step of the revocation waits for it.
+A detailed status makes one more call to each group shard for each revoked device of the list, beside the count and within the same 2 s. No step of the revocation waits for it, but `WatchRevocation` of the SDK returns that much later.
+For a laptop that had added 2,500 users to 500 groups, on a shared and busy machine, such a status took 52 ms (median of 5, maximum 194), and the help desk's whole list 186 ms (maximum 419).
 
 **Wrong guess.** At first a decision counted if its device was outside the reviewed device's subtree. A thief with two linked devices could then add a user from one, revoke
 that one, and close its review from the other. Now any revoked approver confines a decision. So does a later recovery, which needs only the sign-in that a link needs too.

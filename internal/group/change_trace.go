@@ -185,7 +185,7 @@ func (v *View) ListFirstAdditions(id ID, query *servicepb.ChangeQuery, users []s
 // replayChanges gives an administrator only the owner's rights over the foreign users of a group from which a colleague
 // has removed the owner. A user of unknown organization is foreign. In a former partner's group nobody can undo.
 func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow) *changeTrace {
-	if v.isFormerPartnersGroup(first.id, query) {
+	if isFormerPartner, _ := v.isFormerPartnersGroup(first.id, query); isFormerPartner {
 		trace := newChangeTrace(first.id, query.CloneVT())
 		trace.query.IsAdministrator, trace.isFormerPartner = false, true
 		trace.replayLog(v, first.number)
@@ -220,7 +220,7 @@ func (v *View) replayChanges(query *servicepb.ChangeQuery, first changeIndexRow)
 // ListUsersToLookUp returns the users of unknown organization, for the group of query.Undo or else for all groups
 // from query.Cursor on.
 func (v *View) ListUsersToLookUp(query *servicepb.ChangeQuery) (users []string) {
-	if len(query.Organizations) == 0 || !query.IsAdministrator {
+	if len(query.Organizations) == 0 {
 		return nil
 	}
 	firstGroupID := query.Cursor[:min(len(query.Cursor), len(ID{}))]
@@ -233,10 +233,10 @@ func (v *View) ListUsersToLookUp(query *servicepb.ChangeQuery) (users []string) 
 			slices.Sort(users)
 			return slices.Compact(users)
 		}
-		for _, user := range v.replayEntries(query, row).listUsersToAuthorize(v) {
-			if _, isKnown := v.isForeignUser(row.id, user, query); !isKnown {
-				users = append(users, user)
-			}
+		if !hasMembership(v.GetMember(row.id, query.User)) {
+			_, partnerUsers := v.isFormerPartnersGroup(row.id, query)
+			_, tracedUsers := v.partitionUsers(row.id, v.replayEntries(query, row).listUsersToAuthorize(v), query)
+			users = append(append(users, partnerUsers...), tracedUsers...)
 		}
 		firstGroupID = append(row.id[:], 0xff)
 	}

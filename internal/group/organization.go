@@ -28,46 +28,59 @@ func (a *Admission) RecordOrganizations() {
 // isForeignUser reports whether user belongs to none of query.Organizations. A user who has joined before release 0.4.0
 // is known only from query.ForeignUsers.
 func (v *View) isForeignUser(id ID, user string, query *servicepb.ChangeQuery) (isForeign, isKnown bool) {
-	if member := v.GetMember(id, user); member.GetOrganization() != "" {
-		return isForeignMember(member, query), true
+	if organization := v.GetMember(id, user).GetOrganization(); organization != "" {
+		return !slices.Contains(query.Organizations, organization), true
 	}
 	isForeign, isKnown = query.ForeignUsers[user]
 	return isForeign, isKnown
 }
 
-func isForeignMember(member *grouppb.Member, query *servicepb.ChangeQuery) bool {
-	return member.GetOrganization() != "" && !slices.Contains(query.Organizations, member.Organization)
+// partitionUsers returns the number of users who belong to query.Organizations, and the users of unknown organization.
+func (v *View) partitionUsers(id ID, users []string, query *servicepb.ChangeQuery) (reachableCount int, unknownUsers []string) {
+	for _, user := range users {
+		if isForeign, isKnown := v.isForeignUser(id, user, query); !isKnown {
+			unknownUsers = append(unknownUsers, user)
+		} else if !isForeign {
+			reachableCount++
+		}
+	}
+	return reachableCount, unknownUsers
 }
 
 // isFormerPartnersGroup reports that the group now belongs only to organizations outside query.Organizations, because
 // a partnership has ended. No thief can cause that: the user's devices have added a user who is now foreign, and neither
-// they nor the users whom they added have removed the last member of query.Organizations or added all remaining ones.
-func (v *View) isFormerPartnersGroup(id ID, query *servicepb.ChangeQuery) bool {
+// they nor the users whom they added have removed a user of query.Organizations or added all remaining members.
+// If the result depends on users of unknown organization, it is false and unknownUsers has those to look up next.
+func (v *View) isFormerPartnersGroup(id ID, query *servicepb.ChangeQuery) (_ bool, unknownUsers []string) {
 	if len(query.Organizations) == 0 || hasMembership(v.GetMember(id, query.User)) {
-		return false
-	}
-	var members []string
-	prefix, hasReachableMember := memberTable.buildPrefix(id), false
-	v.scanPrefix(prefix, func(key, value []byte) {
-		if member := decodeRow[grouppb.Member](v, value); hasMembership(member) {
-			members, hasReachableMember = append(members, string(key[len(prefix):])), hasReachableMember || !isForeignMember(member, query)
-		}
-	})
-	if hasReachableMember {
-		return false
+		return false, nil
 	}
 	trace := newChangeTrace(id, &servicepb.ChangeQuery{User: query.User, IsAdministrator: true})
 	trace.coversAllDevices = true
 	trace.replayLog(v, 0)
-	hasEndedPartnership := false
+	var invitees, removedUsers, members []string
 	for key, change := range trace.changes {
-		isForeign := isForeignMember(v.GetMember(id, key.user), query)
-		if key.kind == korvelv1.MembershipChange_REMOVED && !isForeign && key.user != query.User {
-			return false
+		if key.kind == korvelv1.MembershipChange_REMOVED && key.user != query.User {
+			removedUsers = append(removedUsers, key.user)
+		} else if key.kind == korvelv1.MembershipChange_ADDED && change.Actor == "" {
+			invitees = append(invitees, key.user)
 		}
-		hasEndedPartnership = hasEndedPartnership || key.kind == korvelv1.MembershipChange_ADDED && change.Actor == "" && isForeign
 	}
-	return hasEndedPartnership && slices.ContainsFunc(members, func(user string) bool { return !trace.addedUsers[user] })
+	reachableCount, unknownUsers := v.partitionUsers(id, invitees, query)
+	if reachableCount+len(unknownUsers) == len(invitees) { // No invitee is known to be foreign.
+		return false, unknownUsers
+	}
+	prefix := memberTable.buildPrefix(id)
+	v.scanPrefix(prefix, func(key, value []byte) {
+		if hasMembership(decodeRow[grouppb.Member](v, value)) {
+			members = append(members, string(key[len(prefix):]))
+		}
+	})
+	reachableCount, unknownUsers = v.partitionUsers(id, slices.Concat(members, removedUsers), query)
+	if reachableCount > 0 || !slices.ContainsFunc(members, func(user string) bool { return !trace.addedUsers[user] }) {
+		return false, nil
+	}
+	return len(unknownUsers) == 0, unknownUsers
 }
 
 // buildAffectedReports tells the accounts of the users whom undo has removed or reinstated, for their organizations'

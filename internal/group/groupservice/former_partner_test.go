@@ -20,7 +20,8 @@ func TestFormerPartnerCannotUndoAndNoThiefCanPoseAsOne(t *testing.T) {
 	}{
 		"only the former partner remains":           {"former", "former", true, "", 0},
 		"a colleague remains":                       {"home", "former", true, "", 2},
-		"a member of an earlier release remains":    {"", "former", true, "", 2},
+		"a colleague of an earlier release remains": {"", "former", true, "", 2},
+		"an earlier release has added the user":     {"former", "", true, "", 0},
 		"the device has removed the colleague":      {"home", "former", true, "owner", 2},
 		"a second device has removed the colleague": {"home", "former", true, "second", 2},
 		"only added users remain":                   {"former", "former", false, "owner", 2},
@@ -57,6 +58,7 @@ func TestFormerPartnerCannotUndoAndNoThiefCanPoseAsOne(t *testing.T) {
 					f.requireUndo(&servicepb.ChangeQuery{
 						User: owner.User, DeviceKey: []byte(owner.User), SinceUnixMs: 1,
 						IsAdministrator: isAdministrator, Organizations: []string{"home", "partner"},
+						ForeignUsers: map[string]bool{"colleague": false, "added": true}, // For a row without an organization.
 					}, test.expectedCount)
 				})
 			})

@@ -118,12 +118,16 @@ func (s *service) applyUndo(ctx context.Context, query *servicepb.ChangeQuery) (
 }
 
 func (s *service) lookUpTracedUsers(ctx context.Context, query *servicepb.ChangeQuery) error {
-	var users []string
-	err := s.readSnapshot(func(view *group.View) error { users = view.ListUsersToLookUp(query); return nil })
-	if err != nil {
-		return err
+	for { // One lookup can make another necessary.
+		var users []string
+		err := s.readSnapshot(func(view *group.View) error { users = view.ListUsersToLookUp(query); return nil })
+		if err == nil && len(users) > 0 {
+			err = s.lookUpOrganizations(ctx, query, users)
+		}
+		if err != nil || len(users) == 0 {
+			return err
+		}
 	}
-	return s.lookUpOrganizations(ctx, query, users)
 }
 
 func (c *call) undoAdditions(query *servicepb.ChangeQuery) (users []string, _ error) {

@@ -24,7 +24,7 @@ func TestOwnersLeaveConfinesNoAdministrator(t *testing.T) {
 		t.Run(chain, func(t *testing.T) {
 			runWithGroup(t, 2, func(f *fixture) {
 				query, inviter := f.startTheft(), f.members[0]
-				query.ForeignUsers = map[string]bool{}
+				query.ForeignUsers = map[string]bool{f.members[1].User: false}
 				for user := range strings.FieldsSeq(chain) {
 					query.ForeignUsers[user] = strings.HasPrefix(user, "foreign")
 					added := f.authority.NewMember(user)

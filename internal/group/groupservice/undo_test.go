@@ -185,7 +185,10 @@ func TestOnlyAColleaguesRemovalConfinesAnAdministrator(t *testing.T) {
 				test.excludeOwner(f, accomplice)
 				f.addMembers(accomplice, f.authority.NewMember("foreign"))
 				query.IsAdministrator, query.Organizations = true, []string{"home"}
-				query.ForeignUsers = map[string]bool{"foreign": true, accomplice.User: false, f.members[0].User: false}
+				query.ForeignUsers = map[string]bool{"foreign": true, accomplice.User: false}
+				for _, member := range f.members {
+					query.ForeignUsers[member.User] = false
+				}
 				removedUsers := f.requireUndo(query, uint32(len(test.expectedUsers)))
 				if slices.Sort(removedUsers); !slices.Equal(removedUsers, test.expectedUsers) {
 					f.Fatalf("the undo removed %q, expected %q", removedUsers, test.expectedUsers)
