@@ -14,7 +14,7 @@
 | Treat a value that does not decode as damage | Rejected. SQLite values are authenticated, so that is a program's bug, and deleting the row would make it permanent |
 | Treat damaged progress as an unknown group | Rejected. The device could follow its Welcome again and deliver old messages twice. The state's row now has a copy of the progress, so nothing is lost |
 | Name the group in the inbox's keys, for an exact gap | Rejected. Keys are not encrypted, and would show the unread messages of each group. The gap has a zero `Group` |
-| A second copy of the account's row | Not built. It doubles the write that follows every account record. A damaged one still fails `Open` |
+| A second copy of the account's row | Built, after a first rejection: it doubles the write that follows every account record, but without it one damaged row prevents the report of a theft |
 
 A tree's chunks load on demand, also outside transactions and through the readers of replaced snapshots, for which a missing chunk is normal.
 So the mark is on the reader, and only that of the current snapshot counts.

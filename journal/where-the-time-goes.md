@@ -60,7 +60,7 @@ A data node synced its log 345 times a second for 0.8 ms, and its links and run 
 - **Waiting for others.** The last group waits 857 ms for its committer, against 67. In four of the five slowest large revocations that wait was over 1 s, and two of those groups had two and three members. The slowest of all waited
   4.9 s until the sibling committed. That is close to the 5 s of `invitationTimeout` and of a suspension, but we did not trace it.
 - **More work.** Each of the five slowest small revocations ended in a group of 5,000, and three of them waited over 1.2 s for its committer.
-- **No fault,** except that gateways twice judged their links slow, after which the probe's delivery p99 stayed above 1 s for 20 s.
+- **No fault,** except that gateways judged their links slow at seconds 88 and 104. Around the second, the probe's delivery p99 was above 1 s for most of 20 s.
 
 ### What follows
 1. The nodes mostly wait, so coordination comes before their CPU time. A read of one round trip takes 21 ms and a send 40, while a sync takes 0.8. We infer that the pacing periods, 6 ms on data nodes and 3 on gateways, add up over the hops. A revocation has five such steps in sequence.

@@ -98,7 +98,8 @@ func (a *account) save(changes []store.Change) {
 	changes = append(changes, a.dropObsoletePending()...)
 	if d := a.device; d.writer != nil {
 		d.saveKeyring()
-		d.writer.Enqueue(append(changes, encodeChange(accountKey, a.stored)))
+		row := encodeChange(accountKey, a.stored)
+		d.writer.Enqueue(append(changes, row, store.Change{Key: accountCopyKey, Value: row.Value}))
 	}
 }
 

@@ -56,6 +56,17 @@ func (r *intactRows) Get(key string) ([]byte, error) {
 	return value, err
 }
 
+// readAccountRow returns the account's row or, if that is damaged, its copy. The next save replaces both.
+func readAccountRow(source store.Store) ([]byte, error) {
+	value, err := source.Get(accountKey)
+	if errors.Is(err, store.ErrCorrupt) {
+		if copied, copyErr := source.Get(accountCopyKey); copyErr == nil && copied != nil {
+			return copied, nil
+		}
+	}
+	return value, err
+}
+
 // loadRows reads what Open needs beside the account's row, and replaces the damaged rows among those.
 func (d *Device) loadRows(source store.Store) error {
 	rows := &intactRows{Store: source}

@@ -15,6 +15,7 @@ import (
 )
 
 // reopenWithDamage closes d, and opens a copy of its store in which each value under one of prefixes is damaged.
+// A prefix that ends with $ is a whole key.
 func (h *harness) reopenWithDamage(d *fixture.Device, prefixes ...string) *fixture.Device {
 	h.requireNoError(d.Close())
 	path, key := filepath.Join(h.TempDir(), "device.db"), make([]byte, store.KeyBytes)
@@ -24,7 +25,7 @@ func (h *harness) reopenWithDamage(d *fixture.Device, prefixes ...string) *fixtu
 	database, err := sql.Open("sqlite", path)
 	h.requireNoError(err)
 	for _, prefix := range prefixes {
-		result, err := database.Exec("UPDATE entries SET value = zeroblob(64) WHERE instr(key, ?) = 1", []byte(prefix))
+		result, err := database.Exec("UPDATE entries SET value = zeroblob(64) WHERE instr(key || '$', ?) = 1", []byte(prefix))
 		h.requireNoError(err)
 		if rowCount, _ := result.RowsAffected(); rowCount == 0 {
 			h.Fatalf("no key has the prefix %q", prefix)
@@ -52,6 +53,8 @@ func TestDamagedRowsCostAtMostAGap(t *testing.T) {
 		"delta":              {prefixes: "delta/", needsGap: true},
 		"membership":         {prefixes: "membership/"},
 		"keyring":            {prefixes: "keyring/"},
+		"account":            {prefixes: "account$"},
+		"account's copy":     {prefixes: "account-copy"},
 		"others":             {prefixes: "removal/ history-receipts"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -104,7 +104,7 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 		return nil, nil
 	}
 	stored := &storepb.Account{}
-	value, err := source.Get(accountKey)
+	value, err := readAccountRow(source)
 	switch err = cmp.Or(err, stored.UnmarshalVT(value)); {
 	case err != nil:
 		return nil, fmt.Errorf("%w: reading key %q: %w", ErrStorage, accountKey, err)

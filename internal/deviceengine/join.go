@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"strings"
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine/groupstate"
@@ -119,14 +118,7 @@ func (g *group) attemptJoin(ctx context.Context) error {
 
 // isUnusable reports that join material is invalid, or that the service does not have it for this user.
 func isUnusable(err error) bool {
-	return errors.Is(err, errUnusableJoin) || isUnknownRequest(err) ||
-		hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
-}
-
-// isUnknownRequest reports that a node of release 0.2.0 has refused a newer kind of request. It has no code for that.
-func isUnknownRequest(err error) bool {
-	refusal, _ := errors.AsType[*korvelv1.Error](err)
-	return refusal.GetCode() == korvelv1.Error_INVALID_ARGUMENT && strings.HasSuffix(refusal.GetMessage(), "of an unknown type")
+	return errors.Is(err, errUnusableJoin) || hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
 }
 
 // findUsableJoin tries the joins that the device has missed in order, since it can read the most messages from the

@@ -21,9 +21,6 @@ var errEvictable = errors.New("device: a group may evict the user")
 func (d *Device) prepareLink(ctx context.Context, key []byte) error {
 	body := &korvelv1.Request_PrepareLink{PrepareLink: &korvelv1.PrepareLinkRequest{DeviceKey: key}}
 	_, err := d.call(ctx, &korvelv1.Request{Body: body})
-	if isUnknownRequest(err) {
-		return nil
-	}
 	return err
 }
 

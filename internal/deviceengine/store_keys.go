@@ -8,6 +8,7 @@ const (
 	storeFormatVersion = 4
 
 	accountKey          = "account"
+	accountCopyKey      = "account-copy"
 	pendingPrefix       = "pending/"
 	keyringPrefix       = "keyring/"
 	membershipPrefix    = "membership/"
