@@ -22,7 +22,7 @@ func runFollowUp(ctx context.Context, r *revocation) error {
 	reporting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		t.waitForEnforcement(reporting)
+		waitForClose(reporting, t.acknowledged)
 		cancel()
 	}()
 	if err := t.reportAsAdministrator(reporting); err != nil {
