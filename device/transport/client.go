@@ -186,6 +186,7 @@ func (c *Client) dispatchPushes(frame *korvelv1.ServerFrame) {
 	for _, update := range frame.AccountUpdates {
 		for _, id := range update.SessionIds {
 			if session := c.getSession(id); session != nil && session.handler.AccountUpdate != nil {
+				session.reportLogReceipt(update.LogReceipt)
 				session.handler.AccountUpdate(update)
 			}
 		}
@@ -193,6 +194,7 @@ func (c *Client) dispatchPushes(frame *korvelv1.ServerFrame) {
 	for _, update := range frame.GroupUpdates {
 		for _, id := range update.SessionIds {
 			if session := c.getSession(id); session != nil && session.handler.GroupUpdate != nil {
+				session.reportLogReceipt(update.LogReceipt)
 				session.handler.GroupUpdate(update)
 			}
 		}

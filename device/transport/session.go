@@ -32,6 +32,10 @@ type Handler struct {
 	ClientVersion uint32
 	// GetHistory returns AuthenticateRequest.account_sequence and history_receipts. It must not use the Client.
 	GetHistory func() (accountSequence uint64, receipts []*korvelv1.HistoryReceipt)
+	// LogReceipt takes each log_receipt before the response or push that has it is delivered.
+	LogReceipt func([]byte)
+	// GetLogReceipts returns AuthenticateRequest.log_receipts. It must not use the Client.
+	GetLogReceipts func() [][]byte
 	// CheckHello precedes every authentication. Its error ends the session, and goes to Ended. It must not use the Client.
 	CheckHello func(*korvelv1.Hello) error
 }
@@ -155,6 +159,9 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 	if input := request.GetAuthenticate(); s.handler.GetHistory != nil {
 		input.AccountSequence, input.HistoryReceipts = s.handler.GetHistory()
 	}
+	if s.handler.GetLogReceipts != nil {
+		request.GetAuthenticate().LogReceipts = s.handler.GetLogReceipts()
+	}
 	return request
 }
 
@@ -199,6 +206,12 @@ func (s *Session) GetWaitReason() error {
 		return errors.New("authentication failed: " + refusal.Error()) // Its code is not that of any call.
 	}
 	return s.client.lastError
+}
+
+func (s *Session) reportLogReceipt(receipt []byte) {
+	if len(receipt) > 0 && s.handler.LogReceipt != nil {
+		s.handler.LogReceipt(receipt)
+	}
 }
 
 func (s *Session) getPublicKey() []byte {
@@ -385,5 +398,6 @@ func (s *Session) transmit(
 	}
 	response := conn.waitForResponse(ctx, conn.enqueue(ctx, envelope, getCallOptions(ctx)))
 	s.observeAttempt(conn, envelope, response, start)
+	s.reportLogReceipt(response.LogReceipt)
 	return response, response.GetError()
 }

@@ -3,7 +3,9 @@
 package operator
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -95,7 +97,15 @@ func rollBackLastSecond(t *testing.T, faults rollbackFaults) {
 	t.Log(c.requireOperator("backup", "resume"))
 	later, err := bob.openDevice().Send(bob.createContext(), group, []byte("later"))
 	harness.RequireSuccess(t, "send after the rollback", err)
-	if later.Sequence <= lost.Sequence {
-		t.Errorf("sequence %d is used twice", later.Sequence)
+	if later.Sequence > lost.Sequence {
+		return
 	}
+	ama.openDevice()
+	harness.RequireSuccess(t, "wait until the sender's receipt has fenced the cluster", retryCall(callTimeout, func() error {
+		if output, err := c.runOperator("membership", "status"); !strings.Contains(fmt.Sprint(output, err), "receipt") {
+			return fmt.Errorf("the status is %s %w", output, err)
+		}
+		return nil
+	}))
+	t.Errorf("sequence %d is used twice before a holder of its receipt returns", later.Sequence)
 }

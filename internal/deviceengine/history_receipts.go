@@ -2,6 +2,7 @@ package deviceengine
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ type historyEvidence struct {
 	// receipts is replaced, never modified. It has that of the account's shard, and then those of group shards,
 	// most recent first.
 	receipts []*korvelv1.HistoryReceipt
+
+	log logReceipts
 }
 
 func (h *historyEvidence) load(source store.Store) error {
@@ -34,7 +37,7 @@ func (h *historyEvidence) load(source store.Store) error {
 		err = stored.UnmarshalVT(value)
 	}
 	h.receipts = stored.HistoryReceipts
-	return err
+	return cmp.Or(err, h.log.load(source))
 }
 
 func (h *historyEvidence) setEnrolment(stored *storepb.Account) {

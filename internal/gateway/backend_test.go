@@ -208,6 +208,8 @@ func (s modelService) HandleRequest(request shard.Request) {
 		servicepb.ListGroups.ServeInGoroutine(request, wrapWithLock(b, b.listGroups))
 	case servicepb.MethodReadRecords:
 		servicepb.ReadRecords.ServeInGoroutine(request, wrapWithLock(b, b.readRecords))
+	case servicepb.CheckLog.Method:
+		request.Reply(nil, nil)
 	case servicepb.MethodReportMessages:
 		b.reportCount.Add(1)
 		request.Reply(nil, nil)

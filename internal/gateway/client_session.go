@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/gateway/receipts"
 	"korvel.example/korvel/internal/gateway/session"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/wirefield"
@@ -27,6 +28,7 @@ type clientSession struct {
 	// homesDigest identifies the latest home addresses.
 	homesDigest atomic.Uint64
 	subscriber  *fanout.Subscriber
+	gate        *receipts.Gate
 	usage       flowcontrol.Usage
 	meter       atomic.Pointer[byteMeter] // nil until getMeter
 	// countOnce adds the session to connection.activeSessionCount, and sets isCounted, unless it has ended.
@@ -50,7 +52,13 @@ func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finis
 			s.connection.activeSessionCount.Add(1)
 		})
 		response.HomeAddresses = s.assignHomes()
-		s.subscriber.FollowAccount(func(err error) { finish(response, err) })
+		s.gate.CallWhenChecked(s.GetAccountShard(), func(err error) {
+			if err != nil {
+				finish(nil, err)
+				return
+			}
+			s.subscriber.FollowAccount(func(err error) { finish(response, err) })
+		})
 	}
 	s.Open(s.connection.ctx, input, func(state *servicepb.DeviceState, err error) {
 		if err != nil {
@@ -87,6 +95,7 @@ func (s *clientSession) HandleEnd() {
 	}
 	s.connection.sessionCount.Add(-1)
 	s.subscriber.Close()
+	s.gate.Close()
 	s.reportUnconfirmedPushes()
 }
 

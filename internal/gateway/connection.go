@@ -316,9 +316,10 @@ func (c *connection) registerSession(s *clientSession, input *korvelv1.Authentic
 		return g.shedRequest("sessions", fmt.Sprintf("the connection has its maximum of %d sessions", maxSessionsPerConnection))
 	}
 	c.sessionCount.Add(1)
+	s.gate = g.receipts.NewGate(input.LogReceipts)
 	s.subscriber = c.outbox.pushes.NewSubscriber(fanout.Identity{
 		Session: s, SessionID: s.id, User: s.User, DeviceKey: s.DeviceKey, NotificationsOnly: input.NotificationsOnly,
-		AcceptsAbridgedCommits: input.AcceptsAbridgedCommits,
+		AcceptsAbridgedCommits: input.AcceptsAbridgedCommits, AcceptsReceipts: s.ClientVersion > korvelv1.ClientVersion3, Gate: s.gate,
 	})
 	g.sessions.AddSession(&s.Session)
 	c.sessions[s.id] = s

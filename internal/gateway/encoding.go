@@ -36,6 +36,8 @@ var (
 	fieldSummary         = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "summary")
 	fieldIsLinearizable  = wirefield.FindNumber(&korvelv1.SubscribeRequest{}, "is_linearizable")
 	fieldDeviceRequest   = wirefield.FindNumber(&servicepb.DeviceRequest{}, "request")
+	fieldRequestReceipt  = wirefield.FindNumber(&servicepb.DeviceRequest{}, "log_receipt")
+	fieldResponseReceipt = wirefield.FindNumber(&korvelv1.Response{}, "log_receipt")
 	fieldCaller          = wirefield.FindNumber(&servicepb.DeviceRequest{}, "caller")
 )
 

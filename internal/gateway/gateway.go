@@ -23,6 +23,7 @@ import (
 	"korvel.example/korvel/internal/gateway/affinity"
 	"korvel.example/korvel/internal/gateway/fanout"
 	"korvel.example/korvel/internal/gateway/flowcontrol"
+	"korvel.example/korvel/internal/gateway/receipts"
 	"korvel.example/korvel/internal/gateway/session"
 	"korvel.example/korvel/internal/traffic"
 
@@ -88,6 +89,7 @@ type Gateway struct {
 	flow              *flowcontrol.Controller
 	link              *traffic.Link
 	hub               *fanout.Hub
+	receipts          *receipts.Table
 	directory         *affinity.Directory
 	handshakes        *handshakeLimiter
 	flusher           *flusher
@@ -136,10 +138,11 @@ func Start(config Config) *Gateway {
 		CountLeaseFailure:  g.metrics.leaseFailures.Inc,
 	})
 	g.goroutines.Go(func() { g.sessions.Run(g.ctx) })
+	g.receipts = receipts.NewTable(g.ctx, g.router)
 	g.hub = fanout.StartHub(g.ctx, fanout.Config{
 		Router: g.router, ReadClock: readClock, MaxPushDelay: config.MaxPushDelay, CoreCount: config.CoreCount,
 		MaxMemberships: int(g.limits.MaxConnections) * membershipsPerConnection,
-		CacheBytes:     int(2 * g.limits.MaxOutputBytes), Retention: config.Retention, Link: g.link,
+		CacheBytes:     int(2 * g.limits.MaxOutputBytes), Retention: config.Retention, Link: g.link, Receipts: g.receipts,
 	})
 	g.goroutines.Go(g.hub.Wait)
 	g.directory = affinity.NewDirectory(affinity.Config{

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 
 	"korvel.example/korvel/internal/gateway/flowcontrol"
 	"korvel.example/korvel/internal/servicepb"
@@ -89,7 +90,7 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 		call.storedBytes = computeChargedBytes(r)
 	}
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
-	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.User)+64), fieldDeviceRequest, r.encoded, nil)
+	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.User)+96), fieldDeviceRequest, r.encoded, nil)
 	call.span = startRequestTrace(r, call.class)
 	if !wasOpen && flowKind != traffic.KindRevocation && r.kind.canBeRefreshStep() {
 		s.CallWhenServable(call.submitPipelined)
@@ -200,6 +201,9 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 	c.encoded = nil
 	// The gateway's context keeps the ticket until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
+	if receipt := cmp.Or(s.gate.FindUnchecked(c.shardID), g.receipts.GetLatest(c.shardID)); receipt != nil {
+		payload = wirefield.AppendMessage(payload, fieldRequestReceipt, receipt.Encoded, nil)
+	}
 	c.span.AddEvent("forwarded")
 	ctx := traffic.WithDeadline(traffic.WithClass(c.span.AddToContext(g.ctx), c.class), c.ticket.GetDeadline())
 	if c.kind.isChunked {
@@ -235,6 +239,7 @@ func selectResponseQueue(isRead bool, response []byte) traffic.Queue {
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
 	c.isServed = err == nil && !findEncodedField(response, fieldResponseError).isBytes
+	c.session.connection.gateway.receipts.RecordReceipt(c.shardID, wirefield.FindBytes(response, fieldResponseReceipt))
 	if err == nil && c.storedBytes > 0 {
 		c.chargeBytes(response)
 	}

@@ -15,5 +15,6 @@
 // replays the missing entries and lifts it.
 //
 // The copies may be rolled back too. So a service gives devices the result of [GetReceipt], and passes
-// those that they present to [CheckReceipts].
+// those that they present to [CheckReceipts]. Those name a position that the copies have. A log receipt names the exact
+// command: [AttachLogReceipt] adds one to a reply, and the guard checks those that requests present.
 package ledger

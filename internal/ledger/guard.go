@@ -76,6 +76,9 @@ type guard struct {
 	awaitsCopies atomic.Bool
 	// replicator belongs to the latest period in which this replica served.
 	replicator atomic.Pointer[replicator]
+	// run is nil until this process applies the start of one. indexBuffer belongs to Apply.
+	run         atomic.Pointer[logRun]
+	indexBuffer [8]byte
 
 	mutex sync.Mutex
 	// refusal is set while this replica leads a fenced shard.
@@ -126,6 +129,7 @@ func (g *guard) Apply(store shard.Store, encoded []byte) any {
 		if !g.needsTick.Load() {
 			g.needsTick.Store(true)
 		}
+		g.countCommand(store)
 		return g.Service.Apply(store, encoded)
 	}
 	command := &ledgerpb.Command{}
@@ -133,6 +137,8 @@ func (g *guard) Apply(store shard.Store, encoded []byte) any {
 	applyCommand(store, g.Service, command)
 	if command.GetTick() != nil {
 		g.needsTick.Store(false)
+	} else if nonce := command.GetStartRun(); nonce != 0 {
+		g.run.Store(g.newLogRun(store, nonce))
 	} else {
 		sendSignal(g.fenceChanged)
 	}
@@ -155,7 +161,7 @@ func (g *guard) HandleRequest(request shard.Request) {
 		checkHistory.ServeInGoroutine(request, g.checkReceipts)
 	case ctx != nil:
 		request.Context = tracing.CopySpan(ctx, request.Context)
-		g.Service.HandleRequest(request)
+		g.serveAfterCheck(request)
 	case request.Context.Err() != nil:
 		request.Reply(nil, shard.ErrNotLeader)
 	default:
@@ -285,6 +291,9 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 		if _, err := g.executeTick(ctx, newFirstTick()); err != nil {
 			return
 		}
+	}
+	if g.startRun(ctx) != nil {
+		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	current := newReplicator(ctx, g)

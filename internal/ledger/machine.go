@@ -114,6 +114,12 @@ func applyCommand(store shard.Store, machine shard.StateMachine, command *ledger
 		if !isFenced {
 			applyLostReceipt(store, body.LostReceipt)
 		}
+	case *ledgerpb.Command_StartRun:
+		applyStartRun(store, body.StartRun)
+	case *ledgerpb.Command_LostLogReceipt:
+		if !isFenced {
+			applyLostLogReceipt(store, body.LostLogReceipt)
+		}
 	case *ledgerpb.Command_Replay:
 		if isFenced {
 			applyReplay(store, machine, body.Replay.Entries)

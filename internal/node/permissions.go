@@ -14,7 +14,7 @@ var (
 	// deliveryMethods are those by which a gateway serves devices from both kinds of shard.
 	deliveryMethods = []shard.Method{
 		servicepb.MethodDeviceRequest, servicepb.MethodReadStream, servicepb.MethodFollowTopics, servicepb.MethodOpenStream,
-		servicepb.MethodGetHeads,
+		servicepb.MethodGetHeads, servicepb.CheckLog.Method,
 	}
 	gatewayGroupMethods   = []shard.Method{servicepb.MethodChunkedRequest, servicepb.MethodChunkedRetry, servicepb.MethodReadRecords}
 	gatewayAccountMethods = []shard.Method{

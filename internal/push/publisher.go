@@ -33,7 +33,7 @@ type Publisher struct {
 // WrapFactory returns a factory whose services also serve streams.
 func (p *Publisher) WrapFactory(factory shard.ServiceFactory) shard.ServiceFactory {
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		s := &service{Service: factory(replica, router), id: replica.ShardID(), router: router}
+		s := &service{Service: factory(replica, router), id: replica.ShardID(), replica: replica, router: router}
 		p.services.Store(s.id, s)
 		return s
 	}

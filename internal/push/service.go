@@ -31,8 +31,9 @@ var fieldEvents = wirefield.FindNumber(&servicepb.ReadStreamResponse{}, "events"
 // service adds streams to the Service of one replica.
 type service struct {
 	shard.Service
-	id     shard.ID
-	router shard.Router
+	id      shard.ID
+	replica shard.Replica
+	router  shard.Router
 
 	mutex   sync.Mutex
 	log     eventLog
@@ -229,6 +230,7 @@ func (s *service) answerRead(target *stream, isExpired bool) {
 	}
 	if len(events) > 0 || isExpired || target.readPosition < target.minPosition {
 		response := servicepb.ReadStreamResponse{Position: target.scanPosition, Cursor: s.log.getCursor(target.scanPosition)}
+		response.LogReceipt = servicepb.GetLogReceipt(s.replica)
 		encoded := make([]byte, response.SizeVT(), response.SizeVT()+byteCount)
 		_, _ = response.MarshalToSizedBufferVT(encoded) // The generated encoders never fail.
 		for _, event := range events {
@@ -256,7 +258,7 @@ func (s *service) followTopics(request shard.Request, input *servicepb.FollowReq
 		target.minPosition = position
 		s.answerRead(target, false)
 		s.mutex.Unlock()
-		reply(&servicepb.FollowResponse{Heads: heads, Position: position}, err)
+		reply(&servicepb.FollowResponse{Heads: heads, Position: position, LogReceipt: servicepb.GetLogReceipt(s.replica)}, err)
 	}
 	s.Service.HandleRequest(request)
 }

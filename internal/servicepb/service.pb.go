@@ -208,9 +208,11 @@ func (x *Caller) GetActiveRevocationCount() uint64 {
 }
 
 type DeviceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Request       *v1.Request            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Caller  *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Request *v1.Request            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The shard serves the request only if its log has this receipt.
+	LogReceipt    []byte `protobuf:"bytes,60,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *DeviceRequest) GetCaller() *Caller {
 func (x *DeviceRequest) GetRequest() *v1.Request {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *DeviceRequest) GetLogReceipt() []byte {
+	if x != nil {
+		return x.LogReceipt
 	}
 	return nil
 }
@@ -1969,10 +1978,12 @@ const file_internal_servicepb_service_proto_rawDesc = "" +
 	"\x0eclient_version\x18\f \x01(\rR\rclientVersion\x12D\n" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
 	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x126\n" +
-	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"m\n" +
+	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"\x8e\x01\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
-	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\"s\n" +
+	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\x12\x1f\n" +
+	"\vlog_receipt\x18< \x01(\fR\n" +
+	"logReceipt\"s\n" +
 	"\vJoinAttempt\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x14\n" +

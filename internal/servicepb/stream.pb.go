@@ -33,8 +33,10 @@ type OpenStreamRequest struct {
 	Topics []uint32 `protobuf:"fixed32,3,rep,packed,name=topics,proto3" json:"topics,omitempty"`
 	// Those whose events it needs without their bodies.
 	HeaderOnlyTopics []uint32 `protobuf:"fixed32,4,rep,packed,name=header_only_topics,json=headerOnlyTopics,proto3" json:"header_only_topics,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in DeviceRequest, with the same number.
+	LogReceipt    []byte `protobuf:"bytes,60,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
@@ -91,6 +93,13 @@ func (x *OpenStreamRequest) GetTopics() []uint32 {
 func (x *OpenStreamRequest) GetHeaderOnlyTopics() []uint32 {
 	if x != nil {
 		return x.HeaderOnlyTopics
+	}
+	return nil
+}
+
+func (x *OpenStreamRequest) GetLogReceipt() []byte {
+	if x != nil {
+		return x.LogReceipt
 	}
 	return nil
 }
@@ -233,8 +242,10 @@ type ReadStreamResponse struct {
 	// Where the next read starts. It is valid only in this stream.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Identifies the event before position on every replica.
-	Cursor        uint64         `protobuf:"fixed64,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Events        []*StreamEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	Cursor uint64         `protobuf:"fixed64,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Events []*StreamEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	// It covers events.
+	LogReceipt    []byte `protobuf:"bytes,15,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +304,13 @@ func (x *ReadStreamResponse) GetCursor() uint64 {
 func (x *ReadStreamResponse) GetEvents() []*StreamEvent {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *ReadStreamResponse) GetLogReceipt() []byte {
+	if x != nil {
+		return x.LogReceipt
 	}
 	return nil
 }
@@ -578,7 +596,9 @@ type FollowResponse struct {
 	// An encoded HeadsResponse.
 	Heads []byte `protobuf:"bytes,2,opt,name=heads,proto3" json:"heads,omitempty"`
 	// The end of the stream after heads was read.
-	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// It covers heads.
+	LogReceipt    []byte `protobuf:"bytes,15,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +652,13 @@ func (x *FollowResponse) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *FollowResponse) GetLogReceipt() []byte {
+	if x != nil {
+		return x.LogReceipt
+	}
+	return nil
 }
 
 // ReadRecordsRequest fills a gateway's cache. The gateway checks the read access of its sessions.
@@ -989,12 +1016,14 @@ var File_internal_servicepb_stream_proto protoreflect.FileDescriptor
 
 const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/servicepb/stream.proto\x12\x0ekorvel.service\x1a internal/servicepb/service.proto\x1a\x1bproto/korvel/v1/group.proto\"\x8e\x01\n" +
+	"\x1finternal/servicepb/stream.proto\x12\x0ekorvel.service\x1a internal/servicepb/service.proto\x1a\x1bproto/korvel/v1/group.proto\"\xaf\x01\n" +
 	"\x11OpenStreamRequest\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x16\n" +
 	"\x06topics\x18\x03 \x03(\aR\x06topics\x12,\n" +
-	"\x12header_only_topics\x18\x04 \x03(\aR\x10headerOnlyTopics\"g\n" +
+	"\x12header_only_topics\x18\x04 \x03(\aR\x10headerOnlyTopics\x12\x1f\n" +
+	"\vlog_receipt\x18< \x01(\fR\n" +
+	"logReceipt\"g\n" +
 	"\x12OpenStreamResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x06R\x06cursor\x12\x1d\n" +
@@ -1004,12 +1033,14 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12,\n" +
 	"\x12header_only_topics\x18\x03 \x03(\aR\x10headerOnlyTopics\x12'\n" +
-	"\x0fcomplete_topics\x18\x04 \x03(\aR\x0ecompleteTopics\"\x9a\x01\n" +
+	"\x0fcomplete_topics\x18\x04 \x03(\aR\x0ecompleteTopics\"\xbb\x01\n" +
 	"\x12ReadStreamResponse\x12\x1b\n" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x06R\x06cursor\x123\n" +
-	"\x06events\x18\x04 \x03(\v2\x1b.korvel.service.StreamEventR\x06events\"\x90\x03\n" +
+	"\x06events\x18\x04 \x03(\v2\x1b.korvel.service.StreamEventR\x06events\x12\x1f\n" +
+	"\vlog_receipt\x18\x0f \x01(\fR\n" +
+	"logReceipt\"\x90\x03\n" +
 	"\vStreamEvent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12!\n" +
@@ -1035,11 +1066,13 @@ const file_internal_servicepb_stream_proto_rawDesc = "" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12+\n" +
 	"\x11unfollowed_topics\x18\x03 \x03(\aR\x10unfollowedTopics\x122\n" +
-	"\x05heads\x18\x04 \x01(\v2\x1c.korvel.service.HeadsRequestR\x05heads\"_\n" +
+	"\x05heads\x18\x04 \x01(\v2\x1c.korvel.service.HeadsRequestR\x05heads\"\x80\x01\n" +
 	"\x0eFollowResponse\x12\x1b\n" +
 	"\tis_closed\x18\x01 \x01(\bR\bisClosed\x12\x14\n" +
 	"\x05heads\x18\x02 \x01(\fR\x05heads\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"F\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vlog_receipt\x18\x0f \x01(\fR\n" +
+	"logReceipt\"F\n" +
 	"\x12ReadRecordsRequest\x120\n" +
 	"\acursors\x18\x01 \x03(\v2\x16.korvel.v1.GroupCursorR\acursors\"D\n" +
 	"\x13ReadRecordsResponse\x12-\n" +

@@ -31,3 +31,22 @@ func AppendMessage(output []byte, number protowire.Number, body, suffix []byte) 
 	output = protowire.AppendVarint(output, uint64(len(body)+len(suffix)))
 	return append(append(output, body...), suffix...)
 }
+
+// FindBytes returns the value of the first length-delimited field of message with the given number, or nil.
+func FindBytes(message []byte, number protowire.Number) []byte {
+	for len(message) > 0 {
+		found, wireType, tagSize := protowire.ConsumeTag(message)
+		if tagSize < 0 {
+			break
+		} else if message = message[tagSize:]; found == number && wireType == protowire.BytesType {
+			value, _ := protowire.ConsumeBytes(message)
+			return value
+		}
+		size := protowire.ConsumeFieldValue(found, wireType, message)
+		if size < 0 {
+			break
+		}
+		message = message[size:]
+	}
+	return nil
+}

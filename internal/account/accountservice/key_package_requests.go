@@ -116,6 +116,7 @@ func (c deviceCall) forwardClaim(user string, claimID []byte) (*korvelv1.Respons
 	} else if claimed := response.GetKeyPackage(); claimed != nil {
 		claimed.User = user
 	}
+	response.LogReceipt = nil // The caller has presented none to that shard.
 	return response, nil
 }
 

@@ -31,6 +31,7 @@ type deviceCall struct {
 
 // serveDevice replies with a refusal as a Response, and with an error of the shard as an error.
 func (s *service) serveDevice(request shard.Request) {
+	request.Reply = ledger.AttachLogReceipt(s.replica, request.Reply)
 	servicepb.ServeDevice.ServeInGoroutine(request, func(ctx context.Context, input *servicepb.DeviceRequest) (*korvelv1.Response, error) {
 		response, err := deviceCall{s, ctx, input.Caller, request.Deadline}.dispatchRequest(input.Request)
 		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {

@@ -24,7 +24,7 @@ func releaseResponse(response *servicepb.ReadStreamResponse) {
 		clear(event.Records)
 		*event = servicepb.StreamEvent{Key: event.Key[:0], Records: event.Records[:0]}
 	}
-	*response = servicepb.ReadStreamResponse{Events: response.Events[:0]}
+	*response = servicepb.ReadStreamResponse{Events: response.Events[:0], LogReceipt: response.LogReceipt[:0]}
 	responsePool.Put(response)
 }
 

@@ -3,6 +3,9 @@ package fanout
 // ReadCachedRecords returns the encoded records of the group id that directly follow after, as far as they
 // are cached, readable for s and within maxBytes, and the group's head. The first may exceed maxBytes.
 func (s *Subscriber) ReadCachedRecords(id GroupID, after uint64, maxBytes int) (records [][]byte, head uint64) {
+	if s.awaitsCheck(id) {
+		return nil, 0
+	}
 	head = s.findReadableHead(id, after)
 	for ; after < head; after++ {
 		cached := s.queue.hub.cache.findUpdate(id, after+1)

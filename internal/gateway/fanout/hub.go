@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/gateway/receipts"
 	"korvel.example/korvel/internal/push"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -26,6 +27,8 @@ type Config struct {
 	Router shard.Router
 	// Link, unless it is nil, is the node's.
 	Link *traffic.Link
+	// Receipts, unless it is nil, is the gateway's.
+	Receipts *receipts.Table
 	// ReadClock returns the time that Session and Connection expect.
 	ReadClock func() time.Duration
 	// MaxPushDelay is the time for which a loaded gateway batches the pushes to a busy connection.

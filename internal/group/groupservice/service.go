@@ -228,7 +228,7 @@ type call struct {
 }
 
 func (s *service) serveDevice(request shard.Request) {
-	ctx, reply, buffer := request.Context, replyFunc(request.Reply), sendBuffers.Get().(*sendBuffer)
+	ctx, reply, buffer := request.Context, replyFunc(ledger.AttachLogReceipt(s.replica, request.Reply)), sendBuffers.Get().(*sendBuffer)
 	id, err := buffer.decodeRequest(request.Payload)
 	switch input := &buffer.input; {
 	case err != nil:

@@ -773,6 +773,8 @@ type Command struct {
 	//	*Command_OpenIncarnation
 	//	*Command_LostReceipt
 	//	*Command_Merge
+	//	*Command_StartRun
+	//	*Command_LostLogReceipt
 	//	*Command_ClaimIncarnation
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// If not zero, fence has no effect on a shard whose position has reached this one.
@@ -883,6 +885,24 @@ func (x *Command) GetMerge() *Merge {
 	return nil
 }
 
+func (x *Command) GetStartRun() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_StartRun); ok {
+			return x.StartRun
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetLostLogReceipt() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Command_LostLogReceipt); ok {
+			return x.LostLogReceipt
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetClaimIncarnation() uint64 {
 	if x != nil {
 		if x, ok := x.Body.(*Command_ClaimIncarnation); ok {
@@ -941,6 +961,16 @@ type Command_Merge struct {
 	Merge *Merge `protobuf:"bytes,8,opt,name=merge,proto3,oneof"`
 }
 
+type Command_StartRun struct {
+	// Starts a run of log indexes with this nonce, which is not zero.
+	StartRun uint32 `protobuf:"fixed32,36,opt,name=start_run,json=startRun,proto3,oneof"`
+}
+
+type Command_LostLogReceipt struct {
+	// Fences the shard if its log lacks this receipt, which the proposer has verified.
+	LostLogReceipt []byte `protobuf:"bytes,37,opt,name=lost_log_receipt,json=lostLogReceipt,proto3,oneof"`
+}
+
 type Command_ClaimIncarnation struct {
 	// If the shard is fenced, it stays so until a resume opens this incarnation or a later one.
 	ClaimIncarnation uint64 `protobuf:"varint,10,opt,name=claim_incarnation,json=claimIncarnation,proto3,oneof"`
@@ -959,6 +989,10 @@ func (*Command_OpenIncarnation) isCommand_Body() {}
 func (*Command_LostReceipt) isCommand_Body() {}
 
 func (*Command_Merge) isCommand_Body() {}
+
+func (*Command_StartRun) isCommand_Body() {}
+
+func (*Command_LostLogReceipt) isCommand_Body() {}
 
 func (*Command_ClaimIncarnation) isCommand_Body() {}
 
@@ -1435,7 +1469,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12!\n" +
 	"\fafter_digest\x18\x03 \x01(\x06R\vafterDigest\x12#\n" +
-	"\rdeployment_id\x18\x04 \x01(\tR\fdeploymentId\"\xe7\x03\n" +
+	"\rdeployment_id\x18\x04 \x01(\tR\fdeploymentId\"\xb2\x04\n" +
 	"\aCommand\x12)\n" +
 	"\x04tick\x18\x01 \x01(\v2\x13.korvel.ledger.TickH\x00R\x04tick\x12\x16\n" +
 	"\x05fence\x18\x02 \x01(\tH\x00R\x05fence\x12/\n" +
@@ -1443,7 +1477,9 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aadvance\x18\x04 \x01(\v2\x16.korvel.ledger.AdvanceH\x00R\aadvance\x12+\n" +
 	"\x10open_incarnation\x18\x05 \x01(\x04H\x00R\x0fopenIncarnation\x12>\n" +
 	"\flost_receipt\x18\x06 \x01(\v2\x19.korvel.v1.HistoryReceiptH\x00R\vlostReceipt\x12,\n" +
-	"\x05merge\x18\b \x01(\v2\x14.korvel.ledger.MergeH\x00R\x05merge\x12-\n" +
+	"\x05merge\x18\b \x01(\v2\x14.korvel.ledger.MergeH\x00R\x05merge\x12\x1d\n" +
+	"\tstart_run\x18$ \x01(\aH\x00R\bstartRun\x12*\n" +
+	"\x10lost_log_receipt\x18% \x01(\fH\x00R\x0elostLogReceipt\x12-\n" +
 	"\x11claim_incarnation\x18\n" +
 	" \x01(\x04H\x00R\x10claimIncarnation\x122\n" +
 	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePosition\x12.\n" +
@@ -1545,6 +1581,8 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 		(*Command_OpenIncarnation)(nil),
 		(*Command_LostReceipt)(nil),
 		(*Command_Merge)(nil),
+		(*Command_StartRun)(nil),
+		(*Command_LostLogReceipt)(nil),
 		(*Command_ClaimIncarnation)(nil),
 	}
 	type x struct{}

@@ -323,6 +323,28 @@ func (m *Command_Merge) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_StartRun) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_StartRun)(nil)
+	}
+	r := new(Command_StartRun)
+	r.StartRun = m.StartRun
+	return r
+}
+
+func (m *Command_LostLogReceipt) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_LostLogReceipt)(nil)
+	}
+	r := new(Command_LostLogReceipt)
+	if rhs := m.LostLogReceipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LostLogReceipt = tmpBytes
+	}
+	return r
+}
+
 func (m *Command_ClaimIncarnation) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_ClaimIncarnation)(nil)
@@ -1355,6 +1377,37 @@ func (m *Command_ClaimIncarnation) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	dAtA[i] = 0x50
 	return len(dAtA) - i, nil
 }
+func (m *Command_StartRun) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_StartRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 4
+	binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.StartRun))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xa5
+	return len(dAtA) - i, nil
+}
+func (m *Command_LostLogReceipt) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_LostLogReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.LostLogReceipt)
+	copy(dAtA[i:], m.LostLogReceipt)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostLogReceipt)))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xaa
+	return len(dAtA) - i, nil
+}
 func (m *Tick) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2138,6 +2191,25 @@ func (m *Command_ClaimIncarnation) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimIncarnation))
+	return n
+}
+func (m *Command_StartRun) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 6
+	return n
+}
+func (m *Command_LostLogReceipt) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.LostLogReceipt)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *Tick) SizeVT() (n int) {
@@ -4403,6 +4475,50 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Body = &Command_ClaimIncarnation{ClaimIncarnation: v}
+		case 36:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartRun", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Body = &Command_StartRun{StartRun: v}
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostLogReceipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Body = &Command_LostLogReceipt{LostLogReceipt: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

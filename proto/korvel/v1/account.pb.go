@@ -1449,7 +1449,9 @@ type AccountUpdate struct {
 	// Set in a push. A reply has Response.history_receipt instead.
 	HistoryReceipt *HistoryReceipt `protobuf:"bytes,50,opt,name=history_receipt,json=historyReceipt,proto3" json:"history_receipt,omitempty"`
 	// With records, and in the reply to a write: the keys of the active devices.
-	CatchUpKeys   []*CatchUpKey `protobuf:"bytes,160,rep,name=catch_up_keys,json=catchUpKeys,proto3" json:"catch_up_keys,omitempty"`
+	CatchUpKeys []*CatchUpKey `protobuf:"bytes,160,rep,name=catch_up_keys,json=catchUpKeys,proto3" json:"catch_up_keys,omitempty"`
+	// In a push: as in Response.
+	LogReceipt    []byte `protobuf:"bytes,60,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1592,6 +1594,13 @@ func (x *AccountUpdate) GetHistoryReceipt() *HistoryReceipt {
 func (x *AccountUpdate) GetCatchUpKeys() []*CatchUpKey {
 	if x != nil {
 		return x.CatchUpKeys
+	}
+	return nil
+}
+
+func (x *AccountUpdate) GetLogReceipt() []byte {
+	if x != nil {
+		return x.LogReceipt
 	}
 	return nil
 }
@@ -3182,7 +3191,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"SUPERSEDED\x10\x03\x12\r\n" +
 	"\tNEEDS_ADD\x10\x04\x12\x0f\n" +
 	"\vGROUP_EMPTY\x10\x05\x12\x17\n" +
-	"\x13NEEDS_ADMINISTRATOR\x10\x06\"\xa2\x06\n" +
+	"\x13NEEDS_ADMINISTRATOR\x10\x06\"\xc3\x06\n" +
 	"\rAccountUpdate\x12#\n" +
 	"\rhead_sequence\x18\x01 \x01(\x04R\fheadSequence\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.korvel.v1.AccountRecordR\arecords\x128\n" +
@@ -3200,7 +3209,9 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10urgent_group_ids\x18\x14 \x03(\fR\x0eurgentGroupIds\x120\n" +
 	"\x14unattended_group_ids\x18\x15 \x03(\fR\x12unattendedGroupIds\x12B\n" +
 	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12:\n" +
-	"\rcatch_up_keys\x18\xa0\x01 \x03(\v2\x15.korvel.v1.CatchUpKeyR\vcatchUpKeysJ\x04\b\x16\x10\x17\"u\n" +
+	"\rcatch_up_keys\x18\xa0\x01 \x03(\v2\x15.korvel.v1.CatchUpKeyR\vcatchUpKeys\x12\x1f\n" +
+	"\vlog_receipt\x18< \x01(\fR\n" +
+	"logReceiptJ\x04\b\x16\x10\x17\"u\n" +
 	"\x12SyncAccountRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x128\n" +
 	"\x18after_membership_version\x18\x02 \x01(\x04R\x16afterMembershipVersion\"\xa4\x01\n" +

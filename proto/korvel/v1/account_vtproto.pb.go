@@ -406,6 +406,11 @@ func (m *AccountUpdate) CloneVT() *AccountUpdate {
 		}
 		r.CatchUpKeys = tmpContainer
 	}
+	if rhs := m.LogReceipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LogReceipt = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1858,6 +1863,15 @@ func (m *AccountUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if len(m.LogReceipt) > 0 {
+		i -= len(m.LogReceipt)
+		copy(dAtA[i:], m.LogReceipt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogReceipt)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.HistoryReceipt != nil {
 		size, err := m.HistoryReceipt.MarshalToSizedBufferVT(dAtA[:i])
@@ -3718,6 +3732,10 @@ func (m *AccountUpdate) SizeVT() (n int) {
 	}
 	if m.HistoryReceipt != nil {
 		l = m.HistoryReceipt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LogReceipt)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.CatchUpKeys) > 0 {
@@ -6976,6 +6994,40 @@ func (m *AccountUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.HistoryReceipt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogReceipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogReceipt = append(m.LogReceipt[:0], dAtA[iNdEx:postIndex]...)
+			if m.LogReceipt == nil {
+				m.LogReceipt = []byte{}
 			}
 			iNdEx = postIndex
 		case 160:

@@ -537,6 +537,8 @@ type AuthenticateRequest struct {
 	HandlesDeposits bool `protobuf:"varint,13,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
 	// The latest receipt of the account, and those of the group shards of the latest commits. At most 4 are read.
 	HistoryReceipts []*HistoryReceipt `protobuf:"bytes,50,rep,name=history_receipts,json=historyReceipts,proto3" json:"history_receipts,omitempty"`
+	// For each shard, the log_receipt with the highest index. The session gets no record of a shard before its receipt is checked.
+	LogReceipts [][]byte `protobuf:"bytes,60,rep,name=log_receipts,json=logReceipts,proto3" json:"log_receipts,omitempty"`
 	// A sequence of the account's log that the device has applied, or zero before its enrolment or link. With it, a key
 	// that is not active is refused: with DEVICE_REVOKED if a later restore has lost it, and otherwise with UNAVAILABLE.
 	AccountSequence uint64 `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
@@ -628,6 +630,13 @@ func (x *AuthenticateRequest) GetHandlesDeposits() bool {
 func (x *AuthenticateRequest) GetHistoryReceipts() []*HistoryReceipt {
 	if x != nil {
 		return x.HistoryReceipts
+	}
+	return nil
+}
+
+func (x *AuthenticateRequest) GetLogReceipts() [][]byte {
+	if x != nil {
+		return x.LogReceipts
 	}
 	return nil
 }
@@ -1651,6 +1660,8 @@ type Response struct {
 	Generations []*GenerationRange `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty"`
 	// Accompanies commit, account and revocation. See AuthenticateRequest.history_receipts.
 	HistoryReceipt *HistoryReceipt `protobuf:"bytes,50,opt,name=history_receipt,json=historyReceipt,proto3" json:"history_receipt,omitempty"`
+	// Covers everything in a shard's reply. See ParseLogReceipt and AuthenticateRequest.log_receipts.
+	LogReceipt []byte `protobuf:"bytes,60,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Response_Error
@@ -1732,6 +1743,13 @@ func (x *Response) GetGenerations() []*GenerationRange {
 func (x *Response) GetHistoryReceipt() *HistoryReceipt {
 	if x != nil {
 		return x.HistoryReceipt
+	}
+	return nil
+}
+
+func (x *Response) GetLogReceipt() []byte {
+	if x != nil {
+		return x.LogReceipt
 	}
 	return nil
 }
@@ -2198,7 +2216,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\rR\tsessionId\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xc8\x03\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xeb\x03\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -2208,7 +2226,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x16accepts_home_addresses\x18\f \x01(\bR\x14acceptsHomeAddresses\x128\n" +
 	"\x18accepts_abridged_commits\x18\x0f \x01(\bR\x16acceptsAbridgedCommits\x12)\n" +
 	"\x10handles_deposits\x18\r \x01(\bR\x0fhandlesDeposits\x12D\n" +
-	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
+	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12!\n" +
+	"\flog_receipts\x18< \x03(\fR\vlogReceipts\x12)\n" +
 	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x12%\n" +
 	"\x0eclient_version\x18\x05 \x01(\rR\rclientVersion\"\xa2\x02\n" +
 	"\x14AuthenticateResponse\x12-\n" +
@@ -2278,11 +2297,13 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\fget_recovery\x185 \x01(\v2\x1d.korvel.v1.GetRecoveryRequestH\x00R\vgetRecovery\x12E\n" +
 	"\rget_evictions\x182 \x01(\v2\x1e.korvel.v1.GetEvictionsRequestH\x00R\fgetEvictions\x12R\n" +
 	"\x12get_commit_history\x183 \x01(\v2\".korvel.v1.GetCommitHistoryRequestH\x00R\x10getCommitHistoryB\x06\n" +
-	"\x04body\"\xbb\x0e\n" +
+	"\x04body\"\xdc\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12B\n" +
-	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12(\n" +
+	"\x0fhistory_receipt\x182 \x01(\v2\x19.korvel.v1.HistoryReceiptR\x0ehistoryReceipt\x12\x1f\n" +
+	"\vlog_receipt\x18< \x01(\fR\n" +
+	"logReceipt\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.korvel.v1.ErrorH\x00R\x05error\x12-\n" +
 	"\x04send\x18\x04 \x01(\v2\x17.korvel.v1.SendResponseH\x00R\x04send\x123\n" +
 	"\x06commit\x18\x05 \x01(\v2\x19.korvel.v1.CommitResponseH\x00R\x06commit\x12E\n" +

@@ -256,6 +256,15 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 		}
 		r.HistoryReceipts = tmpContainer
 	}
+	if rhs := m.LogReceipts; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.LogReceipts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -773,6 +782,11 @@ func (m *Response) CloneVT() *Response {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Generations = tmpContainer
+	}
+	if rhs := m.LogReceipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LogReceipt = tmpBytes
 	}
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isResponse_Body }).CloneVT()
@@ -1536,6 +1550,17 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LogReceipts) > 0 {
+		for iNdEx := len(m.LogReceipts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LogReceipts[iNdEx])
+			copy(dAtA[i:], m.LogReceipts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogReceipts[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.AccountSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccountSequence))
@@ -2824,6 +2849,15 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.LogReceipt) > 0 {
+		i -= len(m.LogReceipt)
+		copy(dAtA[i:], m.LogReceipt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogReceipt)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.HistoryReceipt != nil {
 		size, err := m.HistoryReceipt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3625,6 +3659,12 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 	if m.AccountSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccountSequence))
 	}
+	if len(m.LogReceipts) > 0 {
+		for _, b := range m.LogReceipts {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4276,6 +4316,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.HistoryReceipt != nil {
 		l = m.HistoryReceipt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LogReceipt)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6060,6 +6104,38 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogReceipts", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogReceipts = append(m.LogReceipts, make([]byte, postIndex-iNdEx))
+			copy(m.LogReceipts[len(m.LogReceipts)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9525,6 +9601,40 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_Review{Review: v}
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogReceipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogReceipt = append(m.LogReceipt[:0], dAtA[iNdEx:postIndex]...)
+			if m.LogReceipt == nil {
+				m.LogReceipt = []byte{}
 			}
 			iNdEx = postIndex
 		case 70:

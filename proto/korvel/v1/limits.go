@@ -23,6 +23,8 @@ const (
 	MaxDevices = 32
 	// MaxHistoryReceipts bounds AuthenticateRequest.history_receipts.
 	MaxHistoryReceipts = 4
+	// MaxLogReceipts bounds the shards of which a device keeps a log receipt.
+	MaxLogReceipts = 2048
 	// MaxEndorsements bounds Replacement.endorsements.
 	MaxEndorsements = 64
 	// MaxKeyPackagesPerUpload bounds one UploadKeyPackagesRequest.
