@@ -29,3 +29,10 @@ Using the newest membership among the answers has no counterexample in the model
 **A bucket that is emptied between two writes** accepts the next chunk, and then looks complete. So each listing covers the chunks since the previous one.
 
 **Cost of the model.** The unrestricted searches took 42 s of CPU without membership changes. Scenarios now start after a fixed prefix of steps, and the test takes 7 s of CPU.
+
+**Found by an independent model tester** in the first version:
+
+- A fenced leader that found a damaged chunk wrote a head with an empty ledger, so `resume` replayed nothing and reported success. Only a serving shard that contains the head now starts the ledger again, and an unreadable chunk counts as lost entries.
+- The bare mount point of an absent volume looked like an emptied archive, and got acknowledged entries. Objects are now in a subdirectory that no node creates.
+- A node that could read but not write kept its leaderships. The writer's lag now decides, not a read.
+- My claim that old volumes write nothing holds for each shard only. One that has been idle since the snapshot matches the archive, and its start chunk then fences the right volumes.

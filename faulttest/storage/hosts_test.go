@@ -52,7 +52,8 @@ func createHostCluster(t *testing.T, options clusterOptions, gatewayCount, cores
 	}
 	arguments := hosts[:options.nodeCount:options.nodeCount]
 	if os.Getenv("USE_SECOND_RELEASE") == "" {
-		arguments = append(arguments, "--archive", t.TempDir())
+		harness.RequireSuccess(t, "create the archive", os.MkdirAll(c.buildPath("archive/objects"), 0o700))
+		arguments = append(arguments, "--archive", c.buildPath("archive"))
 	}
 	runProgram(t, c.binary, append([]string{"cluster", "create", c.buildPath("config"), "--allow-development-issuer", "--issuer-url", issuerURL,
 		"--client-id", "korvel", "--administrator-group", "korvel-administrators", "--load-test-quotas",

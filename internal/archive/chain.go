@@ -74,7 +74,7 @@ func (c Chunk) NewSuccessor() *archivepb.Chunk {
 	return &archivepb.Chunk{
 		Format: chunkFormat, Number: c.GetNumber() + 1, UnixMs: time.Now().UnixMilli(), Term: c.GetTerm(),
 		Epochs: maps.Clone(c.GetEpochs()), CommittedTerm: c.GetCommittedTerm(), CommittedIndex: c.GetCommittedIndex(),
-		Ledger: c.GetLedger(), PreviousEntries: c.LinkLastEntries(),
+		Ledger: c.GetLedger(), PreviousEntries: c.LinkLastEntries(), FormerLastIndex: c.GetFormerLastIndex(),
 	}
 }
 

@@ -10,14 +10,13 @@ import (
 
 // Writer extends a chain for one leader. It is not safe for concurrent use.
 //
-// The caller calls Refresh first, at intervals, and after each error. In between it may call Append with the result
-// of NewChunk.
+// The caller calls Refresh first, at intervals, and after each error. In between it may call Append with a successor
+// of GetHead.
 type Writer struct {
 	chain Chain
 	head  Chunk
 	// listedNumber is the head's number at the last Refresh, or 0.
-	listedNumber uint64
-	// hasMissingChunks makes the next chunk start the ledger again.
+	listedNumber     uint64
 	hasMissingChunks bool
 }
 
@@ -27,7 +26,8 @@ func (c Chain) NewWriter() *Writer { return &Writer{chain: c} }
 // GetHead returns the last chunk that the writer knows.
 func (w *Writer) GetHead() Chunk { return w.head }
 
-// HasMissingChunks reports whether a chunk must be written to repair the chain.
+// HasMissingChunks reports whether the chain has lost entries. It is true until a chunk without PreviousEntries starts
+// the ledger again, which only a shard that has all archived entries may write.
 func (w *Writer) HasMissingChunks() bool { return w.hasMissingChunks }
 
 // Refresh finds the head. It also checks that the chunks since the previous call still exist: a chunk that is created
@@ -70,20 +70,11 @@ func (w *Writer) adoptHead(ctx context.Context, number uint64) error {
 	return err
 }
 
-// NewChunk returns the successor of the head. After the loss of a chunk, it describes an empty ledger.
-func (w *Writer) NewChunk() *archivepb.Chunk {
-	next := w.head.NewSuccessor()
-	if w.hasMissingChunks {
-		next.Ledger, next.PreviousEntries = nil, nil
-	}
-	return next
-}
-
 // Append makes next the head.
 func (w *Writer) Append(ctx context.Context, next *archivepb.Chunk) error {
 	head, err := w.chain.appendChunk(ctx, next)
 	if err == nil {
-		w.head, w.hasMissingChunks = head, false
+		w.head, w.hasMissingChunks = head, w.hasMissingChunks && next.PreviousEntries != nil
 	}
 	return err
 }

@@ -30,7 +30,7 @@ func startWriter(t *testing.T, store *archivetest.Store) *archive.Writer {
 
 // appendEntry writes a chunk with one ledger entry.
 func appendEntry(t *testing.T, writer *archive.Writer, index uint64) error {
-	next := writer.NewChunk()
+	next := writer.GetHead().NewSuccessor()
 	next.Entries, next.Ledger = []*ledgerpb.Entry{{Index: index}}, &ledgerpb.Head{Position: index, LastIndex: index}
 	return writer.Append(t.Context(), next)
 }
@@ -104,12 +104,12 @@ func TestWriterContinuesAfterAnUnknownOutcome(t *testing.T) {
 	}
 	store.IsUnavailable.Store(false)
 	requireNoError(t, writer.Refresh(t.Context()))
-	if next := writer.NewChunk(); next.Number != 3 || next.Ledger.GetLastIndex() != 2 || next.PreviousEntries.GetNumber() != 2 {
+	if next := writer.GetHead().NewSuccessor(); next.Number != 3 || next.Ledger.GetLastIndex() != 2 || next.PreviousEntries.GetNumber() != 2 {
 		t.Errorf("the next chunk is %v, expected number 3 after entry 2", next)
 	}
 }
 
-func TestWriterStartsTheLedgerAgainAfterALoss(t *testing.T) {
+func TestWriterNoticesLostChunks(t *testing.T) {
 	for name, damageArchive := range map[string]func(*testing.T, *archivetest.Store, *archive.Writer) *archive.Writer{
 		"emptied before a refresh": func(_ *testing.T, store *archivetest.Store, writer *archive.Writer) *archive.Writer {
 			store.Objects.Store(&objectstore.Memory{})
@@ -128,11 +128,12 @@ func TestWriterStartsTheLedgerAgainAfterALoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			store := archivetest.NewStore()
 			writer := startWriter(t, store)
-			requireNoError(t, appendEntry(t, writer, 1), writer.Append(t.Context(), writer.NewChunk()), writer.Refresh(t.Context()))
+			requireNoError(t, appendEntry(t, writer, 1), writer.Append(t.Context(), writer.GetHead().NewSuccessor()), writer.Refresh(t.Context()))
 			writer = damageArchive(t, store, writer)
 			requireNoError(t, writer.Refresh(t.Context()))
-			if next := writer.NewChunk(); next.Ledger != nil || next.PreviousEntries != nil {
-				t.Errorf("the next chunk is %v, expected an empty ledger", next)
+			requireNoError(t, writer.Append(t.Context(), writer.GetHead().NewSuccessor()))
+			if head := writer.GetHead(); head.Ledger != nil && !writer.HasMissingChunks() {
+				t.Errorf("the head is %v, expected an empty ledger or missing chunks", head.Chunk)
 			}
 		})
 	}

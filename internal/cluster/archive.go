@@ -68,7 +68,8 @@ func (c remoteChain) selectNode() shard.NodeID {
 	return targets[rand.IntN(len(targets))]
 }
 
-// handleReadChunk takes a link, which is empty for the head. It replies with nothing if the chunk does not exist.
+// handleReadChunk takes a link, which is empty for the head. It replies with nothing if the chunk does not exist, or a
+// linked one is damaged.
 func (n *Node) handleReadChunk(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
 	link := &archivepb.Link{}
 	if err := link.UnmarshalVT(message.Payload); err != nil || n.topology.Load() == nil {
@@ -85,7 +86,8 @@ func (n *Node) handleReadChunk(_ shard.NodeID, message peer.Message, reply peer.
 			return
 		}
 		chunk, err := chain.ReadLinkedChunk(ctx, link)
-		if errors.Is(err, objectstore.ErrNotFound) {
+		if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrCorrupted) {
+			n.config.Logger.Error("a chunk of the archive is lost", "error", err)
 			err = nil
 		}
 		reply(chunk.GetEncoding(), err)

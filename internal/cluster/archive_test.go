@@ -24,7 +24,7 @@ type archivingService struct {
 	fillTime time.Time
 }
 
-func (s *archivingService) FillChunk(_ context.Context, next *archivepb.Chunk) (isExtended bool, err error) {
+func (s *archivingService) FillChunk(_ context.Context, next *archivepb.Chunk, _ bool) (isExtended bool, err error) {
 	err = s.replica.View(func(reader shard.Reader) error {
 		isExtended = reader.GetAppliedIndex() != next.Ledger.GetPosition() && time.Since(s.fillTime) > 100*time.Millisecond
 		if isExtended {

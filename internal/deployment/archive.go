@@ -25,7 +25,7 @@ func (d Directory) createDefaultArchive(hosts []Host, config *node.ArchiveConfig
 	if config.Directory, err = filepath.Abs(d.GetArchivePath()); err != nil {
 		return err
 	}
-	return os.MkdirAll(config.Directory, 0o700)
+	return os.MkdirAll(config.GetObjectDirectory(), 0o700)
 }
 
 // setMissingArchive gives each data node without an archive that of another node, or else archive or the default.

@@ -31,17 +31,22 @@ type entryChunk struct {
 // IncludeArchive adds the ledger in chain, unless another copy has its last entry: reading it takes one request for
 // each chunk. Unlike FindCopies it fails if that source does, because the nodes' copies may all have been rolled back.
 func (c Copies) IncludeArchive(ctx context.Context, chain archive.Reader) (Copies, error) {
-	head, err := chain.ReadHead(ctx)
-	if head.GetLedger().GetLastIndex() == 0 {
+	chunk, err := chain.ReadHead(ctx)
+	if chunk.GetLedger().GetLastIndex() == 0 {
 		return c, err
 	}
+	source := &archiveSource{chain: chain, head: chunk.Ledger, next: chunk.LinkLastEntries()}
+	isUploading := chunk.FormerLastIndex > chunk.Ledger.LastIndex
+	if isUploading {
+		source.head, source.next = &ledgerpb.Head{LastIndex: chunk.FormerLastIndex, OriginUnixMs: chunk.Ledger.OriginUnixMs}, nil
+	}
 	for _, found := range c.copies {
-		if isIncluded, _ := found.hasLastEntry(ctx, c.id, head.Ledger); isIncluded {
+		isIncluded, _ := found.hasLastEntry(ctx, c.id, source.head)
+		if isIncluded || isUploading && found.head.LastIndex >= chunk.FormerLastIndex {
 			return c, nil
 		}
 	}
-	source := &archiveSource{chain: chain, head: head.Ledger, next: head.LinkLastEntries()}
-	c.copies = append(slices.Clone(c.copies), ledgerCopy{source, head.Ledger})
+	c.copies = append(slices.Clone(c.copies), ledgerCopy{source, source.head})
 	slices.SortStableFunc(c.copies, func(a, b ledgerCopy) int { return compareHeads(b.head, a.head) })
 	return c, nil
 }
@@ -49,7 +54,8 @@ func (c Copies) IncludeArchive(ctx context.Context, chain archive.Reader) (Copie
 // String implements Source.
 func (*archiveSource) String() string { return "the archive" }
 
-// ReadLedger implements Source. Entries in chunks that have expired are absent, as in a node's copy.
+// ReadLedger implements Source. The entries up to a chunk that is absent or damaged are absent, as expired ones are in
+// a node's copy. If that leaves none, an entry with FollowsLoss stands for them.
 func (s *archiveSource) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
 	response := &ledgerpb.ReadResponse{Head: s.head}
 	if request.AfterIndex > s.head.LastIndex {
@@ -58,6 +64,8 @@ func (s *archiveSource) ReadLedger(ctx context.Context, request *ledgerpb.ReadRe
 	err := s.followLinks(ctx, request.AfterIndex)
 	if err != nil {
 		return nil, err
+	} else if last := s.head.LastIndex; len(s.chunks) == 0 && request.AfterIndex < last {
+		response.Entries = []*ledgerpb.Entry{{Index: last, PreviousIndex: last - 1, FollowsLoss: true}}
 	}
 	position := sort.Search(len(s.chunks), func(index int) bool { return s.chunks[index].firstIndex <= request.AfterIndex })
 	for position = min(position, len(s.chunks)-1); position >= 0 && len(response.Entries) == 0; position-- {
@@ -84,7 +92,7 @@ func (s *archiveSource) ReadLedger(ctx context.Context, request *ledgerpb.ReadRe
 func (s *archiveSource) followLinks(ctx context.Context, index uint64) error {
 	for s.next != nil && (len(s.chunks) == 0 || s.chunks[len(s.chunks)-1].firstIndex > index) {
 		chunk, err := s.chain.ReadLinkedChunk(ctx, s.next)
-		if errors.Is(err, objectstore.ErrNotFound) && len(s.chunks) > 0 {
+		if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrCorrupted) {
 			s.next = nil
 			return nil
 		} else if err != nil {

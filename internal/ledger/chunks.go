@@ -15,7 +15,7 @@ func (g *guard) GetArchiveRequests() <-chan struct{} { return g.archiveRequests 
 
 // FillChunk takes a chunk that describes what is archived, and adds what the shard has applied since. It fences a
 // shard whose history lacks the archived one. A fenced shard archives nothing, so resume finds the chain unchanged.
-func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk) (isExtended bool, err error) {
+func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissingChunks bool) (isExtended bool, err error) {
 	current := g.replicator.Load()
 	if current == nil || current.ctx.Err() != nil {
 		return false, nil
@@ -29,6 +29,9 @@ func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk) (isExtende
 			return nil
 		}
 		if relation = classifyCopy(reader, archived); relation == copyIsObsolete {
+			archived, next.PreviousEntries, next.FormerLastIndex = &ledgerpb.Head{}, nil, 0
+		} else if relation == copyIsPrefix && hasMissingChunks {
+			next.FormerLastIndex = max(next.FormerLastIndex, archived.LastIndex)
 			archived, next.PreviousEntries = &ledgerpb.Head{}, nil
 		}
 		if isExtended = relation != copyIsAhead && readState(reader).Position != archived.Position; isExtended {

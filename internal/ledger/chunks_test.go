@@ -31,8 +31,8 @@ func (g archivingGuard) RunLeader(ctx context.Context) {
 		if writer.Refresh(ctx) != nil {
 			continue
 		}
-		next := writer.NewChunk()
-		if isExtended, _ := g.FillChunk(ctx, next); isExtended {
+		next := writer.GetHead().NewSuccessor()
+		if isExtended, _ := g.FillChunk(ctx, next, writer.HasMissingChunks()); isExtended {
 			_ = writer.Append(ctx, next) // The next round repeats it.
 		}
 	}
@@ -100,7 +100,7 @@ func TestShardIsFencedByAnArchiveOfAnotherHistory(t *testing.T) {
 	f.waitUntil("another writer has extended the chain", func() bool {
 		writer := f.openChain().NewWriter()
 		requireNoError(t, writer.Refresh(t.Context()))
-		next := writer.NewChunk()
+		next := writer.GetHead().NewSuccessor()
 		next.Ledger = next.Ledger.CloneVT()
 		next.Ledger.HistoryHash++
 		return writer.Append(t.Context(), next) == nil

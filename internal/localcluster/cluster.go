@@ -124,7 +124,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 		return err
 	}
 	c.rootKey, c.backupKey = keys.List.RootKey, keys.DeriveStorageKey(backup.KeyLabel)
-	if err := os.MkdirAll(c.GetArchiveDirectory(), 0o700); err != nil {
+	if err := c.createArchive(); err != nil {
 		return err
 	}
 	c.tlsConfig, err = profile.Profile{CAFile: c.CACertificatePath()}.LoadTLSConfig()
@@ -225,6 +225,10 @@ func (c *Cluster) Directory() string { return c.options.Directory }
 // GetArchiveDirectory returns the archive that the data nodes share.
 func (c *Cluster) GetArchiveDirectory() string {
 	return deployment.Directory(c.Directory()).GetArchivePath()
+}
+
+func (c *Cluster) createArchive() error {
+	return os.MkdirAll(node.ArchiveConfig{Directory: c.GetArchiveDirectory()}.GetObjectDirectory(), 0o700)
 }
 
 // SecretsDirectory returns the directory of the cluster's authority and service keys.

@@ -71,8 +71,7 @@ func (n *Node) EraseLedger() error {
 
 // EraseArchive empties the archive, which the node shares with the others.
 func (n *Node) EraseArchive() error {
-	directory := n.cluster.GetArchiveDirectory()
-	return errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+	return errors.Join(os.RemoveAll(n.cluster.GetArchiveDirectory()), n.cluster.createArchive())
 }
 
 // CreateBackup does what korvel backup create does.

@@ -27,6 +27,10 @@ type ArchiveConfig struct {
 	CAFile          string `toml:"ca_file,omitempty"`
 }
 
+// GetObjectDirectory returns the subdirectory that has the objects. No node creates it, so the empty mount point of an
+// absent volume is not taken for an empty archive.
+func (c ArchiveConfig) GetObjectDirectory() string { return filepath.Join(c.Directory, "objects") }
+
 var errNoArchive = errors.New("a data node needs an [archive] section, with either directory, which all data nodes share, " +
 	"or the endpoint, bucket, access_key_id and secret_access_key of an S3-compatible store; " +
 	"korvel cluster upgrade --archive writes it")
@@ -73,7 +77,7 @@ func (c *Config) openArchiveBackend(environment *env.Environment) (objectstore.B
 				return nil, fmt.Errorf("archive.directory %s is inside %s, and would be lost or rolled back with it", directory, volume)
 			}
 		}
-		return objectstore.NewDirectory(cmp.Or(environment.ArchiveFS, environment.FS), directory), nil
+		return objectstore.NewDirectory(cmp.Or(environment.ArchiveFS, environment.FS), c.Archive.GetObjectDirectory()), nil
 	}
 	config := c.Archive.buildS3Config()
 	config.DialContext = environment.DialContext

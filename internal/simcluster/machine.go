@@ -55,7 +55,7 @@ func (m *machine) CopyDirectory(destination, source string) error {
 
 func (m *machine) StartNode(config *node.Config, log io.WriteCloser) localcluster.Process {
 	m.configure(config)
-	_ = m.archiveFS.MkdirAll(config.Archive.Directory, 0o700) // It exists before any outage.
+	_ = m.archiveFS.MkdirAll(config.Archive.GetObjectDirectory(), 0o700) // It exists before any outage.
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{machine: m, sockets: m.host.StartProcess(), cancel: cancel, result: make(chan error, 2), log: log}
 	environment := &env.Environment{

@@ -32,6 +32,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.CommittedTerm = m.CommittedTerm
 	r.CommittedIndex = m.CommittedIndex
 	r.PreviousEntries = m.PreviousEntries.CloneVT()
+	r.FormerLastIndex = m.FormerLastIndex
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -119,6 +120,11 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerLastIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerLastIndex))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.PreviousEntries != nil {
 		size, err := m.PreviousEntries.MarshalToSizedBufferVT(dAtA[:i])
@@ -326,6 +332,9 @@ func (m *Chunk) SizeVT() (n int) {
 	if m.PreviousEntries != nil {
 		l = m.PreviousEntries.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormerLastIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerLastIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -712,6 +721,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerLastIndex", wireType)
+			}
+			m.FormerLastIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerLastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,8 @@ func callFileSystem[T any](ctx context.Context, d *Directory, operation func() (
 		_, err := d.fs.Stat(d.root)
 		if err == nil {
 			result, err = operation()
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w; mount its volume, or create the directory to start a new archive", err)
 		}
 		done <- err
 	}()

@@ -95,11 +95,11 @@ func (r *replica) stepDownIfDeposed() {
 }
 
 // checkArchiveIfDue makes a follower read each new term from the archive. A node with wrong credentials or a directory
-// that is not shared is then reported before it leads or reboots. A leader that is behind tests its access too.
+// that is not shared is then reported before it leads or reboots.
 func (r *replica) checkArchiveIfDue() {
 	r.stepDownIfDeposed()
 	isDue := r.record.ArchivedTerm > r.checkedArchivedTerm
-	if r.archiveFailure != nil || r.isArchiveBehind(r.leadership.Load(), archiveLagTicks) {
+	if r.archiveFailure != nil {
 		isDue = r.host.loop.tickCount%archiveRefreshTicks == 0
 	}
 	if isDue && !r.isCheckingArchive {

@@ -17,9 +17,11 @@ const (
 	archiveRefreshTicks = 10
 	// maxHeadAge keeps the head of an idle shard from expiring.
 	maxHeadAge = 24 * time.Hour
-	// From archiveLagTicks of lag, the status reports it and the node tests its access to the archive. A leader waits as
+	// From archiveLagTicks of lag, the status reports it and the node counts as impaired. A leader waits as
 	// long again before it hands over, so that the other nodes have noticed an outage that they share.
 	archiveLagTicks = 50
+	// archiveImpairmentTicks is how long that lasts, because only a leader can find that its writes still fail.
+	archiveImpairmentTicks = 600
 )
 
 var errLaterTerm = errors.New("the archive has a later term")
@@ -27,8 +29,8 @@ var errLaterTerm = errors.New("the archive has a later term")
 // archivedService is a service that has a ledger. The chain of any other shard has only terms and epochs.
 type archivedService interface {
 	// FillChunk takes a chunk that describes what is archived, and reports whether it has extended that.
-	// It fails if the shard's history lacks the archived one.
-	FillChunk(ctx context.Context, next *archivepb.Chunk) (isExtended bool, err error)
+	// It fails if the shard's history lacks the archived one. With hasMissingChunks, it starts the ledger again.
+	FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissingChunks bool) (isExtended bool, err error)
 	// GetArchiveRequests delivers a value when FillChunk has work.
 	GetArchiveRequests() <-chan struct{}
 }
@@ -130,7 +132,7 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 		}
 		w.refreshTime = time.Now().Add(archiveRefreshTicks * r.host.config.TickInterval)
 	}
-	head, next := w.GetHead(), w.NewChunk()
+	head, next := w.GetHead(), w.GetHead().NewSuccessor()
 	if head.GetTerm() != w.reportedTerm {
 		w.reportedTerm = head.GetTerm()
 		r.host.events.push(func() { r.acceptArchiveHead(head) })
@@ -140,7 +142,7 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 	}
 	isExtended := false
 	if w.service != nil {
-		if isExtended, err = w.service.FillChunk(ctx, next); err != nil {
+		if isExtended, err = w.service.FillChunk(ctx, next, w.HasMissingChunks()); err != nil {
 			return false, err
 		}
 	}
@@ -148,8 +150,7 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 		committed := selectLatestEntry(r.getAppliedState().Applied, getCommittedEntry(head))
 		next.CommittedTerm, next.CommittedIndex = committed.Term, committed.Index
 	}
-	hasWritten = isExtended || head.GetTerm() < l.term || w.HasMissingChunks() ||
-		time.Since(time.UnixMilli(head.UnixMs)) > maxHeadAge
+	hasWritten = isExtended || head.GetTerm() < l.term || time.Since(time.UnixMilli(head.UnixMs)) > maxHeadAge
 	if next.Term = l.term; hasWritten {
 		if err := w.Append(ctx, next); err != nil {
 			return false, err

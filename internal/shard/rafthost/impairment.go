@@ -21,7 +21,7 @@ const (
 	impairmentStalledState
 	// impairmentNeededReserve means that the revocations of some shard need the reserve of the node's low disk.
 	impairmentNeededReserve
-	// impairmentArchive means that the node cannot read the archive.
+	// impairmentArchive means that the node cannot read the archive, or has recently failed to write it.
 	impairmentArchive
 )
 
