@@ -7,10 +7,16 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/mls"
 )
 
-var testConfig = &mls.Config{Identity: func(c mls.Credential) []byte { return c.Identity }}
+var testConfig = &mls.Config{Identity: func(c mls.Credential) []byte {
+	if issued, err := credential.Parse(c.Identity); err == nil {
+		return []byte(issued.User)
+	}
+	return c.Identity
+}}
 
 // mustSucceed unwraps the result of a step that the test requires to succeed.
 func mustSucceed[T any](value T, err error) T {

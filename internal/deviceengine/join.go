@@ -89,7 +89,7 @@ func (g *group) attemptJoin(ctx context.Context) error {
 	defer g.schedule()
 	joined, err := g.findRecovery(ctx, view)
 	if joined == nil && err == nil {
-		joined, err = g.findUsableJoin(ctx, view)
+		joined, err = g.findEarliestJoin(ctx, view)
 	}
 	if err == nil {
 		err = g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence))
