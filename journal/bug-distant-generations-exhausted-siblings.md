@@ -22,4 +22,6 @@ their lowest generations. An upload that is more than 64 steps away is stored wi
 **Cost.** A device whose skipped and unread generations exceed the limit resyncs the affected groups and reports gaps. By calculation that
 takes about 30,000 groups and six weeks offline. Each distant outer commit still costs its 65,536 steps, in the background.
 
+Checkpoints have [since replaced](bug-sibling-input-displaced-secrets.md) the deletion.
+
 **Tests.** `TestDistantGenerationsRetainBoundedSecrets`, `TestDistantUploadIsDerivedOnFirstUse`.

@@ -25,7 +25,9 @@ Some bound is necessary, since secrets that are kept for every possible backup a
 **Tests.** `TestFaultRestoredStoreAfterNineInnerCommits`, `TestRestoredStoreOpensTheEpochChain`, `TestEpochChainIsBoundedAndOmitsARevokedDevice`,
 `TestSiblingThatResyncsAfterTheRetentionReadsTheNewMessages`.
 
-## What stays open
+## What stayed open
+
+[Catch-up keys](catch-up-keys.md) have since closed both cases. The argument below overlooked that the service can store a secret outside the log.
 
 **No sibling online** (`TestFaultRestoredStoreWithOfflineSibling`). The missing epoch came from randomness that only the overwritten store drew. If the backup and the
 service sufficed to get it, a leaked backup and the log would yield every later epoch. So only a sibling can supply it, and in the test none returns.

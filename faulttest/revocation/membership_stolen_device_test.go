@@ -222,7 +222,7 @@ func TestFaultRemovedMemberLearnsCurrentEpoch(t *testing.T) {
 // 65,536 generations for each of the stolen device's commits before it can send.
 func TestFaultDistantGenerationsDelayASend(t *testing.T) {
 	runWithControl(t, func(t *testing.T, isDistant bool) {
-		const commitCount, maxCPUTime = 24, 1500 * time.Millisecond
+		const commitCount, maxCPUTime = 64, 1500 * time.Millisecond
 		c := startCluster(t, "")
 		c.enrolUser("ama", "desktop").closeDevice()
 		phone := c.enrolUser("kofi", "phone")

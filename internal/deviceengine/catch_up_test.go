@@ -49,7 +49,10 @@ func TestRestoredStoreReadsEverythingWithoutASibling(t *testing.T) {
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
 	group := h.createGroup(phone, member)
-	backup := h.createStoreBackup(phone)
+	h.requireNoError(phone.Close())
+	backup := h.copyStore(phone.Config.Store) // It precedes the first announcement.
+	phone = h.reopenDevice(phone, phone.Config.Store)
+	h.requireNoError(phone.Sync(h.ctx))
 	for index := range commitCount {
 		h.requireNoError(phone.StartDerivationEpoch(h.ctx))
 		if index%commitsPerMessage == commitsPerMessage-1 {

@@ -137,6 +137,9 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	}
 	a.sealEpochForBackups(transition, record.Credential, issued)
 	a.applyInnerRollback(transition.Inner)
+	if a.inner == nil { // Every backup of the store then has the ratchet, although its first key is announced later.
+		a.stored.CatchUpSecret = virtualclient.GenerateCatchUpSecret()
+	}
 	a.inner, a.transferOpener = transition.Inner, nil
 	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.ExpectedInnerGroupId = nil, false, nil
 	a.trimRevokedKeys()

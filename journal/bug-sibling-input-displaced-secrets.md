@@ -1,0 +1,31 @@
+# A sibling's input displaced what another device needed
+
+**Found by** an independent model tester.
+
+**Symptom.** One transfer of 64 random signing seeds made every sibling refuse all credentials for good. Separately, a tablet that returned after 210,000 commits in 3,000 groups got 150 of 3,000 messages.
+
+**Cause.** Bounded lists deleted their oldest entries, whoever had supplied the new ones. This is every bound of the account and the keyring, by reading:
+
+| List | Finding | Now |
+|---|---|---|
+| 64 retired signing seeds | A transfer, or the deletion of a thief's epochs, displaced the escrow key | Keys that a verified credential names do not count, and a sibling's count as oldest. A device also accepts the escrow key of its current credential, which heals a damaged store |
+| 196,608 skipped generations | The highest were deleted, although unread commits needed them | Above the limit a ratchet keeps one checkpoint for 512 generations. A transfer is truncated instead of the keyring |
+| 64 endorsements of a Replacement | 64 inner commits displaced the keys of the actual leaves | Those come first |
+| The account's log; 1 MiB of a revoked device's bodies; 1,024 skipped uploads | Any device expired commits and uploads | [Sealed epochs and uploads](catch-up-keys.md) are kept by age |
+| KeyPackage references | A thief's small upload could claim those of an omitted one | It waits for the omitted one |
+| 9 replaced leaves, 128 KiB of epoch chain, 4 deferred transfers, 128 missed epoch IDs | A thief can displace each | Unchanged. They serve only where no sealed epoch exists |
+| 256 pushed updates | The rest is synced | Unchanged |
+| 16,384 KeyPackages, one Replacement, generation counters, recovery approvals, 32 devices | Voided by the revocation, separate for each device, or in need of a sign-in | Unchanged |
+
+| Option for the generations | Decision |
+|---|---|
+| Read a backlog in the order of derivation epochs | Rejected: one epoch of four devices exceeds the limit, and every group's reader would wait for the others |
+| Checkpoints only | Rejected, as [before](bug-distant-generations-exhausted-siblings.md): one derives the consumed generations after it |
+| Checkpoints above the limit | Built. One advances as its lowest generations are consumed, and enters no transfer |
+
+**Cost.** Above the limit, up to 512 hashes for a secret, and up to 511 consumed secrets stay derivable for each checkpoint.
+
+**Open.** A thief can still use a generation that a sibling has used in a commit which the thief's device had not read. A third device that reads the thief's commit first has a gap in the
+other group until its [refresh](refresh-join.md). Only reading has shown this.
+
+**Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `displacement_test.go`, `retention_limit_test.go`.
