@@ -158,8 +158,8 @@ func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
 		return fmt.Errorf("%w: no AccountUpdate", errInvalidResponse)
 	}
 	isComplete, err := a.applyUpdate(update, nil)
-	if !isComplete {
-		a.requestSync()
+	if err == nil && !isComplete { // The earlier keys are deleted only at the head of the log.
+		err = a.sync(ctx)
 	}
 	return cmp.Or(err, a.update(func() error {
 		// Otherwise the service has a later key, which the device has now learnt.
