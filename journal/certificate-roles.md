@@ -35,3 +35,12 @@ A data node's certificate keeps every right, because that node has all keys and 
 
 A gateway vouches for the devices and administrators that it has authenticated. A compromised one can therefore make their requests, which includes revoking and
 deactivating. Closing that needs the shards to verify a signature or token for each request.
+
+## A gateway could still obtain credentials
+
+A tester changed `signing_key` in an inner commit's request on its way through a gateway. The issuer certified that key, and the reply delivered the credential:
+taking the issuer key from the gateways had gained little. I had reviewed which methods a gateway calls, and not which of their fields a device signs.
+
+A separate signature, required from devices of client version 4, would not do, because the gateway reports that version. The device instead puts the request's digest
+into its GroupInfo, which it signs anyway and which the shard verifies. The gateway cannot remove it. That costs one more signature for each inner commit.
+Devices of 0.3.0 stay exposed until they are upgraded.

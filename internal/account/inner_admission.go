@@ -279,9 +279,25 @@ func verifyGroupInfo(public *mls.PublicGroup, groupInfo []byte) error {
 	return nil
 }
 
+// checkCredentialRequest compares request with the digest in groupInfo, whose signature is verified. A device of
+// release 0.3.0 sends none.
+func checkCredentialRequest(request *korvelv1.CredentialRequest, groupInfo []byte) error {
+	info, err := mls.ParseGroupInfo(groupInfo)
+	if err != nil {
+		return newInvalidError("group_info: %v", err)
+	}
+	if digest, found := info.Extensions.Find(korvelv1.CredentialRequestExtension); found && !bytes.Equal(digest, request.ComputeDigest()) {
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "credential is not the request that the device has signed in group_info")
+	}
+	return nil
+}
+
 func (a *Admitter) issueCredential(
 	snapshot *InnerSnapshot, transition *accountpb.InnerTransition, request *korvelv1.CredentialRequest,
 ) error {
+	if err := checkCredentialRequest(request, transition.Group.GroupInfo); err != nil {
+		return err
+	}
 	issued, err := a.Issuer.Issue(credential.Credential{
 		User: snapshot.caller.User, Epoch: transition.CredentialEpoch, RevocationCount: transition.RevocationCount,
 		EpochID: request.GetEpochId(), SigningKey: request.GetSigningKey(), EscrowKey: snapshot.selectEscrowKey(transition, request),

@@ -265,7 +265,9 @@ func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request 
 		if err != nil {
 			return err
 		}
-		request = a.buildInnerCommitRequest(transition)
+		if request, err = a.buildInnerCommitRequest(transition); err != nil {
+			return err
+		}
 		return a.addPending(transition)
 	})
 	return request, err
@@ -275,11 +277,24 @@ func buildCredentialRequest(epoch *virtualclient.Epoch, escrowKey []byte) *korve
 	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey(), EscrowKey: escrowKey}
 }
 
+// signCredentialRequest replaces the GroupInfo of transition by one that covers request, so that no gateway can have
+// its own key certified instead.
+func signCredentialRequest(transition *virtualclient.Transition, request *korvelv1.CredentialRequest) (err error) {
+	digest := mls.Extension{Type: korvelv1.CredentialRequestExtension, Data: request.ComputeDigest()}
+	options := mls.GroupInfoOptions{Extensions: transition.GroupInfo.Extensions.With(digest)}
+	transition.GroupInfo, err = transition.Inner.Group().SignGroupInfo(options)
+	return err
+}
+
 // buildInnerCommitRequest precedes the use of the epoch of transition. The caller holds the mutex.
-func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition) *korvelv1.InnerCommitRequest {
+func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition) (*korvelv1.InnerCommitRequest, error) {
+	credentialRequest := buildCredentialRequest(transition.Epoch, a.credential.GetEscrowKey())
+	if err := signCredentialRequest(transition, credentialRequest); err != nil {
+		return nil, err
+	}
 	request := &korvelv1.InnerCommitRequest{
 		Commit: transition.Commit.Marshal(), GroupInfo: transition.GroupInfo.Marshal(),
-		Credential:   buildCredentialRequest(transition.Epoch, a.credential.GetEscrowKey()),
+		Credential:   credentialRequest,
 		SealedEpochs: a.sealEpochForSiblings(transition),
 	}
 	// If the devices have no common escrow key yet, the service records the new signing key as this device's.
@@ -287,7 +302,7 @@ func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition) 
 	if transition.Welcome != nil {
 		request.Welcome = (&mls.Message{Welcome: transition.Welcome}).Marshal()
 	}
-	return request
+	return request, nil
 }
 
 // attemptInnerCommit submits change once. The caller holds operationMutex.

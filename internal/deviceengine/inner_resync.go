@@ -93,7 +93,9 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 			}
 		}
 		a.stored.OwesEpochs, a.stored.MayLackPoolSeeds = false, true
-		request = a.buildInnerCommitRequest(transition)
+		if request, err = a.buildInnerCommitRequest(transition); err != nil {
+			return err
+		}
 		return a.addPending(transition)
 	})
 	if err != nil {

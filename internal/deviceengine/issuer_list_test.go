@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/deviceengine"
@@ -14,10 +15,10 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// announceIssuerList replaces the keys of each later Hello.
-func (p *proxy) announceIssuerList(signedList []byte) {
+// announceIssuerList returns a proxy that replaces the keys of each Hello.
+func (h *harness) announceIssuerList(signedList []byte) *proxy {
 	list := grouptest.Must(credential.VerifyIssuerList(signedList, nil))
-	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+	return h.startEditingProxy(func(frame *korvelv1.ServerFrame) {
 		if frame.Hello != nil {
 			frame.Hello.IssuerList, frame.Hello.IssuerKeys = signedList, nil
 			for _, key := range list.ListTrustedKeys() {
@@ -41,8 +42,7 @@ func generatePrivateKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(gen
 
 func TestEnrolmentRefusesAnotherRootKey(t *testing.T) {
 	h := newHarness(t)
-	p := h.startProxy()
-	p.announceIssuerList(h.signIssuerList(generatePrivateKey(), 1))
+	p := h.announceIssuerList(h.signIssuerList(generatePrivateKey(), 1))
 	config := h.BuildConfig("root-key-mismatch", "phone")
 	p.configureDevice(&config)
 	config.RootKey = h.Cluster.Profile().RootKey
@@ -53,9 +53,9 @@ func TestEnrolmentRefusesAnotherRootKey(t *testing.T) {
 
 func TestStoreKeepsItsFirstRootKeyAndHighestList(t *testing.T) {
 	h := newHarness(t)
-	p, root := h.startProxy(), generatePrivateKey()
+	root := generatePrivateKey()
 	listed, forged := grouptest.Must(credential.NewIssuer(generatePrivateKey())), grouptest.Must(credential.NewIssuer(generatePrivateKey()))
-	p.announceIssuerList(h.signIssuerList(root, 1))
+	p := h.announceIssuerList(h.signIssuerList(root, 1))
 	var config deviceengine.Config
 	d := h.enrolUser(p.configureDevice, func(c *deviceengine.Config) { config = *c })
 	validateLeaf := func(issuer *credential.Issuer) error {
@@ -73,13 +73,14 @@ func TestStoreKeepsItsFirstRootKeyAndHighestList(t *testing.T) {
 		{"the first version", h.signIssuerList(root, 1)},
 	} {
 		h.requireNoError(d.Close())
-		p = h.startProxy()
-		p.announceIssuerList(step.signedList)
-		p.configureDevice(&config)
+		h.announceIssuerList(step.signedList).configureDevice(&config)
 		d = grouptest.Must(h.StartDevice(h.ctx, func(_ context.Context, c deviceengine.Config) (*deviceengine.Device, error) {
 			return deviceengine.Open(c)
 		}, config))
 		h.requireNoError(d.Sync(h.ctx))
+		for validateLeaf(listed) != nil && h.ctx.Err() == nil { // Sync does not wait until the Hello is applied.
+			time.Sleep(time.Millisecond)
+		}
 		if listedErr, forgedErr := validateLeaf(listed), validateLeaf(forged); listedErr != nil || !errors.Is(forgedErr, credential.ErrUnknownIssuer) {
 			t.Errorf("after %s, the listed issuer returned %v and the forged one %v", step.name, listedErr, forgedErr)
 		}

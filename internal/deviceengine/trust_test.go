@@ -25,9 +25,9 @@ func TestSharedDoesNotWidenPinnedIssuerKeys(t *testing.T) {
 	h.requireNoError(err)
 	shared := deviceengine.NewShared(1024)
 	withShared := func(config *deviceengine.Config) { config.Shared, config.Store = shared, nil }
-	p, list := h.startProxy(), *h.loadServiceKeys().List
+	list := *h.loadServiceKeys().List
 	list.Keys = append(list.Keys, credential.ListedKey{Key: otherIssuer.PublicKey(), State: credential.KeyActive})
-	p.announceIssuerList(grouptest.Must(list.Sign(ed25519.NewKeyFromSeed(generateSecret()))))
+	p := h.announceIssuerList(grouptest.Must(list.Sign(ed25519.NewKeyFromSeed(generateSecret()))))
 	unpinned := h.enrolUser(withShared, p.configureDevice)
 	pinned := h.enrolUser(withShared, func(config *deviceengine.Config) {
 		config.IssuerKeys = h.loadServiceKeys().List.ListTrustedKeys()
