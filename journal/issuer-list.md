@@ -36,3 +36,6 @@ consensus, no log format and no place in a backup.
 ## Wrong guess
 
 I first kept the times of the rotations in a PEM header. The test of damaged files showed that a header which loses a character is ignored, and with it the limit. They are a block now.
+
+`cluster upgrade` looked only at `secrets/`. A tester brought back an offline copy from before the upgrade, and the command generated a second root and storage key over the
+nodes' files. Every command that exports keys now compares the root key with the earlier exports, and `backup create` with a running node's.

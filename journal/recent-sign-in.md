@@ -26,6 +26,7 @@ One shard method accepts three requests: revoke, list the devices, and read the 
 The method does not test whether the provider is down: a provider that answers the nodes can still be unable to sign anybody in.
 `korvel admin revoke` reaches it through another `grpc.ClientConnInterface`, so `--file`, `--watch` and the exit codes needed no second implementation.
 
-I first resolved the user as `korvel quota` does. The test then failed on `Kofi`, because that takes only exact IDs, which nobody has at hand in an emergency.
+I first resolved the user as `korvel quota` does. The test then failed on `Kofi`, because that takes only exact IDs, which nobody has at hand in an emergency. My next version preferred an exact ID,
+and a tester revoked the laptop of another organization's `kofi` with it. A plain name is now refused if several organizations have it.
 
 Undo still needs only an unexpired token. It acts only on the changes of a device that is already revoked.

@@ -86,7 +86,7 @@ func (s *adminSession) beginJob(ctx context.Context) (context.Context, error) {
 }
 
 // operatorConnection gives the calls of an admin.OperatorConnection retries and exit codes.
-type operatorConnection struct{ admin.OperatorConnection }
+type operatorConnection struct{ *admin.OperatorConnection }
 
 // Invoke implements grpc.ClientConnInterface.
 func (c operatorConnection) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
@@ -98,7 +98,7 @@ func (c operatorConnection) Invoke(ctx context.Context, method string, request, 
 // runAsOperator calls run with a client that authenticates with the certificate of s.operatorConfigPath.
 func (s *adminSession) runAsOperator(ctx context.Context, run func() error) error {
 	err := node.RunAsOperator(ctx, s.operatorConfigPath, func(client *cluster.Node) error {
-		s.client = korvelgrpc.NewAdminClient(operatorConnection{admin.OperatorConnection{Router: client.Router()}})
+		s.client = korvelgrpc.NewAdminClient(operatorConnection{&admin.OperatorConnection{Router: client.Router()}})
 		return run()
 	})
 	if _, hasExitCode := errors.AsType[adminError](err); !hasExitCode && errors.Is(err, context.DeadlineExceeded) {

@@ -43,6 +43,7 @@ func TestOldTokenSignsInAgainAndOperatorRevokesDuringAnOutage(t *testing.T) {
 	h.runAdmin(1, `^$`, "revoke", "kofi", "laptop", "--operator-config", h.Cluster.Nodes()[1].ConfigPath)
 	h.runAdmin(adminExitNotFound, `failed`, "revoke", "nobody", "laptop", "--operator-config", operatorPath)
 	h.runAdmin(0, `Kofi +laptop .* done +1 `, "revoke", "Kofi", "laptop", "--watch", "--operator-config", operatorPath)
+	h.runAdmin(0, `ama#1 .* locked out`, "revoke", "ama#1", "phone\u202e", "--operator-config", operatorPath)
 	h.runAdmin(0, `operator \(certificate [0-9A-F]+\)`, "audit", "kofi")
 
 	approval := &korvelv1.Request{Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{}}}

@@ -56,8 +56,8 @@ func (o *membershipOptions) newBackupCreateCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if deploymentID != keys.ComputeDeploymentID() && deploymentID != "" { // No node could decrypt the backup.
-					return fmt.Errorf("%s belongs to deployment %s, and the cluster to %s", pki.ServiceKeysFile, keys.ComputeDeploymentID(), deploymentID)
+				if err := node.CheckServiceKeys(command.Context(), client, keys); err != nil {
+					return err
 				}
 				key := keys.DeriveStorageKey(backup.KeyLabel)
 				if err := client.CreateBackup(command.Context(), arguments[0], deploymentID, key, printProgress); err != nil {
@@ -130,6 +130,9 @@ func restoreNode(ctx context.Context, output io.Writer, nodeConfig *node.Config,
 		return err
 	} else if err := source.SetKey(keys.DeriveStorageKey(backup.KeyLabel)); err != nil {
 		return err
+	}
+	if !source.IsEncrypted() {
+		fmt.Fprintf(output, "The backup has format %d, from a release before 0.4.0. Nothing proves who wrote it.\n", source.Version)
 	}
 	config := nodeConfig.BuildClusterConfig()
 	ids, err := cluster.ListRestoredShards(config, source)

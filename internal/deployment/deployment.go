@@ -171,6 +171,9 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := d.checkRootKey(); err != nil {
+		return 0, err
+	}
 	template := *configs[len(configs)-1]
 	template.GatewayOnly, template.Cluster.SeedMembers, template.Cluster.ClientAddress = gatewayOnly, nil, ""
 	for _, config := range configs {
@@ -198,6 +201,9 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 func (d Directory) RenewSecrets(rotate func(pki.Directory) error) error {
 	configs, err := d.loadConfigs()
 	if err != nil {
+		return err
+	}
+	if err := d.checkRootKey(); err != nil {
 		return err
 	}
 	var nodeDirectories []string

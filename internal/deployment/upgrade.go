@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,6 +22,9 @@ func (d Directory) Upgrade(requiredACR []string, archive node.ArchiveConfig) err
 	if err != nil {
 		return err
 	}
+	if err := d.checkRootKey(); err != nil {
+		return err
+	}
 	editedConfigs, err := d.setMissingArchive(configs, archive)
 	if err != nil {
 		return err
@@ -32,6 +36,9 @@ func (d Directory) Upgrade(requiredACR []string, archive node.ArchiveConfig) err
 		if err := config.Validate(); err != nil {
 			return fmt.Errorf("%s: %w", d.GetConfigPath(config.NodeID), err)
 		}
+	}
+	if err := checkOptionsApply(configs, requiredACR, archive); err != nil {
+		return err
 	}
 	client, profileErr := profile.Read(d.GetProfilePath())
 	if profileErr != nil && !errors.Is(profileErr, fs.ErrNotExist) {
@@ -52,6 +59,52 @@ func (d Directory) Upgrade(requiredACR []string, archive node.ArchiveConfig) err
 		client.RequiredACR = listRequestedLevels(configs[0].SignIn.RequiredACR)
 	}
 	return d.saveProfile(client)
+}
+
+// checkOptionsApply refuses a value that no configuration has received, because each already had another.
+func checkOptionsApply(configs []*node.Config, requiredACR []string, archive node.ArchiveConfig) error {
+	hasLevels, hasArchive := len(requiredACR) == 0, archive == node.ArchiveConfig{}
+	for _, config := range configs {
+		hasArchive = hasArchive || config.Archive == archive
+		for _, provider := range config.ListProviders() {
+			hasLevels = hasLevels || slices.Equal(provider.RequiredACR, requiredACR) || provider.AllowDevelopmentIssuer
+		}
+	}
+	if !hasLevels {
+		return fmt.Errorf("every provider has another required_acr than %q: omit --required-acr, or edit each %s", requiredACR, configFileName)
+	} else if !hasArchive {
+		return fmt.Errorf("the nodes have another [archive]: omit --archive, or edit each %s", configFileName)
+	}
+	return nil
+}
+
+// checkRootKey refuses secrets that lack the root key of the files which were exported from them. Exporting again would
+// replace the only other copies of the storage key.
+func (d Directory) checkRootKey() error {
+	var rootKey ed25519.PublicKey
+	keys, err := d.GetSecrets().LoadServiceKeys()
+	if err == nil {
+		rootKey = keys.List.RootKey
+	} else if !errors.Is(err, pki.ErrNeedsUpgrade) {
+		return err
+	}
+	exportedKeys := map[string]ed25519.PublicKey{}
+	if client, err := profile.Read(d.GetProfilePath()); err == nil && len(client.RootKey) > 0 {
+		exportedKeys[profile.FileName] = client.RootKey
+	}
+	paths, _ := fs.Glob(os.DirFS(string(d)), "*/"+pki.ServiceKeysFile) // The pattern is valid.
+	for _, path := range paths {
+		if exported, err := pki.LoadServiceKeys(d.joinPath(path)); err == nil {
+			exportedKeys[path] = exported.List.RootKey
+		}
+	}
+	for path, exportedKey := range exportedKeys {
+		if !exportedKey.Equal(rootKey) {
+			return fmt.Errorf("%s has a root key that %s lacks: replace that directory by the copy made after the upgrade to 0.4.0",
+				d.joinPath(path), d.GetSecrets())
+		}
+	}
+	return nil
 }
 
 func setMissingACR(config *node.Config, requiredACR []string) (isEdited bool) {

@@ -45,6 +45,6 @@ var rolePermissions = map[pki.Role]cluster.Permissions{
 			shard.KindAccount: slices.Concat(restoreMethods, operatorAccountMethods),
 			shard.KindGroup:   restoreMethods,
 		},
-		NodeMethods: []shard.Method{servicepb.NodeMethodReadLedger},
+		NodeMethods: []shard.Method{servicepb.NodeMethodReadLedger, nodeMethodGetIssuerList},
 	},
 }

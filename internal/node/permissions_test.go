@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -93,6 +94,12 @@ func TestOperatorCertificateBacksUpAndResumes(t *testing.T) {
 	defer store.Close()
 	requireNoError(t, node.RunAsOperator(ctx, writeOperatorFiles(t, f.Cluster), func(client *cluster.Node) error {
 		requireNoError(t, client.CreateBackup(ctx, t.TempDir(), "deployment", f.Cluster.GetBackupKey(), func(shard.ID, int64) {}))
+		ownKeys, ownErr := f.Cluster.SecretsDirectory().LoadServiceKeys()
+		otherKeys, otherErr := pki.GenerateServiceKeys()
+		requireNoError(t, errors.Join(ownErr, otherErr, node.CheckServiceKeys(ctx, client, ownKeys)))
+		if node.CheckServiceKeys(ctx, client, otherKeys) == nil {
+			t.Error("keys with another root key pass for the cluster's")
+		}
 		requireNoError(t, restore.CopyLedgers(ctx, client, store))
 		_, err := restore.Resume(ctx, client, restore.Options{IncludesAllShards: true, Progress: io.Discard})
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/servicepb"
@@ -39,26 +40,28 @@ func (s *service) serveOperator(request shard.Request) {
 	})
 }
 
-// ResolveInAnyOrganization is ResolveUserID, and also accepts a name that only one organization has.
+// ResolveInAnyOrganization is ResolveUser for an operator. It refuses a name that several organizations have, even if
+// it is also a user ID. A numbered ID, such as "kofi#1", needs only the shard of its account.
 func ResolveInAnyOrganization(ctx context.Context, router shard.Router, name string) (string, error) {
 	if err := account.CheckUser(name); err != nil {
 		return "", err
 	}
-	exact, err := lookUp.Call(ctx, router, servicepb.LocateAccount(router.Layout(), name), &servicepb.LookupRequest{User: name})
-	if err != nil {
-		return "", err
-	} else if len(exact.Entries) > 0 || username.TrimNumber(name) != name {
-		return ResolveUserID(ctx, router, name)
+	if username.TrimNumber(name) != name {
+		for _, user := range []string{name, strings.TrimSuffix(name, "#1")} {
+			exact, err := lookUp.Call(ctx, router, servicepb.LocateAccount(router.Layout(), user), &servicepb.LookupRequest{User: user})
+			if err != nil || len(exact.Entries) > 0 {
+				return user, err
+			}
+		}
 	}
 	entries, err := lookUpInAllShards(ctx, router, &servicepb.LookupRequest{Name: name})
-	if err != nil || len(entries) == 0 {
-		return name, err
-	}
-	for _, entry := range entries {
-		if entry.Organization != entries[0].Organization {
-			return "", korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT,
-				"%q names users of several organizations: give a user ID, such as %q or %q", name, entries[0].User, entry.User)
-		}
+	if err != nil {
+		return "", korvelv1.Errorf(korvelv1.Error_UNAVAILABLE,
+			"a name needs every account shard, and an exact numbered ID such as %q only its own: %v", username.AppendNumber(name, 1), err)
+	} else if len(entries) == 0 {
+		return name, nil
+	} else if err := account.CheckOneOrganization(entries, name); err != nil {
+		return "", err
 	}
 	return ResolveUser(ctx, router, entries[0].Organization, name, false)
 }
