@@ -1657,7 +1657,8 @@ func (x *SyncAccountRequest) GetAfterMembershipVersion() uint64 {
 	return 0
 }
 
-// CredentialRequest names the public values of a new derivation epoch.
+// CredentialRequest names the public values of a new derivation epoch. A device protects it from the gateway with
+// CredentialRequestExtension in the accompanying group_info.
 type CredentialRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	EpochId    []byte                 `protobuf:"bytes,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
