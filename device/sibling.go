@@ -50,6 +50,7 @@ func (d *Device) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
 // Revoke revokes one of the user's devices, which needs a sign-in unless it is this one. It returns
 // once the revocation is recorded. The refresh runs in the background: see WatchRevocation.
 // A device that revokes itself cannot read its status, so the stages and group counts of that result are unset.
+// That call succeeds only once no restore can reverse the revocation. After ErrOutcomeUnknown, repeat it before Erase.
 // Revoke, ListDevices and GetRevocation work even after the device has stopped with ErrStorage.
 func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {
 	return d.engine.Revoke(ctx, id)

@@ -17,7 +17,8 @@ and one pending removal would then stop every refresh of its shard.
 
 `enforced` is the former `acknowledged` without the ledger. P2 and P6 now hold from it, and the checker judges them from it.
 
-A device that revokes itself still waits, because it cannot watch the status. A commit waits only if it asks for a removal. A repair or a rebuild also has
+A device that revokes itself still waits, because it cannot watch the status. At first the SDK took the lockout, which overtakes that
+reply in an outage, for success. It now asks again in new sessions, whose refusal says whether the revocation is acknowledged. A commit waits only if it asks for a removal. A repair or a rebuild also has
 Removes, so the group's `last_removal_sequence` decides for those, which also covers a retry at a new leader.
 
 ## Seals

@@ -1,6 +1,9 @@
 package account
 
 import (
+	"bytes"
+	"slices"
+
 	"korvel.example/korvel/internal/account/accountpb"
 	"korvel.example/korvel/internal/servicepb"
 	"korvel.example/korvel/internal/shard"
@@ -47,6 +50,13 @@ func listStatuses(account *accountpb.Account) (statuses []*korvelv1.RevocationSt
 	return statuses
 }
 
+// isAcknowledged takes the key of a revoked device. The account lists every revocation that is not done.
+func isAcknowledged(account *accountpb.Account, deviceKey []byte) bool {
+	return !slices.ContainsFunc(account.GetRevocations(), func(status *korvelv1.RevocationStatus) bool {
+		return !status.Acknowledged && bytes.Equal(status.DeviceKey, deviceKey)
+	})
+}
+
 // AwaitsDurability reports whether account has a revocation that needs a Command.confirm_durability.
 func AwaitsDurability(account *accountpb.Account) bool {
 	for _, status := range account.GetRevocations() {
@@ -77,7 +87,7 @@ func ListMemberShards(reader shard.Reader, user string, layout shard.Layout) map
 func isRevocationStep(command *accountpb.Command) bool {
 	switch body := command.Body.(type) {
 	case *accountpb.Command_Revoke:
-		return string(body.Revoke.DeviceKey) != string(command.Caller.GetDeviceKey())
+		return !bytes.Equal(body.Revoke.DeviceKey, command.Caller.GetDeviceKey())
 	case *accountpb.Command_InnerCommit:
 		return len(body.InnerCommit.AddedKey) == 0
 	}

@@ -47,6 +47,9 @@ func newDeactivatedError(user string) *korvelv1.Error {
 func GetDeviceState(reader shard.Reader, caller *servicepb.Caller) *servicepb.DeviceState {
 	state, shardState := classifyWithoutSignIn(reader, caller), GetShardState(reader)
 	state.Cursor = shardState.LeaseCursor
+	if state.State == korvelv1.Device_REVOKED {
+		state.Error.IsAcknowledged = isAcknowledged(GetAccount(reader, caller.User), caller.DeviceKey)
+	}
 	if state.State == korvelv1.Device_ACTIVE {
 		state.RetentionClockMs = shardState.RetentionClockMs
 	} else if state.Error == nil && caller.AccountSequence != 0 {

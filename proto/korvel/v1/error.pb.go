@@ -177,8 +177,10 @@ type Error struct {
 	IsByteQuota bool `protobuf:"varint,30,opt,name=is_byte_quota,json=isByteQuota,proto3" json:"is_byte_quota,omitempty"`
 	// With UNAVAILABLE: the shard serves, but no node can read the old records that the request needs.
 	IsSegmentUnavailable bool `protobuf:"varint,45,opt,name=is_segment_unavailable,json=isSegmentUnavailable,proto3" json:"is_segment_unavailable,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With DEVICE_REVOKED or ACCOUNT_DEACTIVATED from an authentication: the revocation is known to be acknowledged.
+	IsAcknowledged bool `protobuf:"varint,60,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -274,11 +276,18 @@ func (x *Error) GetIsSegmentUnavailable() bool {
 	return false
 }
 
+func (x *Error) GetIsAcknowledged() bool {
+	if x != nil {
+		return x.IsAcknowledged
+	}
+	return false
+}
+
 var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xbd\a\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xe6\a\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -288,7 +297,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12H\n" +
 	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\x12\"\n" +
 	"\ris_byte_quota\x18\x1e \x01(\bR\visByteQuota\x124\n" +
-	"\x16is_segment_unavailable\x18- \x01(\bR\x14isSegmentUnavailable\"\xb3\x04\n" +
+	"\x16is_segment_unavailable\x18- \x01(\bR\x14isSegmentUnavailable\x12'\n" +
+	"\x0fis_acknowledged\x18< \x01(\bR\x0eisAcknowledged\"\xb3\x04\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\x13\n" +

@@ -33,6 +33,7 @@ func (m *Error) CloneVT() *Error {
 	r.EscrowRecipients = m.EscrowRecipients.CloneVT()
 	r.IsByteQuota = m.IsByteQuota
 	r.IsSegmentUnavailable = m.IsSegmentUnavailable
+	r.IsAcknowledged = m.IsAcknowledged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -73,6 +74,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAcknowledged {
+		i--
+		if m.IsAcknowledged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsSegmentUnavailable {
 		i--
@@ -185,6 +198,9 @@ func (m *Error) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsSegmentUnavailable {
+		n += 3
+	}
+	if m.IsAcknowledged {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -453,6 +469,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSegmentUnavailable = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAcknowledged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAcknowledged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
