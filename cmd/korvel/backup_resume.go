@@ -37,9 +37,11 @@ func (o *membershipOptions) newBackupResumeCommand() *cobra.Command {
 		"treat the newest copy of each ledger as complete; a device that was revoked after it gets its access back")
 	revokesAll := flags.Bool("revoke-all-devices", false, "revoke all devices of each shard whose ledger may be incomplete")
 	includesAll := flags.Bool("all-shards", false, "treat every shard as rolled back, even if none is fenced")
+	isTrial := flags.Bool("trial", false, "this restore runs beside production, which then refuses only the devices that have connected to it")
+	command.MarkFlagsMutuallyExclusive("trial", "all-shards")
 	command.MarkFlagsMutuallyExclusive("trust-ledger", "revoke-all-devices")
 	command.RunE = func(*cobra.Command, []string) error {
-		options := restore.Options{IncludesAllShards: *includesAll, Progress: command.OutOrStdout()}
+		options := restore.Options{IncludesAllShards: *includesAll, IsTrial: *isTrial, Progress: command.OutOrStdout()}
 		if *isTrusted {
 			options.Policy = restore.TrustNewestCopy
 		} else if *revokesAll {

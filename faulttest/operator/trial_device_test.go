@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 )
 
 // The operator checks a trial restore, on a separate machine, with one device. That device then connects to production (O1).
+// Its cursors are ahead of production's records, so production must refuse it, and only it.
 func TestFaultDeviceOfATrialRestoreFencesProduction(t *testing.T) {
 	runWithControl(t, func(t *testing.T, connectsToTrial bool) {
 		c := startCluster(t, clusterOptions{})
@@ -32,6 +34,11 @@ func TestFaultDeviceOfATrialRestoreFencesProduction(t *testing.T) {
 			err := tester.Sync(harness.CreateContext(t, callTimeout/10))
 			if output, _ := c.runOperator("membership", "status"); strings.Contains(output, "fenced") {
 				t.Fatalf("production is fenced:\n%s", output)
+			}
+			if isRefused := strings.Contains(fmt.Sprint(err), "trial restore"); isRefused != connectsToTrial {
+				return fmt.Errorf("the result of Sync is %w, expected a refusal: %v", err, connectsToTrial)
+			} else if isRefused {
+				return nil
 			}
 			return err
 		}))

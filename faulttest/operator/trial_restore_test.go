@@ -48,7 +48,7 @@ func (c *cluster) startTrialRestore(id int) {
 	c.site = "trial"
 	c.restoreNodes(backupDirectory, id)
 	c.site = "primary"
-	c.requireCommand("backup", "resume", "--config", c.getConfigPath(id), "--ledger", c.buildPath("trial-ledger"), "--trust-ledger")
+	c.requireCommand("backup", "resume", "--config", c.getConfigPath(id), "--ledger", c.buildPath("trial-ledger"), "--trust-ledger", "--trial")
 }
 
 // waitForClusterID returns the ID in the stored topology of node id.

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"context"
+	"os"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
@@ -49,4 +51,22 @@ func TestReporterLearnsThatARestoreHasLostItsRevocation(t *testing.T) {
 	rollBack((*localcluster.Node).EraseLedger)
 	s.resumeShards(options)
 	s.requireErrorIs(<-result, deviceengine.ErrRevocationLost)
+}
+
+func TestSelfRevocationSucceedsOnlyWithTheArchive(t *testing.T) {
+	s := newRestoreScenario(t)
+	s.createGroups(1)
+	archive := s.Cluster.GetArchiveDirectory()
+	s.requireNoError(os.Rename(archive, archive+"-hidden"))
+	for range 2 { // The second call starts on a device that is locked out.
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		_, err := s.laptop.Revoke(ctx, s.laptop.ID())
+		cancel()
+		if err == nil {
+			t.Fatal("Revoke has succeeded, expected an unknown outcome")
+		}
+		s.waitUntil("the laptop is locked out", func() bool { return s.laptop.Err() != nil })
+	}
+	s.requireNoError(os.Rename(archive+"-hidden", archive))
+	s.requireSuccess(s.laptop.Revoke(s.ctx, s.laptop.ID()))
 }

@@ -297,7 +297,7 @@ func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	current := newReplicator(ctx, g)
-	current.startPosition = state.Position
+	current.startPosition, current.trialID = state.Position, state.TrialId
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()

@@ -82,6 +82,8 @@ func recordResume(state *ledgerpb.State, advance *ledgerpb.Advance) {
 // cluster which ran on empty volumes by mistake.
 func isReceiptLost(reader shard.Reader, state *ledgerpb.State, receipt *korvelv1.HistoryReceipt) bool {
 	switch origin := max(state.OriginUnixMs, upgradedOrigin); {
+	case len(receipt.Mac) > 0 && receipt.TrialId != state.TrialId:
+		return false
 	case korvelv1.GetIncarnation(receipt.Position) < korvelv1.GetIncarnation(state.Position):
 		// A follower's receipt has no MAC, and may be for a position that only a minority has stored.
 		return receipt.OriginUnixMs == origin && len(receipt.Mac) > 0 && contradictsResume(reader, state, receipt)

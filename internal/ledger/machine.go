@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -216,6 +217,7 @@ func applyAdvance(store shard.Store, advance *ledgerpb.Advance) {
 		return
 	}
 	recordResume(state, advance)
+	state.TrialId = cmp.Or(advance.TrialId, state.TrialId)
 	if advance.IncludesAllShards {
 		state.CommonIncarnation = advance.Incarnation
 	}

@@ -33,6 +33,9 @@ func (k receiptKey) computeMAC(receipt *korvelv1.HistoryReceipt) []byte {
 	for _, field := range []uint64{uint64(receipt.OriginUnixMs), receipt.Position, receipt.HistoryHash} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
+	if receipt.TrialId != 0 {
+		message = binary.BigEndian.AppendUint64(message, receipt.TrialId)
+	}
 	mac := hmac.New(sha256.New, k)
 	mac.Write(message)
 	return mac.Sum(message[:0])[:receiptMACBytes]

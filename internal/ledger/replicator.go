@@ -36,6 +36,7 @@ type replicator struct {
 	ctx   context.Context
 	// startPosition is the shard's position before this leader served.
 	startPosition uint64
+	trialID       uint64
 	// archivedPosition is one up to which the archive has every entry.
 	archivedPosition atomic.Uint64
 	// receipt is nil until a majority has stored a position of this leader.
@@ -222,6 +223,7 @@ func (r *replicator) issueReceipt(sent *ledgerpb.Head) {
 		return
 	}
 	receipt := buildReceipt(r.guard.replica.ShardID(), sent)
+	receipt.TrialId = r.trialID
 	receipt.Mac = r.guard.receiptKey.computeMAC(receipt)
 	r.receipt.Store(receipt)
 }

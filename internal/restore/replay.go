@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"korvel.example/korvel/internal/ledger"
 	"korvel.example/korvel/internal/ledger/ledgerpb"
@@ -100,6 +101,9 @@ func (r *resumption) advanceShard(ctx context.Context, id shard.ID) error {
 	target := r.rolledBack[id]
 	advance := target.plan.BuildAdvance(!target.hasLostLedger && r.Policy != TrustNewestCopy)
 	advance.Incarnation, advance.FollowsLoss = r.incarnation, target.hasLostLedger
+	if r.IsTrial {
+		advance.TrialId = rand.Uint64() | 1
+	}
 	advance.IncludesAllShards = len(r.rolledBack) == r.layout.AccountShardCount+r.layout.GroupShardCount
 	_, err := r.controlLedger(ctx, id, &ledgerpb.Command{Body: &ledgerpb.Command_Advance{Advance: advance}})
 	return err

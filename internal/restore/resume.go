@@ -52,6 +52,8 @@ type Options struct {
 	Policy  LedgerPolicy
 	// IncludesAllShards treats every shard as rolled back, fenced or not.
 	IncludesAllShards bool
+	// IsTrial marks the cluster as a trial restore, whose receipts do not fence production. Every shard must be fenced.
+	IsTrial bool
 	// Progress, if set, receives a line for each step.
 	Progress io.Writer
 }
@@ -117,6 +119,8 @@ func attemptResume(ctx context.Context, cluster Cluster, options Options) (incar
 	} else if len(r.rolledBack) == 0 {
 		r.printProgress("No shard is fenced")
 		return 0, nil
+	} else if r.IsTrial && len(r.rolledBack) < r.layout.AccountShardCount+r.layout.GroupShardCount {
+		return 0, errors.New("some shards are serving, so this cluster is not a trial that was just restored")
 	}
 	for _, step := range []func(context.Context) error{
 		r.printCopyAges, r.checkLedgers, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,

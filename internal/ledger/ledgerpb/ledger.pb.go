@@ -130,6 +130,8 @@ type State struct {
 	HistoryHash  uint64 `protobuf:"fixed64,7,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// The highest position of a receipt that has fenced the shard.
 	LostPosition uint64 `protobuf:"varint,8,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"`
+	// That of the latest Advance which has had one.
+	TrialId uint64 `protobuf:"fixed64,36,opt,name=trial_id,json=trialId,proto3" json:"trial_id,omitempty"`
 	// The latest resumes that took the nodes' ledgers as complete, since the latest that did not. Oldest first.
 	VerifiedResumes []*VerifiedResume `protobuf:"bytes,9,rep,name=verified_resumes,json=verifiedResumes,proto3" json:"verified_resumes,omitempty"`
 	// For each of the latest incarnations that a resume has ended, the highest position that it has seen in the data
@@ -227,6 +229,13 @@ func (x *State) GetHistoryHash() uint64 {
 func (x *State) GetLostPosition() uint64 {
 	if x != nil {
 		return x.LostPosition
+	}
+	return 0
+}
+
+func (x *State) GetTrialId() uint64 {
+	if x != nil {
+		return x.TrialId
 	}
 	return 0
 }
@@ -1206,8 +1215,10 @@ type Advance struct {
 	HasBranched bool `protobuf:"varint,5,opt,name=has_branched,json=hasBranched,proto3" json:"has_branched,omitempty"`
 	// The resume advances every shard.
 	IncludesAllShards bool `protobuf:"varint,6,opt,name=includes_all_shards,json=includesAllShards,proto3" json:"includes_all_shards,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A random number if the resume is that of a trial restore.
+	TrialId       uint64 `protobuf:"fixed64,36,opt,name=trial_id,json=trialId,proto3" json:"trial_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advance) Reset() {
@@ -1280,6 +1291,13 @@ func (x *Advance) GetIncludesAllShards() bool {
 		return x.IncludesAllShards
 	}
 	return false
+}
+
+func (x *Advance) GetTrialId() uint64 {
+	if x != nil {
+		return x.TrialId
+	}
+	return 0
 }
 
 type Status struct {
@@ -1402,7 +1420,7 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
 	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\rR\aversion\"\xa6\x04\n" +
+	"\aversion\x18\x06 \x01(\rR\aversion\"\xc1\x04\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -1413,7 +1431,8 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10has_lost_entries\x18\x05 \x01(\bR\x0ehasLostEntries\x12$\n" +
 	"\x0eorigin_unix_ms\x18\x06 \x01(\x03R\foriginUnixMs\x12!\n" +
 	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\x12#\n" +
-	"\rlost_position\x18\b \x01(\x04R\flostPosition\x12H\n" +
+	"\rlost_position\x18\b \x01(\x04R\flostPosition\x12\x19\n" +
+	"\btrial_id\x18$ \x01(\x06R\atrialId\x12H\n" +
 	"\x10verified_resumes\x18\t \x03(\v2\x1d.korvel.ledger.VerifiedResumeR\x0fverifiedResumes\x12+\n" +
 	"\x11covered_positions\x18\x14 \x03(\x04R\x10coveredPositions\x12/\n" +
 	"\x13replicated_position\x18\x15 \x01(\x04R\x12replicatedPosition\x12-\n" +
@@ -1499,14 +1518,15 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
 	"afterIndex\x12\x1a\n" +
-	"\bversions\x18\x04 \x03(\rR\bversions\"\xfb\x01\n" +
+	"\bversions\x18\x04 \x03(\rR\bversions\"\x96\x02\n" +
 	"\aAdvance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12+\n" +
 	"\x11verified_position\x18\x03 \x01(\x04R\x10verifiedPosition\x12+\n" +
 	"\x11covered_positions\x18\x04 \x03(\x04R\x10coveredPositions\x12!\n" +
 	"\fhas_branched\x18\x05 \x01(\bR\vhasBranched\x12.\n" +
-	"\x13includes_all_shards\x18\x06 \x01(\bR\x11includesAllShards\"\x90\x01\n" +
+	"\x13includes_all_shards\x18\x06 \x01(\bR\x11includesAllShards\x12\x19\n" +
+	"\btrial_id\x18$ \x01(\x06R\atrialId\"\x90\x01\n" +
 	"\x06Status\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.korvel.ledger.StateR\x05state\x12%\n" +
 	"\x0erollback_cause\x18\x02 \x01(\tR\rrollbackCause\x123\n" +

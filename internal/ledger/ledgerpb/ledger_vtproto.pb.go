@@ -60,6 +60,7 @@ func (m *State) CloneVT() *State {
 	r.OriginUnixMs = m.OriginUnixMs
 	r.HistoryHash = m.HistoryHash
 	r.LostPosition = m.LostPosition
+	r.TrialId = m.TrialId
 	r.ReplicatedPosition = m.ReplicatedPosition
 	r.CommonIncarnation = m.CommonIncarnation
 	r.ClaimedIncarnation = m.ClaimedIncarnation
@@ -440,6 +441,7 @@ func (m *Advance) CloneVT() *Advance {
 	r.VerifiedPosition = m.VerifiedPosition
 	r.HasBranched = m.HasBranched
 	r.IncludesAllShards = m.IncludesAllShards
+	r.TrialId = m.TrialId
 	if rhs := m.CoveredPositions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -601,6 +603,14 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrialId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TrialId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.ClaimedIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimedIncarnation))
@@ -1631,6 +1641,14 @@ func (m *Advance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrialId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TrialId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.IncludesAllShards {
 		i--
 		if m.IncludesAllShards {
@@ -1891,6 +1909,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.ClaimedIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClaimedIncarnation))
+	}
+	if m.TrialId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2309,6 +2330,9 @@ func (m *Advance) SizeVT() (n int) {
 	}
 	if m.IncludesAllShards {
 		n += 2
+	}
+	if m.TrialId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2880,6 +2904,16 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 36:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrialId", wireType)
+			}
+			m.TrialId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrialId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5166,6 +5200,16 @@ func (m *Advance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesAllShards = bool(v != 0)
+		case 36:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrialId", wireType)
+			}
+			m.TrialId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrialId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

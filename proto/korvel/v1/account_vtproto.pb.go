@@ -979,6 +979,7 @@ func (m *HistoryReceipt) CloneVT() *HistoryReceipt {
 	r.OriginUnixMs = m.OriginUnixMs
 	r.Position = m.Position
 	r.HistoryHash = m.HistoryHash
+	r.TrialId = m.TrialId
 	if rhs := m.Mac; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3283,6 +3284,12 @@ func (m *HistoryReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrialId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TrialId))
+		i--
+		dAtA[i] = 0x31
+	}
 	if len(m.Mac) > 0 {
 		i -= len(m.Mac)
 		copy(dAtA[i:], m.Mac)
@@ -4233,6 +4240,9 @@ func (m *HistoryReceipt) SizeVT() (n int) {
 	l = len(m.Mac)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TrialId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10232,6 +10242,16 @@ func (m *HistoryReceipt) UnmarshalVT(dAtA []byte) error {
 				m.Mac = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrialId", wireType)
+			}
+			m.TrialId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrialId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
