@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -69,4 +70,38 @@ func TestSelfRevocationSucceedsOnlyWithTheArchive(t *testing.T) {
 	}
 	s.requireNoError(os.Rename(archive+"-hidden", archive))
 	s.requireSuccess(s.laptop.Revoke(s.ctx, s.laptop.ID()))
+}
+
+func TestRefreshPassesPendingRemovalsWithoutTheArchive(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone, removed := s.linkDevice("phone"), s.enrolUser("removed")
+	s.createGroups(4, removed.User())
+	removed.Disconnect()
+	archive := s.Cluster.GetArchiveDirectory()
+	s.requireNoError(os.Rename(archive, archive+"-hidden"))
+	removals := make(chan error, 2)
+	for index, remover := range []*fixture.Device{phone, s.colleague} {
+		go func() {
+			_, err := remover.RemoveMembers(s.ctx, s.groups[index], removed.User())
+			removals <- err
+		}()
+		s.waitUntil("the removal is applied", func() bool {
+			s.requireNoError(s.laptop.SyncGroup(s.ctx, s.groups[index]))
+			members, _ := s.laptop.ListMembers(s.groups[index])
+			return len(members) == 2
+		})
+	}
+	start := time.Now()
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.waitUntil("the groups are refreshed", func() bool {
+		status, err := phone.GetRevocation(s.ctx, s.laptop.ID())
+		if err != nil || status.Acknowledged || len(removals) > 0 {
+			t.Fatalf("the status is %v, %v, and %d removals have returned; expected no acknowledgement", status, err, len(removals))
+		}
+		return status.Enforced && int(status.RefreshedCount) == len(s.groups)
+	})
+	t.Logf("the groups were refreshed after %v", time.Since(start))
+	s.requireNoError(os.Rename(archive+"-hidden", archive))
+	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	s.requireNoError(errors.Join(<-removals, <-removals))
 }
