@@ -18,6 +18,12 @@ func wrapWithLedger(f *fixture, factory shard.ServiceFactory) shard.ServiceFacto
 	return ledgertest.WrapFactory(f, factory)
 }
 
+func TestRemovalIsAnsweredWithTheLedger(t *testing.T) {
+	runWithWrapper(t, 2, wrapWithLedger, func(f *fixture) {
+		f.requireSuccess(f.members[0], f.members[0].BuildCommit(nil, mls.NewRemoveProposal(1)))
+	})
+}
+
 func TestRepeatedRemovalWaitsForTheLedger(t *testing.T) {
 	for memberCount, buildRemoval := range map[int]func(*fixture) proto.Message{
 		1: func(*fixture) proto.Message { return &korvelv1.LeaveRequest{} },

@@ -2960,7 +2960,9 @@ type HistoryReceipt struct {
 	Position    uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	HistoryHash uint64 `protobuf:"fixed64,4,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// Authenticates the other fields. Only the service can verify it.
-	Mac           []byte `protobuf:"bytes,5,opt,name=mac,proto3" json:"mac,omitempty"`
+	Mac []byte `protobuf:"bytes,5,opt,name=mac,proto3" json:"mac,omitempty"`
+	// Not zero if a trial restore has issued the receipt.
+	TrialId       uint64 `protobuf:"fixed64,6,opt,name=trial_id,json=trialId,proto3" json:"trial_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3028,6 +3030,13 @@ func (x *HistoryReceipt) GetMac() []byte {
 		return x.Mac
 	}
 	return nil
+}
+
+func (x *HistoryReceipt) GetTrialId() uint64 {
+	if x != nil {
+		return x.TrialId
+	}
+	return 0
 }
 
 var File_proto_korvel_v1_account_proto protoreflect.FileDescriptor
@@ -3316,13 +3325,14 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x18CountKeyPackagesResponse\x12'\n" +
 	"\x0favailable_count\x18\x01 \x01(\rR\x0eavailableCount\x12&\n" +
 	"\x0fhas_last_resort\x18\x02 \x01(\bR\rhasLastResort\x12:\n" +
-	"\x1ais_last_resort_short_lived\x18\x03 \x01(\bR\x16isLastResortShortLived\"\xa2\x01\n" +
+	"\x1ais_last_resort_short_lived\x18\x03 \x01(\bR\x16isLastResortShortLived\"\xbd\x01\n" +
 	"\x0eHistoryReceipt\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
 	"\x0eorigin_unix_ms\x18\x02 \x01(\x03R\foriginUnixMs\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
 	"\fhistory_hash\x18\x04 \x01(\x06R\vhistoryHash\x12\x10\n" +
-	"\x03mac\x18\x05 \x01(\fR\x03macB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
+	"\x03mac\x18\x05 \x01(\fR\x03mac\x12\x19\n" +
+	"\btrial_id\x18\x06 \x01(\x06R\atrialIdB0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
 var (
 	file_proto_korvel_v1_account_proto_rawDescOnce sync.Once
