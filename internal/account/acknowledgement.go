@@ -88,6 +88,8 @@ func isRevocationStep(command *accountpb.Command) bool {
 	switch body := command.Body.(type) {
 	case *accountpb.Command_Revoke:
 		return !bytes.Equal(body.Revoke.DeviceKey, command.Caller.GetDeviceKey())
+	case *accountpb.Command_DecideReview: // Its removals follow. The step that closes the review waits, for this one too.
+		return len(body.DecideReview.RevokedKeys) > 0
 	case *accountpb.Command_InnerCommit:
 		return len(body.InnerCommit.AddedKey) == 0
 	}
