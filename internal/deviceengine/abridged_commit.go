@@ -38,5 +38,5 @@ func (g *group) dequeueRecord(record *korvelv1.Record) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.queue.truncate(g.device, record)
-	g.view.HandleEvent(groupstate.PushMissed{Sequence: record.Sequence})
+	g.view.HandleEvent(groupstate.AbridgedCommitFailed{Sequence: record.Sequence})
 }

@@ -1,6 +1,9 @@
 package deviceengine_test
 
 import (
+	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -46,6 +49,57 @@ func TestAbridgedCommitIsAppliedOrFetchedAgain(t *testing.T) {
 				isDamaged, last.Sequence, last.IsAbridged, pushedSequence.Load(), !isDamaged)
 		}
 	}
+}
+
+// returnAfterLargeCommit returns the sizes of the commits that a device receives when it catches up by a fetch.
+func returnAfterLargeCommit(t *testing.T, editRecord func(*korvelv1.Record)) (bodySizes []int) {
+	const offlineCount = 120 // Their ciphertexts exceed korvelv1.MinAbridgedFetchBytes.
+	h := newHarness(t)
+	p := h.startProxy()
+	receiver, committer := h.enrolUser(p.configureDevice), h.enrolUser()
+	group := h.createGroup(committer, receiver)
+	h.requireSuccess(committer.AddMembers(h.ctx, group, h.enrolOfflineUsers(committer, offlineCount)...))
+	h.requireNoError(receiver.SyncGroup(h.ctx, group))
+	var mutex sync.Mutex
+	p.setFrameEditor(func(frame *korvelv1.ServerFrame) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		frame.GroupUpdates = nil
+		for _, response := range frame.Responses {
+			for _, record := range response.GetFetch().GetRecords() {
+				if record.Kind == korvelv1.Record_COMMIT {
+					editRecord(record)
+					bodySizes = append(bodySizes, len(record.Body))
+				}
+			}
+		}
+	})
+	h.requireSuccess(committer.UpdateLeaf(h.ctx, group))
+	position, err := committer.Send(h.ctx, group, nil)
+	h.requireNoError(errors.Join(err, receiver.SyncGroup(h.ctx, group)))
+	h.requireMessageAt(receiver, position)
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Compact(slices.Clone(bodySizes))
+}
+
+func TestFetchedCommitIsAbridgedUnlessThatFormFails(t *testing.T) {
+	const maxAbridgedBytes = korvelv1.MinAbridgedFetchBytes / 4
+	t.Run("valid", func(t *testing.T) {
+		if sizes := returnAfterLargeCommit(t, func(*korvelv1.Record) {}); len(sizes) != 1 || sizes[0] > maxAbridgedBytes {
+			t.Errorf("fetched commits of %v bytes, expected one of at most %d", sizes, maxAbridgedBytes)
+		}
+	})
+	t.Run("damaged", func(t *testing.T) {
+		sizes := returnAfterLargeCommit(t, func(record *korvelv1.Record) {
+			if record.Abridgement != nil {
+				record.Abridgement.LeafCiphertexts = nil
+			}
+		})
+		if len(sizes) < 2 || sizes[0] > maxAbridgedBytes || slices.Max(sizes) < korvelv1.MinAbridgedFetchBytes {
+			t.Errorf("fetched commits of %v bytes, expected the abridged and then the complete form", sizes)
+		}
+	})
 }
 
 // The records behind such commits must not keep the queue space that the fetches wait for.

@@ -210,6 +210,7 @@ func (g *group) fetchKnownRecords(ctx context.Context) error {
 func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) error {
 	view := g.getView()
 	request.AfterSequence, request.MaxBytes = view.Sequence, limitFetchBytes(ctx, request.MaxBytes)
+	request.AllowAbridged = view.AcceptsAbridgedFetch()
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	isRefused := errors.Is(err, ErrNotMember)
 	if err != nil && !isRefused {

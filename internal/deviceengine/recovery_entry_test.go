@@ -159,10 +159,11 @@ func TestRecoveryKeyOutlastsAWrongExternalKey(t *testing.T) {
 			victim := g.victim
 			victim.Connect()
 			h.requireNoError(victim.SyncGroup(h.ctx, g.id))
-			if name == "linked device" {
+			switch name {
+			case "linked device":
 				victim = h.linkDevice(victim, withoutBackgroundCommits)
 				g.victim.Disconnect()
-			} else if name == "restarted device" {
+			case "restarted device":
 				h.requireNoError(victim.Close())
 				victim = h.startDevice(openDevice, victim.User(), withStore(victim.Config.Store), withoutBackgroundCommits)
 			}

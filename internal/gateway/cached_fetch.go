@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -22,7 +23,8 @@ var (
 	fieldResponseFetch  = wirefield.FindNumber(&korvelv1.Response{}, "fetch")
 	fieldFetchedRecords = wirefield.FindNumber(&korvelv1.FetchResponse{}, "records")
 	// cursorFields locates the sender's cursor in a write.
-	cursorFields = map[protoreflect.Name]protowire.Number{
+	fieldRecordKind = wirefield.FindNumber(&korvelv1.Record{}, "kind")
+	cursorFields    = map[protoreflect.Name]protowire.Number{
 		"send":   wirefield.FindNumber(&korvelv1.SendRequest{}, "after_sequence"),
 		"commit": wirefield.FindNumber(&korvelv1.CommitRequest{}, "after_sequence"),
 	}
@@ -36,6 +38,11 @@ func (s *clientSession) observeWrite(r request) {
 	}
 }
 
+func isLargeCommit(encodedRecord []byte) bool {
+	return len(encodedRecord) >= korvelv1.MinAbridgedFetchBytes &&
+		findEncodedField(encodedRecord, fieldRecordKind).varint == uint64(korvelv1.Record_COMMIT)
+}
+
 // serveFromCache answers r and calls finish, or returns false if the leader must answer.
 func (s *clientSession) serveFromCache(r request, finish func(responseBytes int)) bool {
 	var fetch korvelv1.FetchRequest
@@ -45,7 +52,7 @@ func (s *clientSession) serveFromCache(r request, finish func(responseBytes int)
 	}
 	id, maxBytes := fanout.GroupID(r.groupID), min(cmp.Or(fetch.MaxBytes, maxCachedFetchBytes), maxCachedFetchBytes)
 	records, head := s.subscriber.ReadCachedRecords(id, fetch.AfterSequence, int(maxBytes))
-	if len(records) == 0 {
+	if len(records) == 0 || fetch.AllowAbridged && slices.ContainsFunc(records, isLargeCommit) { // The leader abridges it.
 		return false
 	}
 	fetched := wirefield.EncodeMessage(&korvelv1.FetchResponse{HeadSequence: head, FirstSequence: fetch.AfterSequence + 1})

@@ -80,6 +80,9 @@ func (v *View) FetchRecords(
 	for _, record := range response.Records {
 		if request.OmitCommitBodies && record.Kind == korvelv1.Record_COMMIT {
 			record.Body, record.Proposals, record.Welcome = nil, nil, nil
+		} else if request.AllowAbridged && len(record.Body) >= korvelv1.MinAbridgedFetchBytes && record.User != user {
+			// The author's devices verify the ciphertexts.
+			abridgeRecord(record, v.getAbridgementPlan(id, record), user)
 		}
 	}
 	if count := len(response.Records); request.OnlyIfComplete && count > 0 && response.Records[count-1].Sequence < response.HeadSequence {

@@ -37,6 +37,8 @@ type (
 	RemovalReported struct{ Sequence uint64 }
 	// PushMissed reports that the node will not push the records up to Sequence.
 	PushMissed struct{ Sequence uint64 }
+	// AbridgedCommitFailed is PushMissed for a commit that the device needs in its complete form.
+	AbridgedCommitFailed struct{ Sequence uint64 }
 	// CommitAccepted reports that the log has an own leaf with RevocationCount. ResyncSequence is zero unless this
 	// device has added it by external commit.
 	CommitAccepted struct{ RevocationCount, ResyncSequence uint64 }
@@ -109,6 +111,8 @@ func (s *State) HandleEvent(event Event) Actions {
 		s.reportedRemoval = max(s.reportedRemoval, event.Sequence)
 	case PushMissed:
 		s.fetchTarget = max(s.fetchTarget, event.Sequence)
+	case AbridgedCommitFailed:
+		s.fetchTarget, s.completeCommit = max(s.fetchTarget, event.Sequence), event.Sequence
 	case CommitAccepted:
 		s.acceptedCount = max(s.acceptedCount, event.RevocationCount)
 		s.ResyncSequence = max(s.ResyncSequence, event.ResyncSequence)
@@ -163,30 +167,31 @@ func (s *State) adoptProgress(next Progress) (actions Actions) {
 	return actions
 }
 
-func (Loaded) isEvent()            {}
-func (ProgressStored) isEvent()    {}
-func (SecretsDropped) isEvent()    {}
-func (MembershipChanged) isEvent() {}
-func (HeadReported) isEvent()      {}
-func (HeadVerified) isEvent()      {}
-func (JoinReported) isEvent()      {}
-func (JoinFailed) isEvent()        {}
-func (KeyTableReported) isEvent()  {}
-func (KeyTablesTried) isEvent()    {}
-func (RemovalReported) isEvent()   {}
-func (PushMissed) isEvent()        {}
-func (CommitAccepted) isEvent()    {}
-func (RestoreSurvived) isEvent()   {}
-func (RebuildFinished) isEvent()   {}
-func (RemovalsRepeated) isEvent()  {}
-func (Polled) isEvent()            {}
-func (WorkRequested) isEvent()     {}
-func (WorkEnded) isEvent()         {}
-func (WorkAborted) isEvent()       {}
-func (TimerFired) isEvent()        {}
-func (IntervalElapsed) isEvent()   {}
-func (RefreshStarted) isEvent()    {}
-func (RefreshEnded) isEvent()      {}
-func (RefreshNotified) isEvent()   {}
-func (RepairStarted) isEvent()     {}
-func (RepairEnded) isEvent()       {}
+func (Loaded) isEvent()               {}
+func (ProgressStored) isEvent()       {}
+func (SecretsDropped) isEvent()       {}
+func (MembershipChanged) isEvent()    {}
+func (HeadReported) isEvent()         {}
+func (HeadVerified) isEvent()         {}
+func (JoinReported) isEvent()         {}
+func (JoinFailed) isEvent()           {}
+func (KeyTableReported) isEvent()     {}
+func (KeyTablesTried) isEvent()       {}
+func (RemovalReported) isEvent()      {}
+func (PushMissed) isEvent()           {}
+func (AbridgedCommitFailed) isEvent() {}
+func (CommitAccepted) isEvent()       {}
+func (RestoreSurvived) isEvent()      {}
+func (RebuildFinished) isEvent()      {}
+func (RemovalsRepeated) isEvent()     {}
+func (Polled) isEvent()               {}
+func (WorkRequested) isEvent()        {}
+func (WorkEnded) isEvent()            {}
+func (WorkAborted) isEvent()          {}
+func (TimerFired) isEvent()           {}
+func (IntervalElapsed) isEvent()      {}
+func (RefreshStarted) isEvent()       {}
+func (RefreshEnded) isEvent()         {}
+func (RefreshNotified) isEvent()      {}
+func (RepairStarted) isEvent()        {}
+func (RepairEnded) isEvent()          {}

@@ -31,6 +31,8 @@ type State struct {
 	ResyncSequence, acceptedCount uint64
 	// fetchTarget is the sequence up to which background work fetches, because the node does not push.
 	fetchTarget uint64
+	// completeCommit is the sequence of the latest commit whose abridged form did not apply.
+	completeCommit uint64
 	// reportedJoin is the sequence of the latest join that the group has reported.
 	reportedJoin uint64
 	// reportedRemoval is the sequence at which, according to the group, the membership ended.
@@ -122,6 +124,9 @@ func (s State) NeedsRecords() bool { return s.IsActive() && s.Head > s.Sequence 
 
 // NeedsFetch is NeedsRecords for records that the node does not push.
 func (s State) NeedsFetch() bool { return s.NeedsRecords() && s.Sequence < s.fetchTarget }
+
+// AcceptsAbridgedFetch is false until the cursor has passed the latest AbridgedCommitFailed.
+func (s State) AcceptsAbridgedFetch() bool { return s.Sequence >= s.completeCommit }
 
 // IsCurrent reports that an Activation has nothing to do.
 func (s State) IsCurrent() bool {

@@ -13,6 +13,8 @@ const (
 	MaxDecompressedBytes = 128 << 10
 	// MaxMessageBytes bounds one encrypted application message.
 	MaxMessageBytes = 256 << 10
+	// MinAbridgedFetchBytes is the size of a commit from which FetchRequest.allow_abridged is worth the leader's time.
+	MinAbridgedFetchBytes = 8 << 10
 	// MaxNameBytes bounds a user name or a device name.
 	MaxNameBytes = 255
 	// MaxKeyPackageLifetime bounds the time from a KeyPackage's not_before to its not_after.
