@@ -169,7 +169,7 @@ None of these removes the repair. These would, and are not built:
 
 By calculation, and before siblings verified commits, the repairs after the thefts of `peak.toml` would have sent about 1 TB ([peak.md](peak.md)). `service.max_repaired_members` omits them above a size, and with them
 the protection of that group's offline members against a selective commit. It is off by default. The checker has no excuse for it.
-It stays, because an unverified commit still costs the whole repair.
+It stayed while an unverified commit cost the whole repair. [Recovery entries](recovery-entries.md) have replaced both.
 
 ## Verification by siblings
 

@@ -49,6 +49,16 @@ func TestRevokedCommitsFitInAHint(t *testing.T) {
 	}
 }
 
+func TestWelcomesOfAnActiveDeviceStayListed(t *testing.T) {
+	var commits *grouppb.DeviceCommits
+	for epoch := uint64(1); epoch <= maxWelcomeEpochs+2; epoch++ {
+		commits = mergeDeviceCommits(commits, &grouppb.DeviceCommits{UserDigest: 1, WelcomeEpochs: []uint64{epoch}})
+	}
+	if len(commits.WelcomeEpochs) != maxWelcomeEpochs || commits.OverflowWelcomeEpoch != 2 {
+		t.Errorf("%d Welcomes are listed after epoch %d, expected %d after 2", len(commits.WelcomeEpochs), commits.OverflowWelcomeEpoch, maxWelcomeEpochs)
+	}
+}
+
 func TestOutdatedDeviceYieldsTheRepairOfALargeGroup(t *testing.T) {
 	now := time.Now()
 	outdated := RepairClaim{User: "outdated", DeviceKey: []byte{1}, MemberCount: maxReplacedMembers + 1, IsOutdated: true}

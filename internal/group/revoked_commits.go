@@ -15,8 +15,9 @@ import (
 // device is revoked, the SDK sends no message until every member who has not shown that it followed has a recovery entry,
 // has joined again or is evicted (P7). verified_epochs.go exempts most paths. See journal/group-repair.md.
 
-// maxWelcomeEpochs bounds DeviceCommits.welcome_epochs.
-const maxWelcomeEpochs = 16
+// maxWelcomeEpochs bounds DeviceCommits.welcome_epochs. Beyond it, every member with an unused Welcome may need a new
+// leaf. A merge of commits of release 0.3.0 alone keeps that release's bound.
+const maxWelcomeEpochs, maxUnchainedWelcomeEpochs = 128, 16
 
 // partialSealRulesVersion is the first rules version in which a refresh marks the devices that the minimum lacks.
 const partialSealRulesVersion = 5
@@ -47,6 +48,10 @@ func (a *Admission) SetCommitter(h *Handshake, deviceKey []byte, member *grouppb
 // mergeDeviceCommits returns a copy of stored, which may be nil, with the commits of added.
 func mergeDeviceCommits(stored, added *grouppb.DeviceCommits) *grouppb.DeviceCommits {
 	merged := cmp.Or(stored.CloneVT(), &grouppb.DeviceCommits{})
+	maxWelcomeCount := maxUnchainedWelcomeEpochs
+	if isChained(merged) || isChained(added) || len(merged.WelcomeEpochs) > maxWelcomeCount {
+		maxWelcomeCount = maxWelcomeEpochs
+	}
 	if isChained(merged) || isChained(added) {
 		merged.UnchainedEpoch = max(getUnchainedEpoch(merged), getUnchainedEpoch(added))
 		merged.UserDigest, merged.EntryEpoch = cmp.Or(merged.UserDigest, added.UserDigest), max(merged.EntryEpoch, added.EntryEpoch)
@@ -58,7 +63,7 @@ func mergeDeviceCommits(stored, added *grouppb.DeviceCommits) *grouppb.DeviceCom
 	epochs := append(merged.WelcomeEpochs, added.WelcomeEpochs...)
 	slices.Sort(epochs)
 	merged.OverflowWelcomeEpoch = max(merged.OverflowWelcomeEpoch, added.OverflowWelcomeEpoch)
-	for ; len(epochs) > maxWelcomeEpochs; epochs = epochs[1:] {
+	for ; len(epochs) > maxWelcomeCount; epochs = epochs[1:] {
 		merged.OverflowWelcomeEpoch = max(merged.OverflowWelcomeEpoch, epochs[0])
 	}
 	merged.WelcomeEpochs = epochs

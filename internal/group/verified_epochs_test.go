@@ -64,8 +64,8 @@ func (c *modelCommit) requireDoubt(t *testing.T, seed uint64, revoked *grouppb.D
 	joiner := &grouppb.Member{Joins: []*grouppb.Join{{Kind: korvelv1.GetJoinResponse_WELCOME, Epoch: c.epoch}}}
 	if c.hasPath && !isVerified && !mayBeDesynchronized(follower, revoked) || c.hasWelcome && !mayBeDesynchronized(joiner, revoked) {
 		t.Fatalf("seed %d: revoked_commits is %v, expected it to cover %+v", seed, revoked, c)
-	} else if count := len(revoked.GetWelcomeEpochs()); count > maxWelcomeEpochs {
-		t.Fatalf("seed %d: welcome_epochs has %d elements, expected at most %d", seed, count, maxWelcomeEpochs)
+	} else if count := len(revoked.GetWelcomeEpochs()); count > maxUnchainedWelcomeEpochs {
+		t.Fatalf("seed %d: welcome_epochs has %d elements, expected at most %d", seed, count, maxUnchainedWelcomeEpochs)
 	}
 }
 

@@ -1,0 +1,64 @@
+# Recovery entries
+
+## Problem
+
+A [repair](group-repair.md) replaced the leaf of every member whom a revoked device's unverified commit could have desynchronized. That sends about 40 GB for 5,000 members.
+An honest leaf update by a laptop whose phone was off was enough. With default settings a run of the peak failed 821,284 calls for that reason, and `repair-storm.toml`
+went from 6 to 52 MB/s. `service.max_repaired_members` avoided it by giving up P7 in large groups.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Encrypt the epoch secret, or the masked init secret, to each leaf in doubt | Rejected. One leaf key that is stolen later opens that epoch and all after it. It also takes 410 KB in a group of 5,000 |
+| Encrypt the masked init secret to the root's key before the suspect commit | Rejected on paper. Every member has verified that key, so no wrong `external_pub` would matter. But a later theft of a leaf key yields it from the log, so it adds no forward secrecy |
+| Refuse a commit whose `external_pub` is wrong | Rejected. Devices of 0.3.0 follow it and send in that epoch |
+| Encrypt it to the external key before each suspect commit | Chosen. All victims of one commit share that key, and a synchronized device has deleted it. [Security](../docs/security.md#recovery-entries) states what it costs |
+
+`mls/recovery_test.go` runs 60 seeds with one to three thieves. No member is lost in 470 recoveries. Without repeating entries after a second thief, 12 seeds lose one, and without the check of `external_pub`, 7.
+
+## Where the first design was simplified
+
+| First design | Built | Why |
+|---|---|---|
+| The refresh carries the entries | The first sender commits them | Listing the keys and the members stays off the revocation's path, and an idle group pays nothing. It costs one commit: 0.7 of 9.1 MB/s in `repair-storm.toml` |
+| A capability in the leaf | The group's leader asks the accounts for the versions of their devices, once in a repair | A leaf's capability would be wrong after the link of an old device, and absent for a week after an upgrade. The repair already needed those accounts, for its claims |
+| Entries for the init keys of a thief's Welcomes | Those members get a new leaf, as before | It removes three rules: keeping a failed Welcome's seed, refusing one without a path secret, and keeping the init key. The cost is about that of the Welcome itself |
+| A phase in which a device follows the tree | An entry is a kind of join, which replays the commits first | The state machine, the gap and the late messages of a Welcome serve unchanged |
+| The service stores the epochs of each device's commits | Each epoch's row links to the user's previous commit | Nothing grows, and the links expire with the rows |
+| Further commits carry the keys beyond 8,192 | Members who have not updated since the omitted commits get a new leaf | A flood of that many commits already sends more than replacing every leaf |
+| Abridge the ciphertexts of parent nodes too | Not built | With half of the members' commits in the tree, a complete commit has 2.3 KB |
+
+## What I got wrong
+
+- **I trusted the committer to cover the due keys**, because it can forge the ciphertexts anyway. But a forged entry is repeated at its sender's revocation only if the table names its key. An accomplice
+  could end the repair with an unrelated key, for good. The leader now checks the table, which also removed a version number from the API.
+- **A commit with entries must end the earlier epochs for messages.** The message that got `REPAIR_REQUIRED` is sent again unchanged, and a recovered member has no key for it. A Welcome had always implied that.
+- **Entries do not always confirm the holder's resync.** Another thief's malformed commit may lie between the first and the resync. They confirm it only if the offender's device made every commit in between.
+- **"An earlier table did not work" cannot mean "replace everybody who has committed since".** A device that recovered, and resynced months later for another reason, would have replaced the group. It now concerns 8 epochs.
+- **Catch-up cost more than the repair.** A fetch returned whole commits, 411 KB each on a blank tree. A fetch now abridges those of 8 KiB or more, and so does the push of an external commit.
+
+## Measurements
+
+[Performance](../docs/performance.md#repairs) has the bytes for 5,000 members. They come from a temporary counter in the device, because the thief's own commits hid them in the nodes' totals.
+A run with 7,900 connections and a blank tree had to be stopped: each unabridged commit of the thief sends 3.2 GB, the machine was overloaded, and the simulator had received 24 GB. The excess was not traced.
+
+`repair-storm.toml`, one run each with `--derive-population`, on a machine with a load of 100 to 150 on 32 cores:
+
+| | MB/s | Times the control | Delivery p99, s | Slowest revocation, s |
+|---|---|---|---|---|
+| Control: the stolen devices do not commit | 6.0 | 1 | 0.37 | 0.9 |
+| They commit, and no sender repairs | 8.4 | 1.40 | 1.00 | 1.3 |
+| Recovery entries | 9.1 | **1.52** | 1.64 | 0.9 |
+| The same, and the stolen devices sign the abridged form | 8.2 | 1.37 | 0.90 | |
+| Recovery entries, set up through the API, at a load of 85 | 9.9, against 6.2 | 1.60 | 0.25 | 0.6 |
+
+**The goal of 1.3 times the control is missed**, and no repair could meet it: the stolen devices' own commits and fetches exceed it. The 435 repairs add 8%.
+Each gateway's push of an abridged external commit and the abridged fetch were not measured alone.
+
+`selective-commit.toml` and `malformed-commit.toml` have no unexplained gap. In the second, 1,188 devices recovered by an entry, one KeyPackage was claimed, and the slowest delivery took 0.16 s.
+
+## Reuse
+
+`internal/group/key_table.go` stores entries by record and recipient, and knows nothing of recovery. A message that is wrapped during a seal could store its table there. It would need a flag of its own in the
+stored record, because a commit's `hasKeyTableFlag` is a message's `needsDepositFlag`, and `Group.last_key_table_sequence` would then need to tell the kinds apart.
