@@ -29,4 +29,4 @@ The method does not test whether the provider is down: a provider that answers t
 I first resolved the user as `korvel quota` does. The test then failed on `Kofi`, because that takes only exact IDs, which nobody has at hand in an emergency. My next version preferred an exact ID,
 and a tester revoked the laptop of another organization's `kofi` with it. A plain name is now refused if several organizations have it.
 
-Undo still needs only an unexpired token. It acts only on the changes of a device that is already revoked.
+I first left undo out, because it acts only on the changes of a revoked device. It removes members, so it needs a recent sign-in too.

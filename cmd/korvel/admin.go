@@ -77,7 +77,7 @@ func newAdminCommand() *cobra.Command {
 		Use:   "admin",
 		Short: "Find users, revoke devices and inspect the cluster as an administrator",
 		Long: "Each command signs in, unless " + adminTokenVariable + ` holds a token from "korvel admin login".
-Revoking, approving and deactivating sign in again if that sign-in is not recent.
+Revoking, undoing, approving and deactivating sign in again if that sign-in is not recent.
 
 Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 not found,
 5 cluster unavailable (safe to repeat), 6 revocation pending or cluster degraded.`,

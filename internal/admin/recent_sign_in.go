@@ -45,7 +45,7 @@ func needsRecentSignIn(request sizedRequest) bool {
 	case *korvelv1.ApproveAccountRecoveryRequest, *korvelv1.DeactivateAccountRequest, *korvelv1.BeginRevocationJobRequest:
 		return true
 	case *korvelv1.Request:
-		return request.GetRevoke() != nil || request.GetDecideReview() != nil
+		return request.GetRevoke() != nil || request.GetDecideReview() != nil || request.GetUndoMembershipChanges() != nil
 	}
 	return false
 }

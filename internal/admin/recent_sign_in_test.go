@@ -37,11 +37,12 @@ func TestOldSignInOnlyReads(t *testing.T) {
 	const user = "old-sign-in"
 	client, ctx, target := korvelgrpc.NewAdminClient(dialNode(t)), newAgedContext(t, 2*maxSignInAge), enrolRevocationTarget(t, user)
 	for name, err := range map[string]error{
-		"RevokeDevice":       selectError(client.RevokeDevice(ctx, target)),
-		"BeginRevocationJob": selectError(client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})),
-		"DecideReview":       selectError(client.DecideReview(ctx, &korvelv1.DecideReviewRequest{User: user, DeviceKey: target.DeviceKey})),
-		"ApproveRecovery":    selectError(client.ApproveRecovery(ctx, &korvelv1.ApproveAccountRecoveryRequest{User: user})),
-		"DeactivateAccount":  selectError(client.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: user})),
+		"RevokeDevice":          selectError(client.RevokeDevice(ctx, target)),
+		"BeginRevocationJob":    selectError(client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})),
+		"DecideReview":          selectError(client.DecideReview(ctx, &korvelv1.DecideReviewRequest{User: user, DeviceKey: target.DeviceKey})),
+		"UndoMembershipChanges": selectError(client.UndoMembershipChanges(ctx, &korvelv1.UndoMembershipChangesRequest{User: user})),
+		"ApproveRecovery":       selectError(client.ApproveRecovery(ctx, &korvelv1.ApproveAccountRecoveryRequest{User: user})),
+		"DeactivateAccount":     selectError(client.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: user})),
 	} {
 		if !admin.IsStaleSignIn(err) {
 			t.Errorf("%s returned %v, expected a refusal of the sign-in's age", name, err)

@@ -147,8 +147,9 @@ const (
 //
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
-// RevokeDevice, BeginRevocationJob, DecideReview, ApproveRecovery and DeactivateAccount need a token with a recent
-// auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with "a recent sign-in is required".
+// RevokeDevice, BeginRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
+// token with a recent auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with
+// "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminClient interface {
 	FindUsers(ctx context.Context, in *v1.FindUsersRequest, opts ...grpc.CallOption) (*v1.FindUsersResponse, error)
@@ -337,8 +338,9 @@ func (c *adminClient) GetNodeMetrics(ctx context.Context, in *v1.GetNodeMetricsR
 //
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
-// RevokeDevice, BeginRevocationJob, DecideReview, ApproveRecovery and DeactivateAccount need a token with a recent
-// auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with "a recent sign-in is required".
+// RevokeDevice, BeginRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
+// token with a recent auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with
+// "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
 type AdminServer interface {
 	FindUsers(context.Context, *v1.FindUsersRequest) (*v1.FindUsersResponse, error)
