@@ -29,3 +29,8 @@ that one, and close its review from the other. Now any revoked approver confines
 **Open.** An addition leaves the list with the change log, after the retention, even if nobody has decided.
 
 **Tests.** `review_test.go` in `internal/e2e` and `internal/account`, and the scenario "review" of `TestConsole`.
+
+## A recovery hid the thief's device
+A tester recovered the account with the thief's sign-in instead of linking. That device had no approver, so the laptop's review was empty and closed while it read on.
+A recovery without an approval now counts as a link by each device that was revoked before or by it. Listing every later recovery was rejected, because the help desk's own approval would reopen its review.
+Revocation counts order the two, since times come from different leaders' clocks. Recoveries before 0.4.0 have no such mark.

@@ -220,6 +220,8 @@ func buildReviewRows(review *korvelv1.Review) (rows [][]any) {
 func nameReviewedDevice(review *korvelv1.Review, key []byte) string {
 	if bytes.Equal(key, review.DeviceKey) {
 		return "the device"
+	} else if len(key) == 0 {
+		return "nobody: a recovery"
 	}
 	for _, entry := range review.Devices {
 		if bytes.Equal(entry.Key, key) {

@@ -163,12 +163,16 @@ func (e *editor) enrolDevice(command *accountpb.Enrol) error {
 		e.holdRecovery()
 		e.spendLinkTokens(len(e.ActiveKeys))
 	}
-	approverKey := e.findRecoveryApprover()
+	approverKey, isApproved := e.findRecoveryApprover()
 	e.revokeAllDevices()
-	e.activateDevice(&korvelv1.Device{
+	device := &korvelv1.Device{
 		Key: key, Name: command.DeviceName, CreatedUnixMs: e.unixMs, HandlesDeposits: e.caller.HandlesDeposits,
 		ClientVersion: e.caller.ClientVersion,
-	}, approverKey)
+	}
+	if action == korvelv1.AuditEntry_RECOVERED && !isApproved && e.store.GetCommandVersion() >= shard.Version4 {
+		device.UnapprovedRecoveryCount = new(e.RevocationCount)
+	}
+	e.activateDevice(device, approverKey)
 	e.appendAuditEntry(action, key)
 	e.applyTransition(korvelv1.AccountRecord_INNER_CREATION, command.Creation)
 	return nil

@@ -14,12 +14,12 @@ import (
 // logs. Only its decisions are stored. See journal/revocation-review.md.
 
 // findRecoveryApprover returns the key of a device that has approved the caller's recovery, unless the help desk has too.
-func (e *editor) findRecoveryApprover() []byte {
+func (e *editor) findRecoveryApprover() (key []byte, isApproved bool) {
 	approvals := listRecoveryApprovals(e.Account, e.caller, e.unixMs)
 	if len(approvals) == 0 || slices.ContainsFunc(approvals, isByHelpDesk) {
-		return nil
+		return nil, len(approvals) > 0
 	}
-	return approvals[0].ApproverKey
+	return approvals[0].ApproverKey, true
 }
 
 func (e *editor) setReporter(device *korvelv1.Device) {
@@ -117,11 +117,18 @@ func ReadReviewScope(reader shard.Reader, caller *servicepb.Caller, deviceKey []
 		return nil, err
 	}
 	tree, approvedDevices := approvalTree{reader, caller, map[string]*korvelv1.Device{}}, map[string][]*korvelv1.Device{}
-	for _, device := range ListDevices(reader, caller.User) {
+	devices := ListDevices(reader, caller.User)
+	for _, device := range devices {
 		tree.devices[string(device.Key)] = device
 		approvedDevices[string(device.ApprovedBy)] = append(approvedDevices[string(device.ApprovedBy)], device)
 	}
 	root, state := tree.devices[string(deviceKey)], GetAccount(reader, caller.User)
+	for _, device := range devices {
+		// A recovery needs only the sign-in that a link needs too, so a later one counts as a link that root approved.
+		if count := device.UnapprovedRecoveryCount; count != nil && *count >= root.RevocationCount {
+			approvedDevices[string(deviceKey)] = append(approvedDevices[string(deviceKey)], device)
+		}
+	}
 	scope := &ReviewScope{Organization: GetOrganization(state), RevocationCount: root.RevocationCount, Review: &korvelv1.Review{
 		DeviceKey: deviceKey, IsComplete: true, Decisions: tree.listDecisions(deviceKey),
 		ReporterKey: root.ReportedBy, RevocationCount: state.RevocationCount,

@@ -73,6 +73,7 @@ function confirmDecision(target, entries) {
 function renderAccess({ target, review }) {
   const nameDevice = (key) => {
     if (key === review.deviceKey) return "the device";
+    if (!key) return "nobody: a recovery";
     const name = review.devices.find((device) => device.key === key)?.name ?? "";
     return createElement("span", {}, createName(name), " ", createCode(formatDeviceId(key)));
   };
