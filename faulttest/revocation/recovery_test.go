@@ -83,16 +83,17 @@ func TestFaultRecoveredDeviceSkipsReplacement(t *testing.T) {
 	})
 }
 
-// TestFaultRecoveredUserLosesTheEvictedPeriod covers P7. In the control the recovery precedes the message.
-func TestFaultRecoveredUserLosesTheEvictedPeriod(t *testing.T) {
+// No secret survives the loss of every device, so P7 requires a gap. In the control the recovery precedes the message.
+func TestRecoveredUserGetsAGapForTheEvictedPeriod(t *testing.T) {
 	runWithControl(t, func(t *testing.T, isEvicted bool) {
 		c := startCluster(t, "")
 		ama, lost := c.enrolUser("ama", "phone"), c.enrolUser("kofi", "lost")
 		group := ama.createGroup("kofi")
 		lost.syncAndClose(group)
 		c.revokeAsAdministrator(lost)
+		var missed device.Position
 		if isEvicted {
-			ama.sendMessage(group, "without a device")
+			missed = ama.sendMessage(group, "without a device")
 		}
 		phone := c.createApplication("kofi", "phone")
 		phone.config.ShowRecoveryCode = func(code string) {
@@ -100,10 +101,13 @@ func TestFaultRecoveredUserLosesTheEvictedPeriod(t *testing.T) {
 			harness.ExpectSuccess(t, "approve the recovery", err)
 		}
 		harness.RequireSuccess(t, "Recover", phone.startDevice(device.Recover))
-		if !isEvicted {
-			harness.RequireSuccess(t, "SyncGroup", phone.SyncGroup(phone.createContext(), group))
-			ama.sendMessage(group, "without a device")
+		harness.RequireSuccess(t, "SyncGroup", phone.SyncGroup(phone.createContext(), group))
+		ama.sendMessage(group, "after the recovery")
+		phone.expectMessages(group, "after the recovery")
+		if isEvicted && !phone.hasEvent(group, func(event device.Event) bool {
+			return event.Kind == device.EventGap && event.Sequence <= missed.Sequence && missed.Sequence <= event.LastSequence
+		}) {
+			t.Errorf("message %d is in no gap: %s", missed.Sequence, phone.describeEvents(group))
 		}
-		phone.expectMessages(group, "without a device")
 	})
 }
