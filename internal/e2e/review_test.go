@@ -209,5 +209,5 @@ func TestRecoveringDeviceClosesOnlyItsOwnReview(t *testing.T) {
 	client := s.startDevice(deviceengine.Recover, s.user, "implant", nil).NewReviewClient()
 	s.requireSuccess(client.DecideReview(s.ctx, s.requireReview(client, true, s.colleague.User()), nil, nil))
 	s.requireReview(client, false)
-	s.requireReview(helpDesk, true, s.colleague.User())
+	s.requireReview(helpDesk, true, "implant", s.colleague.User())
 }

@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/internal/backoff"
 	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/iolock"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
@@ -91,7 +92,7 @@ type simulatedDevice struct {
 	// sendsProbes marks a derived device that connects in verification even if it is offline.
 	sendsProbes bool
 	// reconnectMutex is held from Disconnect until reconnectCount has been incremented.
-	reconnectMutex sync.Mutex
+	reconnectMutex iolock.Mutex
 	reconnectCount atomic.Uint32
 	// sendCount supplies the idempotency keys.
 	sendCount   atomic.Uint64
