@@ -531,9 +531,11 @@ type Device struct {
 	// When the device became active.
 	ApprovedUnixMs int64 `protobuf:"varint,46,opt,name=approved_unix_ms,json=approvedUnixMs,proto3" json:"approved_unix_ms,omitempty"`
 	// With REVOKED: the device that reported it. Empty for the help desk, and before release 0.4.0.
-	ReportedBy    []byte `protobuf:"bytes,47,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReportedBy []byte `protobuf:"bytes,47,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
+	// Set if the device has recovered the account with no approval: the revocation count after that recovery.
+	UnapprovedRecoveryCount *uint64 `protobuf:"varint,48,opt,name=unapproved_recovery_count,json=unapprovedRecoveryCount,proto3,oneof" json:"unapproved_recovery_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -669,6 +671,13 @@ func (x *Device) GetReportedBy() []byte {
 		return x.ReportedBy
 	}
 	return nil
+}
+
+func (x *Device) GetUnapprovedRecoveryCount() uint64 {
+	if x != nil && x.UnapprovedRecoveryCount != nil {
+		return *x.UnapprovedRecoveryCount
+	}
+	return 0
 }
 
 // AccountRecord is one entry of an account's log. Sequences are consecutive within an incarnation.
@@ -3058,7 +3067,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10APPROVE_RECOVERY\x10\x05\x12\b\n" +
 	"\x04UNDO\x10\x06\x12\n" +
 	"\n" +
-	"\x06REVIEW\x10\a\"\xf3\x04\n" +
+	"\x06REVIEW\x10\a\"\xd2\x05\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -3077,13 +3086,15 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"approvedBy\x12(\n" +
 	"\x10approved_unix_ms\x18. \x01(\x03R\x0eapprovedUnixMs\x12\x1f\n" +
 	"\vreported_by\x18/ \x01(\fR\n" +
-	"reportedBy\">\n" +
+	"reportedBy\x12?\n" +
+	"\x19unapproved_recovery_count\x180 \x01(\x04H\x00R\x17unapprovedRecoveryCount\x88\x01\x01\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aLINKING\x10\x01\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x02\x12\v\n" +
-	"\aREVOKED\x10\x03\"\xa3\x03\n" +
+	"\aREVOKED\x10\x03B\x1c\n" +
+	"\x1a_unapproved_recovery_count\"\xa3\x03\n" +
 	"\rAccountRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.korvel.v1.AccountRecord.KindR\x04kind\x12\x1d\n" +
@@ -3436,6 +3447,7 @@ func file_proto_korvel_v1_account_proto_init() {
 	}
 	file_proto_korvel_v1_catch_up_proto_init()
 	file_proto_korvel_v1_replacement_proto_init()
+	file_proto_korvel_v1_account_proto_msgTypes[1].OneofWrappers = []any{}
 	file_proto_korvel_v1_account_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -83,6 +83,10 @@ func (m *Device) CloneVT() *Device {
 		copy(tmpBytes, rhs)
 		r.ReportedBy = tmpBytes
 	}
+	if rhs := m.UnapprovedRecoveryCount; rhs != nil {
+		tmpVal := *rhs
+		r.UnapprovedRecoveryCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1096,6 +1100,13 @@ func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.UnapprovedRecoveryCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnapprovedRecoveryCount))
+		i--
+		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x80
 	}
@@ -3392,6 +3403,9 @@ func (m *Device) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnapprovedRecoveryCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnapprovedRecoveryCount))
+	}
 	if m.IsUnreported {
 		n += 3
 	}
@@ -4735,6 +4749,26 @@ func (m *Device) UnmarshalVT(dAtA []byte) error {
 				m.ReportedBy = []byte{}
 			}
 			iNdEx = postIndex
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnapprovedRecoveryCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnapprovedRecoveryCount = &v
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnreported", wireType)
