@@ -13,7 +13,7 @@ and a mistaken start on old volumes fenced the right ones.
 | Finding the head | Keys in descending order, and a listing of one or two | A GET of the next number is cheaper at most stores, but cannot see an emptied bucket, and a new leader has no number to start from |
 | A write with an unknown outcome | Read the head again. Every chunk that a leader builds is valid, so it does not matter which one has won | Keep and repeat the same bytes: more state, for the same result |
 | A damaged head | An error that names the object | Skip it: it may be the start chunk that deposes this leader |
-| Prefix | The cluster's ID, so a trial restore cannot touch production | One chain for the deployment needs a command that tells a trial from a recovery |
+| Prefix | The cluster's ID, so a trial restore adds nothing to production's ledger | One chain for the deployment needs a command that tells a trial from a recovery |
 | `resume` reads the archive | Through the data nodes, and only if no ledger has its last entry | Directly: operators would need the store's credentials |
 
 **What the model found.** With membership changes added, it refuted two rules.
@@ -36,3 +36,6 @@ Using the newest membership among the answers has no counterexample in the model
 - The bare mount point of an absent volume looked like an emptied archive, and got acknowledged entries. Objects are now in a subdirectory that no node creates.
 - A node that could read but not write kept its leaderships. The writer's lag now decides, not a read.
 - My claim that old volumes write nothing holds for each shard only. One that has been idle since the snapshot matches the archive, and its start chunk then fences the right volumes.
+- Volumes from before a `backup restore` matched their own cluster's chains, which nothing had ended, and served a revoked device. A resume now names its cluster in the chains that it has replayed. An operator can forget
+  `--trial`, but a production that is alive can answer: its leaders remove the name. I first made a restarted replica that reads such a name distrust its disk. That would fence a production which is
+  merely stopped during a trial, so only a verification by the archive is refused. The same names lead a restore through the archives of earlier restores.

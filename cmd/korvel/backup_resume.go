@@ -22,8 +22,8 @@ const unverifiedLedgerAdvice = `No shard was opened. Start the nodes that have t
 If they are lost, choose one:
   --revoke-all-devices  Reverses no revocation. Every user of those shards must sign in and recover their account.
   --trust-ledger        A device that was revoked after the newest copy GETS ITS ACCESS BACK.
-                        Even the copy of "backup ledger --follow" can lack the last moment before the nodes were lost.
-                        Use it only if you know that no device was revoked then.`
+                        The archive that the cluster last used has every acknowledged revocation; see its line above.
+                        Without it, even the copy of "backup ledger --follow" can lack the last moment before the loss.`
 
 func (o *membershipOptions) newBackupResumeCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -37,7 +37,7 @@ func TestResumeOnNewMachinesNeedsTheOperatorsDecision(t *testing.T) {
 		}
 	}
 	requireOutput("is complete", "create", directory)
-	if err := local.RestoreBackup(t.Context(), directory, (*localcluster.Node).EraseLedger); err != nil {
+	if err := local.RestoreBackup(t.Context(), directory, (*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive); err != nil {
 		t.Fatal(err)
 	}
 	requireOutput("group-15: the ledger may be incomplete: no copy was found\nNo shard was opened", "resume")

@@ -26,6 +26,13 @@ func (c *cluster) snapshotVolumes(name string) {
 	}
 }
 
+// loseArchive stops the nodes, and empties the archive.
+func (c *cluster) loseArchive() {
+	c.stopAllNodes()
+	directory := c.buildPath("config/archive/objects")
+	harness.RequireSuccess(c.t, "empty the archive", errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
+}
+
 // bootSnapshot starts all nodes on the copies of snapshotVolumes, as after a reboot.
 func (c *cluster) bootSnapshot(name string) {
 	c.signalNodes(syscall.SIGKILL, c.listNodes()...)
@@ -48,10 +55,10 @@ func (c *cluster) waitUntilHealthyOrFenced() (output string, isFenced bool) {
 }
 
 // expectLockoutAfterRollback takes a cluster that has started on volumes from before the laptop's revocation.
-func (c *cluster) expectLockoutAfterRollback(s theft) {
+func (c *cluster) expectLockoutAfterRollback(s theft, resumeOptions ...string) {
 	c.t.Helper()
 	if _, isFenced := c.waitUntilHealthyOrFenced(); isFenced {
-		output, err := c.runOperator("backup", "resume")
+		output, err := c.runOperator(append([]string{"backup", "resume"}, resumeOptions...)...)
 		if c.t.Log(output); err != nil {
 			c.t.Errorf("backup resume failed: %v", err)
 			return
@@ -63,8 +70,8 @@ func (c *cluster) expectLockoutAfterRollback(s theft) {
 	}
 }
 
-// P9. The volumes, with their ledgers, return to a snapshot from before a restore. The archive is intact, but the restore
-// has started other chains, and the snapshot matches the earlier ones.
+// P9. The volumes, with their ledgers, return to a snapshot from before a restore. The restore has started
+// other chains in the archive, and the snapshot matches the earlier ones.
 func TestFaultSnapshotFromBeforeARestoreReadmitsADevice(t *testing.T) {
 	runWithControl(t, func(t *testing.T, hasRestore bool) {
 		c := startCluster(t, clusterOptions{})
@@ -82,7 +89,7 @@ func TestFaultSnapshotFromBeforeARestoreReadmitsADevice(t *testing.T) {
 		c.waitUntilHealthy()
 		c.requireAdmin("revoke", "kofi", "laptop")
 		c.bootSnapshot("snapshot")
-		c.expectLockoutAfterRollback(s)
+		c.expectLockoutAfterRollback(s, "--trust-ledger") // No node has a ledger of the restore's incarnation.
 	})
 }
 

@@ -5,6 +5,7 @@ package operator
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -77,6 +78,8 @@ func (c *cluster) enrolAndLoseAccount(phone *application) {
 	phone.closeDevice()
 	c.signalNodes(syscall.SIGTERM, nodeID)
 	harness.RequireSuccess(t, "delete the ledger", os.RemoveAll(c.getLedgerDirectory(nodeID)))
+	chains, _ := filepath.Glob(c.buildPath("config/archive/objects/*/account-0"))
+	harness.RequireSuccess(t, "delete the shard's archive", os.RemoveAll(chains[0]))
 	harness.RequireSuccess(t, "delete the data", os.RemoveAll(c.getDataDirectory(nodeID)))
 	harness.RequireSuccess(t, "roll back the data", os.Rename(c.buildPath("snapshot"), c.getDataDirectory(nodeID)))
 	c.startNodes(nodeID)

@@ -23,6 +23,7 @@ func TestFaultRestoreReadmitsARemovedEvictedUser(t *testing.T) {
 		}
 		backupDirectory := c.createBackup("backup")
 		s.colleague.removeMembers(s.group, "kofi")
+		c.loseArchive()
 		c.site = "standby"
 		c.restoreCluster(backupDirectory, "--trust-ledger")
 		s.colleague.sendMessages(s.group, text)

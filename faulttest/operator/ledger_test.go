@@ -64,7 +64,7 @@ func TestFaultLedgersOfATrialRestoreHideARevocation(t *testing.T) {
 		}
 		backupDirectory := c.createBackup("backup")
 		s.revokeLaptop()
-		c.stopAllNodes()
+		c.loseArchive()
 		arguments := append([]string{"backup", "resume"}, c.buildLedgerOptions()...)
 		c.site = "standby"
 		c.restoreNodes(backupDirectory, 1, 2, 3)
@@ -92,7 +92,7 @@ func TestFaultLedgersOlderThanTheBackupCountAsAMajority(t *testing.T) {
 
 		backupDirectory, ledgerOptions = c.createBackup("second-backup"), c.buildLedgerOptions()
 		s.revokeLaptop()
-		c.stopAllNodes()
+		c.loseArchive()
 		if c.site = "primary"; !keepsOldLedgers {
 			for _, id := range c.listNodes() {
 				harness.RequireSuccess(t, "delete a ledger directory", os.RemoveAll(c.getLedgerDirectory(id)))
@@ -175,6 +175,7 @@ func TestFaultLedgersOfAnEmptyClusterCountAsAMajority(t *testing.T) {
 		s.revokeLaptop()
 		s.colleague.closeDevice()
 		c.signalNodes(syscall.SIGKILL, 1, 2, 3)
+		c.loseArchive()
 		if c.site = "replacement"; startsBeforeRestore {
 			c.startNodes(1, 2, 3)
 			c.waitUntilHealthy()
@@ -208,6 +209,7 @@ func TestFaultLedgerCopyIsReportedCurrentWithoutARevocation(t *testing.T) {
 		if t.Log(output); err != nil && hasOtherCopy {
 			return // A refusal is correct.
 		}
+		c.loseArchive()
 		c.site = "replacement"
 		c.restoreCluster(backupDirectory, "--ledger", copyDirectory, "--trust-ledger")
 		s.laptop.expectLockout(s.colleague, s.group)

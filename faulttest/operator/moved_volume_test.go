@@ -200,6 +200,7 @@ func TestFaultHealthyStatusPrecedesTheRecordOfAMove(t *testing.T) {
 		c.signalNodes(syscall.SIGTERM, 2)
 		s.revokeLaptop()
 		c.signalNodes(syscall.SIGKILL, 1, 3)
+		c.loseArchive()
 		harness.RequireSuccess(t, "lose a ledger", os.RemoveAll(c.getLedgerDirectory(1)))
 		copyDirectory(t, directory+"-former", directory)
 		c.restoreNodes(backupDirectory, 1, 2, 3)

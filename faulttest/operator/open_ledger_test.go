@@ -13,8 +13,12 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// No acknowledgement waits for the copy beside the backups, so --trust-ledger readmits a device that it lacks (P9).
-func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) {
+// No acknowledgement waits for the copy beside the backups, so --trust-ledger must also replay the archive (P9).
+func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) { trustCopyOfLedgers(t, false) }
+
+func TestFaultTrustedCopyWithoutTheArchiveLacksARevocation(t *testing.T) { trustCopyOfLedgers(t, true) }
+
+func trustCopyOfLedgers(t *testing.T, losesArchive bool) {
 	runWithControl(t, func(t *testing.T, isCopyBehind bool) {
 		c := startCluster(t, clusterOptions{})
 		s := c.prepareTheft("kofi")
@@ -22,6 +26,9 @@ func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) {
 		c.requireOperator("backup", "ledger", backupDirectory)
 		if s.revokeLaptop(); !isCopyBehind {
 			c.requireOperator("backup", "ledger", backupDirectory)
+		}
+		if losesArchive {
+			c.loseArchive()
 		}
 		c.site = "standby"
 		c.restoreCluster(backupDirectory, "--ledger", backupDirectory, "--trust-ledger")

@@ -205,7 +205,7 @@ func TestFaultLedgersFromBeforeARestoreHideARevocation(t *testing.T) {
 			s.colleague.closeDevice()
 		}
 		c.signalNodes(syscall.SIGKILL, shards[index].Replicas...)
-		c.stopAllNodes()
+		c.loseArchive()
 		c.setInitialMembers(survivors...)
 		c.restoreNodes(backupDirectory, survivors...)
 		output, err := c.runOperator("backup", "resume")
@@ -252,6 +252,7 @@ func TestFaultLedgerOfACopiedMachineHidesARevocation(t *testing.T) {
 		for _, id := range []int{1, 3} {
 			harness.RequireSuccess(t, "lose a machine", errors.Join(os.RemoveAll(c.getDataDirectory(id)), os.RemoveAll(c.getLedgerDirectory(id))))
 		}
+		c.loseArchive()
 		harness.RequireSuccess(t, "use the former machine", os.Rename(c.getLedgerDirectory(3)+"-former", c.getLedgerDirectory(3)))
 		c.restoreNodes(backupDirectory, 1, 2, 3)
 		c.expectRefusalOrLockout(s)

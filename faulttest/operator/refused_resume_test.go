@@ -20,7 +20,7 @@ func TestFaultRefusedResumesRaiseTheIncarnationAboveTheClock(t *testing.T) {
 		restoreOnSite := func(site string, refusalCount int) {
 			ama.closeDevice()
 			bob.closeDevice()
-			c.stopAllNodes()
+			c.loseArchive()
 			c.site = site
 			c.restoreNodes(backupDirectory, 1, 2, 3)
 			for range refusalCount {

@@ -32,6 +32,7 @@ func TestFaultSecondRestoreOnNewMachinesReusesSequences(t *testing.T) {
 			bob.expectMessage(group, ama.sendMessages(group, fmt.Sprint("lost ", index))[0])
 		}
 		if usesNewMachinesTwice {
+			c.loseArchive()
 			c.site = "third"
 		}
 		t.Log(c.restoreCluster(backupDirectory, "--ledger", backupDirectory, "--trust-ledger"))

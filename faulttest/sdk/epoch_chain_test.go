@@ -3,6 +3,7 @@
 package sdk
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -39,6 +40,8 @@ func TestFaultTransferReplacesChainAfterRollback(t *testing.T) {
 		}
 		harness.RequireSuccess(t, "delete", os.RemoveAll(c.buildPath("data")))
 		harness.RequireSuccess(t, "delete", os.RemoveAll(c.buildPath("runtime")))
+		objects := c.buildPath("config/archive/objects")
+		harness.RequireSuccess(t, "empty the archive", errors.Join(os.RemoveAll(objects), os.Mkdir(objects, 0o700)))
 		for index := range nodeCount {
 			harness.RequireSuccess(t, "restore", runOperator(index+1, "backup", "restore", backup, "--data-directory", c.buildPath("data/%d", index+1)))
 			c.startNode(index)

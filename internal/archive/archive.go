@@ -32,7 +32,7 @@ func New(store *objectstore.Store) *Archive {
 	return &Archive{store: store, probeSlot: make(chan struct{}, 1)}
 }
 
-// OpenChain does no I/O. Clusters have separate chains, so a trial restore cannot change those of production.
+// OpenChain does no I/O. Clusters have separate chains, so a trial restore adds no entry to those of production.
 func (a *Archive) OpenChain(clusterID uint64, id shard.ID) Chain {
 	return Chain{a, fmt.Sprintf("%016x/%s/", clusterID, id)}
 }

@@ -75,6 +75,7 @@ func (c Chunk) NewSuccessor() *archivepb.Chunk {
 		Format: chunkFormat, Number: c.GetNumber() + 1, UnixMs: time.Now().UnixMilli(), Term: c.GetTerm(),
 		Epochs: maps.Clone(c.GetEpochs()), CommittedTerm: c.GetCommittedTerm(), CommittedIndex: c.GetCommittedIndex(),
 		Ledger: c.GetLedger(), PreviousEntries: c.LinkLastEntries(), FormerLastIndex: c.GetFormerLastIndex(),
+		SuccessorClusterId: c.GetSuccessorClusterId(),
 	}
 }
 
@@ -151,4 +152,16 @@ func (c Chain) AppendStartChunk(ctx context.Context, head Chunk, maxTerm uint64,
 		next.Epochs[id] = max(next.Epochs[id], epoch)
 	}
 	return c.appendChunk(ctx, next)
+}
+
+// NameSuccessor records that the cluster clusterID has replaced that of c.
+func (c Chain) NameSuccessor(ctx context.Context, clusterID uint64) error {
+	head, err := c.ReadHead(ctx)
+	if err != nil || head.GetSuccessorClusterId() == clusterID {
+		return err
+	}
+	next := head.NewSuccessor()
+	next.SuccessorClusterId = clusterID
+	_, err = c.appendChunk(ctx, next)
+	return err
 }

@@ -40,6 +40,8 @@ type Manifest struct {
 	ID      string `json:"id"`
 	// DeploymentID is empty in format version 1.
 	DeploymentID string `json:"deployment_id,omitempty"`
+	// ClusterID selects the source's chains in the archive. It is zero before release 0.4.0.
+	ClusterID uint64 `json:"cluster_id,omitempty,string"`
 	// KeyID identifies the key of an encrypted backup.
 	KeyID string `json:"key_id,omitempty"`
 	// StartTime precedes the moment at which each shard was copied.

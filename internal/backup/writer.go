@@ -53,6 +53,9 @@ func Create(directory, deploymentID string, key []byte, layout shard.Layout) (*W
 	return &Writer{lock: lock, backup: Backup{manifest, directory, key}}, nil
 }
 
+// SetClusterID names the cluster that is copied.
+func (w *Writer) SetClusterID(clusterID uint64) { w.backup.ClusterID = clusterID }
+
 // Close releases the directory.
 func (w *Writer) Close() error { return w.lock.Close() }
 

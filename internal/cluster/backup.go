@@ -35,6 +35,7 @@ func (n *Node) CreateBackup(
 		return err
 	}
 	defer writer.Close()
+	writer.SetClusterID(n.topology.Load().ClusterID)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentExports)
 	for _, id := range n.config.Layout.ListShards(shard.KindAccount, shard.KindGroup) {

@@ -53,7 +53,7 @@ func RestoreNode(ctx context.Context, config Config, source *backup.Backup, opti
 		return "", err
 	}
 	return config.importShards(ctx, rafthost.Import{
-		Origin: source.ID, CopySegment: source.CopySegment, ReadRows: source.ReadRows,
+		Origin: buildBackupOrigin(source), CopySegment: source.CopySegment, ReadRows: source.ReadRows,
 		FinishShard: func(id shard.ID, store shard.Store) {
 			if options.PrepareShard != nil {
 				options.PrepareShard(id, store)

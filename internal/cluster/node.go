@@ -33,6 +33,7 @@ const (
 	methodGetWallClock
 	methodReadChunk
 	methodAcceptRollbacks
+	methodReplaceChain
 )
 
 const (
@@ -147,7 +148,8 @@ func (n *Node) registerHandlers() {
 		n.transport.RegisterHandler(methodGetWallClock, handleGetWallClock)
 		n.transport.RegisterHandler(methodShardRequest, n.router.handleShardRequest)
 		n.transport.RegisterHandler(methodFindLeader, n.router.handleFindLeader)
-		n.transport.RegisterHandler(methodReadChunk, n.handleReadChunk)
+		n.transport.RegisterHandler(methodReadChunk, n.buildChainHandler(n.serveReadChunk))
+		n.transport.RegisterHandler(methodReplaceChain, n.buildChainHandler(n.serveReplaceChain))
 		n.transport.RegisterHandler(methodAcceptRollbacks, n.handleAcceptRollbacks)
 		n.transport.RegisterHandler(methodRecoverUnsafely, n.handleRecoverUnsafely)
 	}

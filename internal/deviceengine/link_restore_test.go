@@ -63,7 +63,7 @@ func TestApproveLinkRepeatsALostRemoval(t *testing.T) {
 	h.requireNoError(h.Cluster.CreateBackup(h.ctx, directory))
 	h.requireSuccess(owner.RemoveMembers(h.ctx, group, member.User()))
 	owner.Disconnect()
-	h.requireNoError(h.Cluster.RestoreBackup(h.ctx, directory, (*localcluster.Node).EraseLedger))
+	h.requireNoError(h.Cluster.RestoreBackup(h.ctx, directory, (*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive))
 	h.requireSuccess(h.Cluster.ResumeShards(h.ctx, restore.Options{Policy: restore.TrustNewestCopy}))
 	isMemberListed := func() bool {
 		h.requireNoError(owner.SyncGroup(h.ctx, group))

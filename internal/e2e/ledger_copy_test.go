@@ -19,7 +19,7 @@ func TestCopyThatLacksARevocationNeverServesTheDeviceUnlessTrusted(t *testing.T)
 	rollBack := s.createBackup()
 	options := restore.Options{Sources: []ledger.Source{s.copyLedgers()}}
 	s.revokeAsAdministrator(s.laptop)
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	for range 2 { // The first run's replay must not make the new nodes' ledgers count as a majority.
 		_, err := s.Cluster.ResumeShards(s.ctx, options)
 		s.requireErrorIs(err, restore.ErrUnverifiedLedger)
@@ -58,7 +58,7 @@ func TestFollowedCopyGetsARevocationWithoutAPeriodicCopy(t *testing.T) {
 		})
 		return nil
 	}))
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Sources: sources, Policy: restore.TrustNewestCopy})
 	s.requireNoError(s.VerifyLockout(s.ctx, s.secrets, s.groups[0]))
 }
@@ -73,7 +73,7 @@ func TestSiblingRepeatsAnInnerRemoveThatTheCopyLacks(t *testing.T) {
 	rollBack, copied := s.createBackup(), s.copyLedgers()
 	phone.Connect()
 	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), nil))
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy})
 	s.verifyConvergence(s.groups[0], phone, s.colleague)
 	s.verifyRevocation(phone)

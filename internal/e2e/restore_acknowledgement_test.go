@@ -49,7 +49,7 @@ func TestReporterLearnsThatARestoreHasLostItsRevocation(t *testing.T) {
 		_, err := phone.WatchRevocation(s.ctx, s.laptop.ID(), nil)
 		result <- err
 	}()
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	s.resumeShards(options)
 	s.requireErrorIs(<-result, deviceengine.ErrRevocationLost)
 }

@@ -66,7 +66,7 @@ func TestRestoresWithoutLedgersUseDistinctIncarnations(t *testing.T) {
 	s := newRestoreScenario(t)
 	rollBack, previous := s.createBackup(), uint64(0)
 	for range 2 {
-		rollBack((*localcluster.Node).EraseLedger)
+		rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 		incarnation, err := s.Cluster.ResumeShards(s.ctx, restore.Options{Policy: restore.TrustNewestCopy})
 		if err != nil || incarnation <= previous {
 			t.Fatalf("Resume returned incarnation %d and error %v, expected one above %d", incarnation, err, previous)
@@ -87,14 +87,21 @@ func TestLedgersOfAStartOnEmptyVolumesDoNotCount(t *testing.T) {
 
 func TestLedgersOfATrialRestoreHideNoRevocation(t *testing.T) {
 	s := newHistoryScenario(t)
-	s.createBackup()((*localcluster.Node).SaveDisk, moveLedger("-ledger", "-primary"))
+	archive := s.Cluster.GetArchiveDirectory()
+	copyArchive := func(from, to string) func(*localcluster.Node) error {
+		return func(*localcluster.Node) error { return replaceDirectory(archive+from, archive+to) }
+	}
+	// The trial has an archive of its own.
+	s.createBackup()(
+		(*localcluster.Node).SaveDisk, moveLedger("-ledger", "-primary"), copyArchive("", "-primary"), (*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
-	s.requireNoError(s.Cluster.RollBackDisks(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger")))
+	s.requireNoError(s.Cluster.RollBackDisks(
+		moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"), copyArchive("-primary", "")))
 	s.requireNoError(s.Cluster.WaitHealthy(s.ctx))
 	rollBack := s.createBackup()
 	s.revokeAsAdministrator(s.laptop)
 
-	rollBack(moveLedger("-ledger", "-primary"), moveLedger("-standby", "-ledger"))
+	rollBack(moveLedger("-ledger", "-primary"), moveLedger("-standby", "-ledger"), (*localcluster.Node).EraseArchive)
 	primaryLedgers := s.openMovedLedgers("-primary")
 	s.requireUnverifiedLedger(restore.Options{})
 	s.requireUnverifiedLedger(restore.Options{Sources: primaryLedgers[:1]})
@@ -109,7 +116,7 @@ func TestLedgersOlderThanTheBackupDoNotCount(t *testing.T) {
 	s.resumeShards(restore.Options{Sources: s.openMovedLedgers("-primary")})
 	rollBack := s.createBackup()
 	s.revokeAsAdministrator(s.laptop)
-	rollBack(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"))
+	rollBack(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"), (*localcluster.Node).EraseArchive)
 	s.requireUnverifiedLedger(restore.Options{})
 	s.resumeAndVerifyLockout(restore.Options{Sources: s.openMovedLedgers("-standby")})
 }
@@ -178,7 +185,7 @@ func TestLedgersFromBeforeAnEarlierRestoreDoNotCount(t *testing.T) {
 	rollBack(moveLedger("-ledger", "-primary"))
 	s.resumeShards(restore.Options{Sources: s.openMovedLedgers("-primary")})
 	s.revokeAsAdministrator(s.laptop)
-	rollBack(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"))
+	rollBack(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"), (*localcluster.Node).EraseArchive)
 	var sources []ledger.Source
 	for _, source := range s.openMovedLedgers("-standby") {
 		sources = append(sources, sourceWithoutAccounts{source})

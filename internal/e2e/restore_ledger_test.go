@@ -70,7 +70,7 @@ func TestRestoreOnNewMachinesFromAnOlderCopyOfTheLedgers(t *testing.T) {
 	s.startDevice(phone.LinkSibling, s.user, "desktop", nil)
 	s.updateLeaves(phone, 2)
 	s.requireNoError(tablet.Sync(s.ctx))
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 
 	options := restore.Options{Sources: []ledger.Source{copied}}
 	_, err := s.Cluster.ResumeShards(s.ctx, options)
@@ -107,7 +107,7 @@ func checkLateInnerResync(t *testing.T, restartsPhone bool) {
 	s.requireNoError(tablet.Sync(s.ctx))
 	tablet.Disconnect()
 	s.colleague.Disconnect() // The phone must rebuild the group.
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy})
 
 	later := s.sendMessages(phone, s.groups[0], "later", 1)
@@ -163,7 +163,7 @@ func TestRestoreWithATrustedLedgerThatLacksARemoval(t *testing.T) {
 	s.requireSuccess(s.colleague.RemoveMembers(s.ctx, group, removed.User()))
 	s.closeWhenCurrent(phone)
 	s.requireNoError(errors.Join(s.laptop.Close(), s.colleague.Close()))
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
 
 	phone = s.openDevice("phone", phone.Config.Store)
@@ -184,7 +184,7 @@ func TestDeviceWithoutAStoreRepeatsARemovalThatTheLedgerLacks(t *testing.T) {
 	s.colleague.Disconnect()
 	rollBack := s.createBackup()
 	s.requireSuccess(bot.RemoveMembers(s.ctx, group, s.colleague.User()))
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
 
 	s.sendMessages(bot, group, "later", 1)

@@ -217,7 +217,7 @@ func TestFollowerContinuesAcrossARestore(t *testing.T) {
 	s.resumeShards(restore.Options{})
 	s.revokeAsAdministrator(s.laptop)
 	waitForCopy()
-	rollBack((*localcluster.Node).EraseLedger)
+	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
 	s.resumeShards(options)
 	s.requireNoError(s.VerifyLockout(s.ctx, s.secrets, s.groups[0]))
 	waitForCopy()

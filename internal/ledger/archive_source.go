@@ -28,12 +28,11 @@ type entryChunk struct {
 	firstIndex uint64
 }
 
-// IncludeArchive adds the ledger in chain, unless another copy has its last entry: reading it takes one request for
-// each chunk. Unlike FindCopies it fails if that source does, because the nodes' copies may all have been rolled back.
-func (c Copies) IncludeArchive(ctx context.Context, chain archive.Reader) (Copies, error) {
-	chunk, err := chain.ReadHead(ctx)
+// IncludeArchive adds the ledger of chunk, the head of chain, unless another copy has its last entry: reading it takes
+// one request for each chunk.
+func (c Copies) IncludeArchive(ctx context.Context, chain archive.Reader, chunk archive.Chunk) Copies {
 	if chunk.GetLedger().GetLastIndex() == 0 {
-		return c, err
+		return c
 	}
 	source := &archiveSource{chain: chain, head: chunk.Ledger, next: chunk.LinkLastEntries()}
 	isUploading := chunk.FormerLastIndex > chunk.Ledger.LastIndex
@@ -43,12 +42,12 @@ func (c Copies) IncludeArchive(ctx context.Context, chain archive.Reader) (Copie
 	for _, found := range c.copies {
 		isIncluded, _ := found.hasLastEntry(ctx, c.id, source.head)
 		if isIncluded || isUploading && found.head.LastIndex >= chunk.FormerLastIndex {
-			return c, nil
+			return c
 		}
 	}
 	c.copies = append(slices.Clone(c.copies), ledgerCopy{source, source.head})
 	slices.SortStableFunc(c.copies, func(a, b ledgerCopy) int { return compareHeads(b.head, a.head) })
-	return c, nil
+	return c
 }
 
 // String implements Source.

@@ -46,6 +46,8 @@ func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissing
 		return false, fmt.Errorf("the shard's history lacks position %d of the archive", archived.Position)
 	}
 	current.recordArchivedPosition(max(archived.Position, archived.LastIndex))
+	// The successor is a trial restore, or this shard has been resumed since.
+	isExtended, next.SuccessorClusterId = isExtended || next.SuccessorClusterId != 0, 0
 	return isExtended, nil
 }
 

@@ -40,10 +40,15 @@ func (g archivingGuard) RunLeader(ctx context.Context) {
 
 func (f fixture) openChain() archive.Chain { return f.archive.Open().OpenChain(1, testShard) }
 
+func (f fixture) includeArchive(sources ...Source) Copies {
+	head, err := f.openChain().ReadHead(f.Context())
+	requireNoError(f.T, err)
+	return f.findCopies(sources...).IncludeArchive(f.Context(), f.openChain(), head)
+}
+
 // readArchivedCommands returns the first bytes of each command, and whether an earlier entry is missing.
 func (f fixture) readArchivedCommands() (commands []string, hasMissingEntries bool) {
-	copies, err := f.findCopies().IncludeArchive(f.Context(), f.openChain())
-	requireNoError(f.T, err)
+	copies := f.includeArchive()
 	var previousIndex uint64
 	for _, source := range copies.copies {
 		requireNoError(f.T, source.visitEntries(f.Context(), testShard, 0, func(entry *ledgerpb.Entry) error {
@@ -86,9 +91,8 @@ func TestEmptiedArchiveIsFilledInBatches(t *testing.T) {
 		actual, hasMissingEntries := f.readArchivedCommands()
 		return slices.Equal(actual, expected) && !hasMissingEntries
 	})
-	copies, err := f.findCopies(stores...).IncludeArchive(t.Context(), f.openChain())
-	if err != nil || len(copies.copies) != len(stores) {
-		t.Errorf("IncludeArchive returned %d copies and error %v, expected only those of the nodes", len(copies.copies), err)
+	if actual := len(f.includeArchive(stores...).copies); actual != len(stores) {
+		t.Errorf("IncludeArchive returned %d copies, expected only those of the nodes", actual)
 	}
 }
 

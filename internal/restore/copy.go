@@ -17,7 +17,9 @@ const copyInterval = time.Second
 type Cluster interface {
 	Router() shard.Router
 	ListDataNodes() []shard.NodeID
-	OpenChainReader(shard.ID) archive.Reader
+	GetClusterIDs() (ownID, backupID uint64)
+	OpenChainReader(clusterID uint64, id shard.ID) archive.Reader
+	ReplaceChain(ctx context.Context, clusterID uint64, id shard.ID) error
 	AcceptRollbacks(context.Context)
 }
 

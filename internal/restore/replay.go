@@ -14,7 +14,12 @@ import (
 
 // checkLedgers changes no shard, so a run that fails because a copy is missing can be repeated with one.
 func (r *resumption) checkLedgers(ctx context.Context) error {
-	return r.visitRolledBack(ctx, r.planReplay, r.checkPlan)
+	err := r.visitRolledBack(ctx, r.planReplay)
+	if err != nil {
+		return err
+	}
+	r.printArchiveAge()
+	return r.visitRolledBack(ctx, r.checkPlan)
 }
 
 func (r *resumption) replayLedgers(ctx context.Context) error {
@@ -36,11 +41,11 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 	control := func(ctx context.Context, command *ledgerpb.Command) (*ledgerpb.Status, error) {
 		return r.controlLedger(ctx, id, command)
 	}
-	found := ledger.FindCopies(ctx, id, r.Sources)
-	copies, err := retryCall(ctx, func() (ledger.Copies, error) { return found.IncludeArchive(ctx, r.cluster.OpenChainReader(id)) })
-	if err != nil && r.Policy != TrustNewestCopy {
-		return fmt.Errorf("the archive may have entries that the ledgers lack; repair it, or configure an empty one: %w", err)
+	chains, err := r.listChains(ctx, id)
+	if err != nil {
+		return err
 	}
+	copies := includeChains(ctx, ledger.FindCopies(ctx, id, r.Sources), chains)
 	plan, err := copies.PlanReplay(ctx, control)
 	if err != nil {
 		return err
@@ -51,6 +56,7 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(copies.GetNewestHead().GetPosition()))
+	r.rolledBack[id].chains = chains
 	r.rolledBack[id].plan, r.commonIncarnation = plan, max(r.commonIncarnation, plan.GetCommonIncarnation())
 	return nil
 }

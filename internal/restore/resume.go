@@ -80,6 +80,7 @@ type resumption struct {
 
 type rolledBackShard struct {
 	plan          *ledger.ReplayPlan
+	chains        []clusterChain
 	hasLostLedger bool
 }
 
@@ -124,7 +125,7 @@ func attemptResume(ctx context.Context, cluster Cluster, options Options) (incar
 	}
 	for _, step := range []func(context.Context) error{
 		r.printCopyAges, r.checkLedgers, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
-		r.rebuildIndexes, r.restoreAccounts, r.liftFences, r.waitForCopies,
+		r.rebuildIndexes, r.restoreAccounts, r.replaceChains, r.liftFences, r.waitForCopies,
 	} {
 		if err := step(ctx); err != nil {
 			return 0, err

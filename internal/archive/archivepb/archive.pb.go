@@ -47,8 +47,10 @@ type Chunk struct {
 	PreviousEntries *Link `protobuf:"bytes,10,opt,name=previous_entries,json=previousEntries,proto3" json:"previous_entries,omitempty"`
 	// The highest ledger.last_index before the ledger was started again. The upload is unfinished while it is higher.
 	FormerLastIndex uint64 `protobuf:"varint,11,opt,name=former_last_index,json=formerLastIndex,proto3" json:"former_last_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A restored cluster that has replayed this chain. A leader that still serves clears it.
+	SuccessorClusterId uint64 `protobuf:"fixed64,12,opt,name=successor_cluster_id,json=successorClusterId,proto3" json:"successor_cluster_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -158,6 +160,13 @@ func (x *Chunk) GetFormerLastIndex() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetSuccessorClusterId() uint64 {
+	if x != nil {
+		return x.SuccessorClusterId
+	}
+	return 0
+}
+
 // Link identifies a chunk.
 type Link struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +225,7 @@ var File_internal_archive_archivepb_archive_proto protoreflect.FileDescriptor
 
 const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
-	"(internal/archive/archivepb/archive.proto\x12\x0ekorvel.archive\x1a%internal/ledger/ledgerpb/ledger.proto\"\xf4\x03\n" +
+	"(internal/archive/archivepb/archive.proto\x12\x0ekorvel.archive\x1a%internal/ledger/ledgerpb/ledger.proto\"\xa6\x04\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
@@ -229,7 +238,8 @@ const file_internal_archive_archivepb_archive_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12?\n" +
 	"\x10previous_entries\x18\n" +
 	" \x01(\v2\x14.korvel.archive.LinkR\x0fpreviousEntries\x12*\n" +
-	"\x11former_last_index\x18\v \x01(\x04R\x0fformerLastIndex\x1a9\n" +
+	"\x11former_last_index\x18\v \x01(\x04R\x0fformerLastIndex\x120\n" +
+	"\x14successor_cluster_id\x18\f \x01(\x06R\x12successorClusterId\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"2\n" +

@@ -5,6 +5,7 @@
 package archivepb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -33,6 +34,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.CommittedIndex = m.CommittedIndex
 	r.PreviousEntries = m.PreviousEntries.CloneVT()
 	r.FormerLastIndex = m.FormerLastIndex
+	r.SuccessorClusterId = m.SuccessorClusterId
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -120,6 +122,12 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuccessorClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SuccessorClusterId))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.FormerLastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerLastIndex))
@@ -335,6 +343,9 @@ func (m *Chunk) SizeVT() (n int) {
 	}
 	if m.FormerLastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerLastIndex))
+	}
+	if m.SuccessorClusterId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -740,6 +751,16 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuccessorClusterId", wireType)
+			}
+			m.SuccessorClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuccessorClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,7 +42,9 @@ func (p peerPoll) needsArchive() bool {
 // compareWithArchive returns an errArchiveMismatch if the logs or the archive have been rolled back. bestTail must be
 // from after the read of head, and archivedTerm from before it.
 func compareWithArchive(head archive.Chunk, bestTail EntryID, archivedTerm uint64) error {
-	if committed := getCommittedEntry(head); committed.Compare(bestTail) > 0 {
+	if successorID := head.GetSuccessorClusterId(); successorID != 0 {
+		return fmt.Errorf("fenced (its data precedes the restore of cluster %016x) %w", successorID, errArchiveMismatch)
+	} else if committed := getCommittedEntry(head); committed.Compare(bestTail) > 0 {
 		return fmt.Errorf("fenced (its data is older than the archive, which has entry %d of term %d) %w",
 			committed.Index, committed.Term, errArchiveMismatch)
 	} else if head.GetTerm() < archivedTerm {

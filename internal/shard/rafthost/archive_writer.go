@@ -157,7 +157,7 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 		}
 	}
 	l.archiveProgress.failure.Store(nil)
-	if !isExtended || next.Ledger.Position >= next.Ledger.LastIndex {
+	if !isExtended || next.Ledger.GetPosition() >= next.Ledger.GetLastIndex() {
 		l.archiveProgress.currentTime.Store(&startTime)
 	}
 	return hasWritten, nil
