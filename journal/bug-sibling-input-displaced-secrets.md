@@ -14,6 +14,7 @@
 | The account's log; 1 MiB of a revoked device's bodies; 1,024 skipped uploads | Any device expired commits and uploads | [Sealed epochs and uploads](catch-up-keys.md) are kept by age |
 | KeyPackage references | A thief's small upload could claim those of an omitted one | It waits for the omitted one |
 | 9 replaced leaves, 128 KiB of epoch chain, 4 deferred transfers, 128 missed epoch IDs | A thief can displace each | Unchanged. They serve only where no sealed epoch exists |
+| 8 MiB of a transfer | A thief's uploads made it too large, and its repetitions delayed a revocation to 63 s (`TestFaultOversizedTransferDelaysARevocation`) | It then omits KeyPackages. It holds no lock, and a revocation cancels it |
 | 256 pushed updates | The rest is synced | Unchanged |
 | 16,384 KeyPackages, one Replacement, generation counters, recovery approvals, 32 devices | Voided by the revocation, separate for each device, or in need of a sign-in | Unchanged |
 

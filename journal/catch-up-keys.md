@@ -31,9 +31,15 @@ A device that has missed a record resyncs as before, and then fetches its sealed
 | A thief seals a false epoch | It can only do so for its own commit. The credential and the epoch number come from the service |
 | A thief floods commits | The service keeps the sealed epochs of 4,096 commits of each device between two revocations |
 | A transfer arrives first, and the keyring keeps an epoch's first version | The device holds each sibling's latest transfer until it has opened its sealed epochs |
-| Fetching a flood of uploads delays a refresh | After 2 s the group resyncs, and reads its backlog later |
+| A commit is sealed to a key that its device has deleted | The service refuses it like one that has lost its epoch |
+| Fetching a flood of uploads delays a refresh | Once the device has fetched for 2 s, every refresh resyncs, and the groups read their backlogs later |
 
-**A wrong guess.** Sealed epochs seemed to close the gap after done. But a thief can omit the sealed epoch of its own commit, and use that epoch in a group. [Joining at the refresh](refresh-join.md) closes that.
+**Wrong guesses.** A model tester found the last two.
+
+- Sealed epochs seemed to close the gap after done. But a thief can omit the sealed epoch of its own commit, and use that epoch in a group. [Joining at the refresh](refresh-join.md) closes that.
+- A commit that is sealed to a deleted key seemed harmless, because it continues an epoch that the key's device has. But the log can expire before that device reads it (`TestFaultReportSealsToADeletedCatchUpKey`).
+  A reporter who has not synced since a sibling's announcement now needs another round trip for its Remove.
+- The 2 s were at first counted for each group, after a page. With 150 MB of uploads at 8 Mbit/s, 79 of 100 groups were pending after 100 s. One run now took 5.0 s (`TestFaultMissedUploadsDelayARevocation`).
 
 **The epoch chain stays.** Backups and devices of 0.3.0 have no catch-up key, their commits have no sealed epochs, and a restore of the service loses the sealed epochs since its backup.
 Only the list of skipped uploads is no longer filled.

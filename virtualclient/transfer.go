@@ -84,6 +84,13 @@ func (t *Transfer) Epochs() []*Epoch { return slices.Clone(t.epochs) }
 // AddEpoch appends a result of OpenSealedEpoch.
 func (t *Transfer) AddEpoch(epoch *Epoch) { t.epochs = append(t.epochs, epoch) }
 
+// DeleteKeyPackages removes the seeds of all KeyPackages.
+func (t *Transfer) DeleteKeyPackages() {
+	for _, epoch := range t.epochs {
+		clear(epoch.keyPackages)
+	}
+}
+
 // DeleteEpochs removes the epochs for which isRejected returns true.
 func (t *Transfer) DeleteEpochs(isRejected func(*Epoch) bool) {
 	t.epochs = slices.DeleteFunc(t.epochs, isRejected)

@@ -64,6 +64,8 @@ type transaction struct {
 	shardState   *accountpb.ShardState
 	// rollbackStart caches getRollbackStart.
 	rollbackStart *uint64
+	// hasOutdatedSealedEpochs is set if checkSealedKeys has refused the command's inner commit.
+	hasOutdatedSealedEpochs bool
 	// isReplay is set for a command from the ledger.
 	isReplay bool
 	// auditEntries are those that the command has appended.

@@ -82,6 +82,24 @@ func (e *editor) announceCatchUpKey(key *korvelv1.CatchUpKey) error {
 	return nil
 }
 
+// checkSealedKeys refuses a commit whose sender has sealed its epoch, but not to the latest key of every member. A
+// member deletes its earlier keys, and may yet be unable to follow the commit.
+func (e *editor) checkSealedKeys(transition *accountpb.InnerTransition) error {
+	if len(transition.SealedEpochs) == 0 {
+		return nil
+	}
+	for _, key := range listCatchUpKeys(e.store, e.user, e.Account) {
+		isCurrent := func(sealed *korvelv1.SealedEpoch) bool {
+			return bytes.Equal(sealed.DeviceKey, key.DeviceKey) && sealed.KeyIndex >= key.Index
+		}
+		if !slices.ContainsFunc(transition.SealedEpochs, isCurrent) {
+			e.hasOutdatedSealedEpochs = true
+			return korvelv1.Errorf(korvelv1.Error_WRONG_EPOCH, "sealed_epochs lacks key_index %d of device %x", key.Index, key.DeviceKey)
+		}
+	}
+	return nil
+}
+
 func buildSealedEpochSuffix(deviceKey []byte, sequence uint64) []byte {
 	return slices.Concat(deviceKey, encodeUint64(sequence))
 }

@@ -87,3 +87,27 @@ func TestCatchUpKeyIndexOnlyRises(t *testing.T) {
 	requireEqual(t, "keys", len(keys), 1)
 	requireEqual(t, "index", keys[0].Index, 3)
 }
+
+func TestCommitMustBeSealedToTheLatestKeys(t *testing.T) {
+	f := newFixture(t)
+	backup := f.store.Clone()
+	for _, device := range []string{"laptop", "tablet"} {
+		key := &korvelv1.CatchUpKey{DeviceKey: []byte(device), Index: 2, PublicKey: []byte(device)}
+		f.requireSuccess(f.applyCommand(device, &accountpb.Command{Body: &accountpb.Command_AnnounceCatchUpKey{AnnounceCatchUpKey: key}}))
+	}
+	buildRemove := func(tabletIndex uint32) *accountpb.InnerTransition {
+		transition := f.buildTransition(1, "phone", "tablet")
+		transition.SealedEpochs = []*korvelv1.SealedEpoch{{DeviceKey: []byte("tablet"), KeyIndex: tabletIndex}}
+		return transition
+	}
+	expectedEpoch := f.getAccount().CredentialEpoch
+	f.requireSuccess(f.applyRevoke("phone", &accountpb.Revoke{DeviceKey: []byte("laptop"), InnerCommit: buildRemove(1)}))
+	requireEqual(t, "credential epoch", f.getAccount().CredentialEpoch, expectedEpoch)
+	f.requireCode(f.commitInner("phone", buildRemove(1)), korvelv1.Error_WRONG_EPOCH)
+	accepted := buildRemove(2)
+	accepted.EpochId, accepted.Body = []byte("accepted"), []byte("accepted")
+	f.requireSuccess(f.commitInner("phone", accepted))
+
+	f.restoreBackup(backup, 0)
+	requireEqual(t, "epoch_id after the ledger's replay", string(f.getAccount().EpochId), "accepted")
+}

@@ -24,6 +24,9 @@ func (e *editor) commitInner(transition *accountpb.InnerTransition) error {
 	if err := e.checkTransition(transition, e.RevocationCount, deviceKeys); err != nil {
 		return err
 	}
+	if err := e.checkSealedKeys(transition); err != nil {
+		return err
+	}
 	record := e.applyTransition(korvelv1.AccountRecord_INNER_COMMIT, transition)
 	e.storeSealedEpochs(transition, record.Sequence)
 	if row := getDevice(e.store, e.user, transition.AddedKey); row != nil {

@@ -38,6 +38,7 @@ type account struct {
 	// missedEpochMutex and missedUploadMutex are held for one page of fetchMissedPage. Only mutex follows them.
 	missedEpochMutex, missedUploadMutex contextMutex
 	missedEpochTask                     task
+	uploadTimeout                       uploadTimeout
 	// startedSyncs and completedSync number the syncs, so that concurrent callers share one.
 	startedSyncs    atomic.Uint64
 	completedSync   uint64

@@ -54,10 +54,9 @@ func (a *account) sealEpochForSiblings(transition *virtualclient.Transition) (se
 		if key == nil || slices.ContainsFunc(a.stored.RevokedKeys, func(revoked []byte) bool { return bytes.Equal(revoked, member) }) {
 			continue
 		}
-		// A sibling's unusable key must not stop the commit.
-		if ciphertext, err := transition.Epoch.SealForLeaf(key.PublicKey, nil); err == nil {
-			sealedEpochs = append(sealedEpochs, &korvelv1.SealedEpoch{DeviceKey: member, KeyIndex: key.Index, Ciphertext: ciphertext})
-		}
+		// A sibling's unusable key must not stop the commit, and the service requires an element for it.
+		ciphertext, _ := transition.Epoch.SealForLeaf(key.PublicKey, nil)
+		sealedEpochs = append(sealedEpochs, &korvelv1.SealedEpoch{DeviceKey: member, KeyIndex: key.Index, Ciphertext: ciphertext})
 	}
 	return sealedEpochs
 }
@@ -85,7 +84,7 @@ func (a *account) buildCatchUpKeyLookup() func(index uint32) (mls.KeyPair, bool)
 }
 
 // deleteUsedCatchUpKeys runs when the device has applied the whole log. If it has missed nothing, it deletes its keys
-// before the announced one: an inner commit that is still in flight continues its epoch. It reports a change.
+// before the announced one: the service accepts no further commit that is sealed to them. It reports a change.
 func (a *account) deleteUsedCatchUpKeys() (isChanged bool) {
 	if a.stored.InnerIsLost || a.stored.MissedEpochSequence != 0 {
 		return false

@@ -167,7 +167,7 @@ func (g *group) applyQueue(ctx context.Context) error {
 			return err
 		}
 		checkedHead = g.getView().Head
-		if err := g.syncSecrets(ctx); err != nil {
+		if err := g.device.account.syncSecrets(ctx); err != nil {
 			return err
 		}
 	}

@@ -216,10 +216,13 @@ func (a *account) maintainInnerGroup(ctx context.Context) error {
 	if err := a.operationMutex.lock(ctx); err != nil {
 		return err
 	}
-	defer a.operationMutex.unlock()
-	if !readLocked(a, a.needsInnerWork) {
-		return nil
-	} else if err := a.ensureCredential(ctx); err != nil {
+	var err error
+	isNeeded := readLocked(a, a.needsInnerWork)
+	if isNeeded {
+		err = a.ensureCredential(ctx)
+	}
+	a.operationMutex.unlock() // A transfer can be large, and must not delay an inner Remove (P3).
+	if !isNeeded || err != nil {
 		return err
 	}
 	return a.sendOwedEpochs(ctx)

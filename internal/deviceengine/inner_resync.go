@@ -18,6 +18,13 @@ import (
 // for a sibling to send those epochs. Afterwards their groups resync and report a gap.
 const missedEpochsTimeout = 5 * time.Second
 
+const (
+	// maxEpochTransferBytes leaves 1 KiB of the limit of an inner message for its encryption.
+	maxEpochTransferBytes = 8<<20 - 1<<10
+	// maxUrgentTransferBytes bounds a transfer that shares the priority of a revocation.
+	maxUrgentTransferBytes = 256 << 10
+)
+
 // skipInnerCommit passes an inner commit that the device cannot process.
 func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
 	a.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", cause)
@@ -36,17 +43,39 @@ func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
 	}
 	request := &korvelv1.InnerMessageRequest{}
 	a.mutex.Lock()
+	revocationCount := a.stored.RevocationCount
 	if a.stored.OwesEpochs && a.hasCurrentCredential() {
-		request.Message, err = a.inner.SealTransfer(a.buildEpochTransfer())
+		request.Message, err = a.sealOwedEpochs()
 	}
 	a.mutex.Unlock()
 	if request.Message != nil {
-		_, err = a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}})
+		call := a.call
+		if len(request.Message) > maxUrgentTransferBytes {
+			call = a.device.call
+		}
+		callCtx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
+		defer cancel(nil)
+		_, err = call(callCtx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}})
 	}
 	if err != nil {
 		return err
 	}
 	return a.sync(ctx)
+}
+
+// sealOwedEpochs returns a transfer that the service accepts, or nil. A stolen sibling's uploads can fill the keyring, and
+// the recipient can fetch their seeds itself. The caller holds the mutex.
+func (a *account) sealOwedEpochs() ([]byte, error) {
+	transfer := a.buildEpochTransfer()
+	if transfer.CountBytes() > maxEpochTransferBytes {
+		transfer.DeleteKeyPackages()
+	}
+	if byteCount := transfer.CountBytes(); byteCount > maxEpochTransferBytes {
+		a.device.config.Logger.Warn("the transfer for a resynced sibling is too large", "bytes", byteCount)
+		a.stored.OwesEpochs = false
+		return nil, nil
+	}
+	return a.inner.SealTransfer(transfer)
 }
 
 // resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.

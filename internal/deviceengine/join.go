@@ -137,7 +137,7 @@ func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joi
 		}
 		joined, err := g.followJoin(ctx, view, join)
 		if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) {
-			if err = g.syncSecrets(ctx); err == nil {
+			if err = g.device.account.syncSecrets(ctx); err == nil {
 				joined, err = g.followJoin(ctx, view, join)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"korvel.example/korvel/credential"
@@ -18,8 +19,63 @@ import (
 // delays a revocation. It fetches their secrets afterwards: the epochs after its inner resync, and the uploads when a
 // group needs one (P7).
 
-// refreshUploadTimeout is how long a refresh waits for missed uploads. It then resyncs, and reads the backlog later.
+// refreshUploadTimeout is how long all refreshes together wait for missed uploads. They then resync, and the groups read
+// their backlogs later.
 const refreshUploadTimeout = 2 * time.Second
+
+// uploadTimeout measures how long the device has been fetching missed uploads. The zero value is ready.
+type uploadTimeout struct {
+	mutex   sync.Mutex
+	expired context.Context
+	expire  context.CancelFunc
+	// timer is nil until a fetch starts.
+	timer *time.Timer
+}
+
+// getContextLocked returns a context that ends refreshUploadTimeout after the next or the running fetch has started.
+func (u *uploadTimeout) getContextLocked() context.Context {
+	if u.expired == nil {
+		u.expired, u.expire = context.WithCancel(context.Background())
+	}
+	return u.expired
+}
+
+func (u *uploadTimeout) start() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.getContextLocked(); u.timer == nil {
+		u.timer = time.AfterFunc(refreshUploadTimeout, u.expire)
+	}
+}
+
+// reset follows the last page.
+func (u *uploadTimeout) reset() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.timer != nil && !u.timer.Stop() {
+		u.expired = nil
+	}
+	u.timer = nil
+}
+
+// runBounded runs a step of a refresh that may wait for missed uploads, or for a lock whose holder does. It returns
+// errLargeBacklog once the timeout has expired (P3).
+func (u *uploadTimeout) runBounded(ctx context.Context, step func(context.Context) error) error {
+	u.mutex.Lock()
+	expired := u.getContextLocked()
+	u.mutex.Unlock()
+	if expired.Err() != nil {
+		return errLargeBacklog
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(expired, cancel)()
+	err := step(ctx)
+	if err != nil && expired.Err() != nil {
+		return errLargeBacklog
+	}
+	return err
+}
 
 // lowerSequence sets *cursor, which is zero if unset, to at most sequence.
 func lowerSequence(cursor *uint64, sequence uint64) {
@@ -147,32 +203,31 @@ func (a *account) openSealedEpochs(page *korvelv1.GetMissedSecretsResponse) (app
 	}, nil
 }
 
-// fetchMissedUploads follows waitForEpochs. It returns errLargeBacklog if mayContinue is false before a further page.
-func (a *account) fetchMissedUploads(ctx context.Context, mayContinue func() bool) error {
+// fetchMissedUploads follows waitForEpochs.
+func (a *account) fetchMissedUploads(ctx context.Context) (err error) {
 	processUploads := func(page *korvelv1.GetMissedSecretsResponse) (func(), error) {
 		for _, upload := range page.Uploads {
 			_ = a.device.keyring.ProcessKeyPackageUpload(upload) // A Welcome that needs an unusable one leads to a resync.
 		}
 		return func() {}, nil
 	}
-	for {
-		isDone, err := a.fetchMissedPage(ctx, korvelv1.GetMissedSecretsRequest_UPLOADS, &a.stored.MissedUploadSequence, processUploads)
-		if isDone || err != nil {
+	a.uploadTimeout.start()
+	for isDone := false; !isDone; {
+		isDone, err = a.fetchMissedPage(ctx, korvelv1.GetMissedSecretsRequest_UPLOADS, &a.stored.MissedUploadSequence, processUploads)
+		if err != nil {
 			return err
-		} else if !mayContinue() {
-			return errLargeBacklog
 		}
 	}
+	a.uploadTimeout.reset()
+	return nil
 }
 
-// syncSecrets obtains every derivation epoch and KeyPackage that the device can still get for a record of g.
-func (g *group) syncSecrets(ctx context.Context) error {
-	a := g.device.account
+// syncSecrets obtains every derivation epoch and KeyPackage that the device can still get.
+func (a *account) syncSecrets(ctx context.Context) error {
 	if err := a.syncEpochs(ctx); err != nil {
 		return err
 	}
-	deadline := time.Now().Add(refreshUploadTimeout)
-	return a.fetchMissedUploads(ctx, func() bool { return !g.getView().IsRefreshing() || time.Now().Before(deadline) })
+	return a.fetchMissedUploads(ctx)
 }
 
 // completeKeyring precedes a link's transfer.
@@ -180,5 +235,5 @@ func (a *account) completeKeyring(ctx context.Context) error {
 	if err := a.waitForEpochs(ctx); err != nil {
 		return err
 	}
-	return a.fetchMissedUploads(ctx, func() bool { return true })
+	return a.fetchMissedUploads(ctx)
 }
