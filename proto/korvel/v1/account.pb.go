@@ -2120,7 +2120,7 @@ type InnerCommitRequest struct {
 	Credential *CredentialRequest     `protobuf:"bytes,4,opt,name=credential,proto3" json:"credential,omitempty"`
 	// With an Add: encrypted application state for the new device.
 	LinkData []byte `protobuf:"bytes,5,opt,name=link_data,json=linkData,proto3" json:"link_data,omitempty"`
-	// Optional: the new derivation epoch for each member that has a CatchUpKey.
+	// Optional: the new derivation epoch for the latest CatchUpKey of each member that has one.
 	SealedEpochs  []*SealedEpoch `protobuf:"bytes,160,rep,name=sealed_epochs,json=sealedEpochs,proto3" json:"sealed_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
