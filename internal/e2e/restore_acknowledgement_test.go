@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,4 +105,34 @@ func TestRefreshPassesPendingRemovalsWithoutTheArchive(t *testing.T) {
 	s.requireNoError(os.Rename(archive+"-hidden", archive))
 	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), nil))
 	s.requireNoError(errors.Join(<-removals, <-removals))
+}
+
+// The reporter is the only member online, and its own calls are waiting for the archive.
+func TestReporterRefreshesBehindItsOwnPendingCalls(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createGroups(2)
+	s.colleague.Disconnect()
+	archive := s.Cluster.GetArchiveDirectory()
+	link, err := deviceengine.BeginLink(s.ctx, s.BuildConfig(s.user, "tablet"))
+	s.requireNoError(err)
+	defer link.Close()
+	s.requireNoError(os.Rename(archive, archive+"-hidden"))
+	go func() { _, _ = phone.RemoveMembers(s.ctx, s.groups[0], s.colleague.User()) }()
+	s.waitUntil("the removal is applied", func() bool {
+		s.requireNoError(s.laptop.SyncGroup(s.ctx, s.groups[0]))
+		members, _ := s.laptop.ListMembers(s.groups[0])
+		return len(members) == 1
+	})
+	go func() { _, _ = phone.ApproveLink(s.ctx, link.Code()) }()
+	s.waitUntil("the link is applied", func() bool {
+		devices, err := s.laptop.ListDevices(s.ctx)
+		return err == nil && !slices.ContainsFunc(devices, func(d *korvelv1.Device) bool { return d.State != korvelv1.Device_ACTIVE })
+	})
+	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
+	s.waitUntil("the groups are refreshed", func() bool {
+		status, err := phone.GetRevocation(s.ctx, s.laptop.ID())
+		s.requireNoError(err)
+		return status.Enforced && int(status.RefreshedCount) == len(s.groups)
+	})
 }
