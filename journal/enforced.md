@@ -34,3 +34,11 @@ My first list of shards for the checkpoints was that of the seal requests. A new
 
 With all three ledger volumes frozen and two removals waiting, 22 groups are refreshed and the laptop is refused, while `acknowledged`
 and both removals wait (`TestFaultStalledLedgersBlockARevocation`).
+That takes 6 to 7 s, which I have not traced. With only the archive down, 4 groups behind two removals take 22 to 26 ms (3 runs).
+
+One in-process cluster on MinIO, 50 groups, a busy machine, 4 alternating runs each, in milliseconds from the report:
+
+| Added to each write of the archive | `enforced` | `acknowledged` and `done` |
+|---|---|---|
+| 0 | 28, 28, 38, 41 | 49, 63, 71, 110 |
+| 50 ms | 25, 28, 41, 53 | 109, 122, 129, 135 |
