@@ -39,3 +39,4 @@ Using the newest membership among the answers has no counterexample in the model
 - Volumes from before a `backup restore` matched their own cluster's chains, which nothing had ended, and served a revoked device. A resume now names its cluster in the chains that it has replayed. An operator can forget
   `--trial`, but a production that is alive can answer: its leaders remove the name. I first made a restarted replica that reads such a name distrust its disk. That would fence a production which is
   merely stopped during a trial, so only a verification by the archive is refused. The same names lead a restore through the archives of earlier restores.
+- I had given the placement shard no committed entry, so that its rollback needs no operator. Every copy then matched the archive, and two sets of machines superseded each other 46 times in 25 s.

@@ -61,7 +61,13 @@ func TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry(t *testing.T) {
 			for id, disk := range oldDisks {
 				c.machines[id].disk = disk
 			}
-			c.startInitialMembers()
+			c.startNodes(firstNodes...)
+			c.gateway = c.startNode(gatewayID)
+			waitUntil(t, "a healthy cluster", func() (bool, any) {
+				c.gateway.AcceptRollbacks(t.Context()) // The placement shard may be older than the archive.
+				status := c.gateway.GetStatus(t.Context())
+				return status.Healthy, status.Shards
+			})
 			isRecorded := c.isRollbackRecorded()
 			if expected := len(rolledBackNodes) == len(firstNodes); isRecorded != expected {
 				t.Errorf("a rollback is recorded: %t, expected %t", isRecorded, expected)

@@ -90,6 +90,7 @@ func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation 
 	// Replicas that are older than the archive elect no leader unasked.
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
+	defer cluster.AcceptRollbacks(context.WithoutCancel(ctx)) // No step waits for the placement shard.
 	defer requests.Wait()
 	defer cancel()
 	requests.Go(func() {

@@ -26,7 +26,7 @@ const (
 
 var errLaterTerm = errors.New("the archive has a later term")
 
-// archivedService is a service that has a ledger. The chain of any other shard has only terms and epochs.
+// archivedService is a service that has a ledger. The placement shard's chain has one chunk for each term.
 type archivedService interface {
 	// FillChunk takes a chunk that describes what is archived, and reports whether it has extended that.
 	// It fails if the shard's history lacks the archived one. With hasMissingChunks, it starts the ledger again.
@@ -146,7 +146,9 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 			return false, err
 		}
 	}
-	if isExtended { // After FillChunk, so that a log which has this entry also has the chunk's ledger entries.
+	// This follows FillChunk, so that a log which has the entry also has the chunk's ledger entries. Without any entry
+	// in the chain, two copies of a shard would supersede each other without end.
+	if isExtended || r.id.Kind() == shard.KindPlacement {
 		committed := selectLatestEntry(r.getAppliedState().Applied, getCommittedEntry(head))
 		next.CommittedTerm, next.CommittedIndex = committed.Term, committed.Index
 	}
