@@ -164,7 +164,7 @@ func TestRestoredClusterFormsAfterAnInterruptedFirstStart(t *testing.T) {
 	config := c.buildConfig(1)
 	config.applyDefaults()
 	topology := createTopology(&config, replicaIDs)
-	topology.Origin = source.ID + config.buildOriginSuffix()
+	topology.Origin = buildBackupOrigin(source) + config.buildOriginSuffix()
 	requireNoError(t, durable.WriteJSON(config.DataFS, filepath.Join(config.DataDirectory, topologyFileName), topology))
 	c.startInitialMembers()
 	for _, id := range firstNodes {
