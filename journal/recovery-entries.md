@@ -36,6 +36,9 @@ went from 6 to 52 MB/s. `service.max_repaired_members` avoided it by giving up P
 - **A commit with entries must end the earlier epochs for messages.** The message that got `REPAIR_REQUIRED` is sent again unchanged, and a recovered member has no key for it. A Welcome had always implied that.
 - **Entries do not always confirm the holder's resync.** Another thief's malformed commit may lie between the first and the resync. They confirm it only if the offender's device made every commit in between.
 - **"An earlier table did not work" cannot mean "replace everybody who has committed since".** A device that recovered, and resynced months later for another reason, would have replaced the group. It now concerns 8 epochs.
+- **An entry is not in the account's index, as a Welcome is.** A second model, which attacked the result, found five faults. A device that was removed later skipped its entry. The service refused an entry
+  from before a restore. The evidence of an eviction lacks `external_pub`, so a wrong one went unnoticed. A table could name future epochs, each of which then invalidated a repair.
+  And a recovered device's first message after the retention took the expired commit for one of 0.3.0, and replaced every leaf.
 - **Catch-up cost more than the repair.** A fetch returned whole commits, 411 KB each on a blank tree. A fetch now abridges those of 8 KiB or more, and so does the push of an external commit.
 
 ## Measurements

@@ -73,6 +73,11 @@ func (d *Device) waitForOutputCapacity(ctx context.Context) error {
 // followRemoval applies the removal in the account's index. A former member's entry also advances with a restore, or
 // with the removal of a leftover leaf. Only the group can tell those from the end of an eviction, which is a gap.
 func (g *group) followRemoval(ctx context.Context) error {
+	if g.getView().IsLost() { // The index does not show a recovery entry that precedes the removal.
+		if err := g.join(ctx); err != nil || g.getView().IsActive() {
+			return err
+		}
+	}
 	view := g.getView()
 	err := g.readLateMessages(ctx, view.GetLatestRemoval())
 	if err != nil {

@@ -72,7 +72,7 @@ func ParseCommit(id ID, user string, request *korvelv1.CommitRequest) (*Handshak
 	if commit.Path != nil {
 		handshake.newLeaf = commit.Path.Leaf
 	}
-	if err := checkRecoveryEntries(request.KeyTable, commit); err != nil {
+	if err := checkRecoveryEntries(request.KeyTable, commit, handshake.Epoch); err != nil {
 		return nil, err
 	}
 	handshake.request, handshake.AttemptHash = request, hashAttempt(user, request.Commit, request.Welcome, request.GroupInfo, request.CompactGroupInfo)

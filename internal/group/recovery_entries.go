@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
@@ -18,14 +19,19 @@ const (
 	maxSearchedKeyTables = 256
 )
 
-// checkRecoveryEntries takes a nil entries too.
-func checkRecoveryEntries(entries *korvelv1.KeyTable, commit *mls.Commit) error {
+// checkRecoveryEntries takes the entries, or nil, of a commit that ends epoch. A later epoch among the recipients would
+// become a due key when it starts, and so invalidate each repair that loses an epoch.
+func checkRecoveryEntries(entries *korvelv1.KeyTable, commit *mls.Commit, epoch uint64) error {
 	if entries == nil {
 		return nil
 	} else if commit.Path == nil {
 		return newInvalidError("key_table requires a commit with an update path")
+	} else if err := checkKeyTable(entries, recoveryRecipientBytes); err != nil {
+		return err
+	} else if lastEpoch := binary.BigEndian.Uint64(entries.Recipients[len(entries.Recipients)-1]); lastEpoch > epoch {
+		return newInvalidError("key_table names epoch %d, which is ahead of the commit's epoch %d", lastEpoch, epoch)
 	}
-	return checkKeyTable(entries, recoveryRecipientBytes)
+	return nil
 }
 
 // addRecoveryEntries ends the earlier epochs for messages, as a join does (I4): a recovered member has no key of them.
@@ -76,13 +82,14 @@ func (v *View) GetRecovery(id ID, user string, request *korvelv1.GetRecoveryRequ
 	}
 	head := v.GetPosition(id).Head
 	response, recipient := &korvelv1.GetRecoveryResponse{Sequence: head}, korvelv1.EncodeRecoveryRecipient(request.KeyEpoch)
-	if request.AfterSequence >= head || korvelv1.GetIncarnation(request.AfterSequence) != korvelv1.GetIncarnation(head) {
-		return response, nil // After a restore, the rebuild replaces every leaf.
+	if request.AfterSequence >= head {
+		return response, nil
 	}
 	position := keyTablePosition{sequence: request.AfterSequence}
 	for count := 0; response.Entry == nil && count < maxSearchedKeyTables; count++ {
-		if position = v.findNextKeyTable(id, position.sequence); position.sequence == 0 {
-			return response, nil
+		position = v.findNextKeyTable(id, position.sequence)
+		if position.sequence == 0 || korvelv1.GetIncarnation(position.sequence) > korvelv1.GetIncarnation(request.AfterSequence) {
+			return response, nil // The rebuild after a restore replaces every leaf.
 		}
 		response.Entry = v.getKeyTableEntry(id, position.sequence, recipient)
 	}
@@ -105,11 +112,21 @@ func (v *View) appendRecoveryCommits(response *korvelv1.GetRecoveryResponse, id 
 		FirstEpoch: request.FirstEpoch, EndEpoch: response.Epoch, DepositEpoch: request.FirstEpoch,
 	})
 	for _, commit := range commits {
-		commit.Welcome = nil
+		if commit.Welcome = nil; commit.Epoch+1 == response.Epoch { // A copy in the evidence of an eviction lacks the key.
+			commit.ExternalPub = v.getExternalKey(id, response.Epoch)
+		}
 		if request.AllowAbridged {
 			abridgeRecord(commit, v.getAbridgementPlan(id, commit), user)
 		}
 	}
 	response.Commits = commits
 	return err
+}
+
+// getExternalKey returns the published external_pub of epoch, or nil if that has expired.
+func (v *View) getExternalKey(id ID, epoch uint64) (key []byte) {
+	if info, err := mls.ParseGroupInfo(v.getEpochRow(id, epoch).GetGroupInfo()); err == nil {
+		key, _ = info.ExternalPublicKey() // Admission has validated the key.
+	}
+	return key
 }

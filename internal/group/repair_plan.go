@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/group/grouppb"
-	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -95,20 +94,30 @@ func (v *View) PlanRepair(id ID, caller string, request *korvelv1.LeaseRepairReq
 	if request.AfterRevokedCommit && row.RevokedCommits != nil {
 		p.addRevokedCommits(row.RevokedCommits)
 	}
-	if request.UnrepairedEpoch != 0 {
-		p.addMalformedCommit(request.UnrepairedEpoch, getLatestJoin(callerRow))
+	// No member can follow an expired commit, whatever its defects. The caller's own resync still needs a confirmation.
+	unrepairedEpoch := request.UnrepairedEpoch
+	if unrepairedEpoch != 0 && v.mayHaveExpired(id, unrepairedEpoch) {
+		unrepairedEpoch = 0
+	} else if unrepairedEpoch != 0 {
+		p.addMalformedCommit(unrepairedEpoch, getLatestJoin(callerRow))
 	}
 	unconfirmedEpoch := request.UnconfirmedEpoch
 	if v.isEpochConfirmed(id, unconfirmedEpoch) {
 		unconfirmedEpoch = 0
 	}
-	if plan.RevokedCommits != nil || request.UnrepairedEpoch != 0 || unconfirmedEpoch != 0 {
-		p.classifyMembers(caller, request.UnrepairedEpoch, unconfirmedEpoch)
+	if plan.RevokedCommits != nil || unrepairedEpoch != 0 || unconfirmedEpoch != 0 {
+		p.classifyMembers(caller, unrepairedEpoch, unconfirmedEpoch)
 	}
 	if len(plan.RecoverableUsers) > 0 {
 		p.readRecoveryKeys()
 	}
 	return plan, nil
+}
+
+// mayHaveExpired reports that the commit which started epoch is older than the retention period, as its entries may be.
+func (v *View) mayHaveExpired(id ID, epoch uint64) bool {
+	encoded, found := v.getEncodedRecord(id, v.getEpochRow(id, epoch).GetSequence())
+	return !found || v.parseRecord(encoded).clock < v.readCounters().ExpiryCutoff
 }
 
 func getLatestJoin(member *grouppb.Member) *grouppb.Join { return member.Joins[len(member.Joins)-1] }
@@ -245,12 +254,11 @@ func (p *repairPlanner) classifyMembers(caller string, unrepairedEpoch, unconfir
 	})
 }
 
-// readRecoveryKeys omits the epochs that have expired, or that only a forged table names.
+// readRecoveryKeys omits the epochs that have expired.
 func (p *repairPlanner) readRecoveryKeys() {
 	keys := p.plan.recoveryKeys
 	for _, epoch := range slices.Sorted(maps.Keys(p.keyEpochs)) {
-		if info, err := mls.ParseGroupInfo(p.getEpochRow(p.id, epoch).GetGroupInfo()); err == nil {
-			key, _ := info.ExternalPublicKey() // Admission has validated the key.
+		if key := p.getExternalKey(p.id, epoch); key != nil {
 			keys.Epochs, keys.Keys = append(keys.Epochs, epoch), append(keys.Keys, key)
 		}
 	}

@@ -178,6 +178,7 @@ func TestInvalidKeyTableIsRefused(t *testing.T) {
 			{func(k *korvelv1.KeyTable) { k.Entries = k.Entries[1:] }, korvelv1.Error_INVALID_ARGUMENT},
 			{func(k *korvelv1.KeyTable) { k.Recipients[0] = nil }, korvelv1.Error_INVALID_ARGUMENT},
 			{func(k *korvelv1.KeyTable) { k.Recipients[0] = k.Recipients[1] }, korvelv1.Error_INVALID_ARGUMENT},
+			{func(k *korvelv1.KeyTable) { k.Recipients[1] = korvelv1.EncodeRecoveryRecipient(2) }, korvelv1.Error_INVALID_ARGUMENT},
 			{func(k *korvelv1.KeyTable) { k.Entries[0] = make([]byte, len(testEntry)+1) }, korvelv1.Error_INVALID_ARGUMENT},
 			{func(k *korvelv1.KeyTable) { k.Recipients = make([][]byte, korvelv1.MaxKeyTableEntries+1) }, korvelv1.Error_TOO_LARGE},
 		} {
