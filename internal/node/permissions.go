@@ -27,7 +27,7 @@ var (
 		accountservice.FindUsers.Method, accountservice.GetAccount.Method, accountservice.ReadAuditLog.Method,
 		accountservice.DeactivateAccount.Method, accountservice.SaveDeactivations.Method,
 	}
-	restoreMethods         = []shard.Method{servicepb.MethodControlLedger, servicepb.MethodRestore}
+	restoreMethods         = []shard.Method{servicepb.MethodControlLedger, servicepb.MethodRestore, servicepb.MethodCheckHistory}
 	operatorAccountMethods = []shard.Method{servicepb.LookUpAccounts.Method, servicepb.SetQuota.Method, accountservice.ServeOperator.Method}
 )
 
