@@ -12,7 +12,7 @@
 | 196,608 skipped generations | The highest were deleted, although unread commits needed them | Above the limit a ratchet keeps one checkpoint for 512 generations. A transfer is truncated instead of the keyring |
 | 64 endorsements of a Replacement | 64 inner commits displaced the keys of the actual leaves | Those come first |
 | The account's log; 1 MiB of a revoked device's bodies; 1,024 skipped uploads | Any device expired commits and uploads | [Sealed epochs and uploads](catch-up-keys.md) are kept by age |
-| KeyPackage references | A thief's small upload could claim those of an omitted one | It waits for the omitted one |
+| KeyPackage references | A thief's upload or transfer could claim those of another | An upload waits for the missed ones of its epoch. A Welcome tries the claims of 32 epochs, in the order of their credentials |
 | 9 replaced leaves, 128 KiB of epoch chain, 4 deferred transfers, 128 missed epoch IDs | A thief can displace each | Unchanged. They serve only where no sealed epoch exists |
 | 8 MiB of a transfer | A thief's uploads made it too large, and its repetitions delayed a revocation to 63 s (`TestFaultOversizedTransferDelaysARevocation`) | It then omits KeyPackages. It holds no lock, and a revocation cancels it |
 | 256 pushed updates | The rest is synced | Unchanged |
@@ -26,7 +26,9 @@
 
 **Cost.** Above the limit, up to 512 hashes for a secret, and up to 511 consumed secrets stay derivable for each checkpoint.
 
-**Open.** A thief can still use a generation that a sibling has used in a commit which the thief's device had not read. A third device that reads the thief's commit first has a gap in the
-other group until its [refresh](refresh-join.md). Only reading has shown this.
+**What the reading missed.** A model tester then cost an offline sibling messages from before the theft in three ways: by a transfer that claims a Welcome's reference, by an upload that
+repeats the generation of a group's creation, and by a commit that repeats a sibling's generation in another group. For the last two, a device keeps its siblings' consumed secrets in memory until
+it has read every group. Deferring their deletion from the store was rejected, since a crash would leave them there. A device that restarts in the middle of its backlog, or needs over
+30 maintenance intervals for it, can still get that gap.
 
-**Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `displacement_test.go`, `retention_limit_test.go`.
+**Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `false_claim_test.go`, `sibling_generation_test.go`, `displacement_test.go`, `retention_limit_test.go`.

@@ -4,7 +4,7 @@
 follows and an offline tablet cannot. The tablet then lost every message until its return, including those after done. A test confirmed one way, and reading gave a second:
 
 - The thief omits the [sealed epoch](catch-up-keys.md) of its inner commit, uses that epoch in a group, and expires the account's log.
-- It uses one generation in two groups. Each sibling follows the commit that it reads first.
+- It uses one generation in two groups. Each sibling follows the commit that it reads first, and the other only while it has that secret in memory.
 
 | Option | Decision |
 |---|---|

@@ -28,6 +28,8 @@ type Epoch struct {
 	tree        operationTree
 	keyPackages map[string]*keyPackageMaterial // by KeyPackageRef
 	isSaved     bool
+	// consumedSecrets is described at Keyring.KeepConsumedSecrets.
+	consumedSecrets map[generationID][]byte
 }
 
 // epochConstants is the part of an Epoch that never changes.
@@ -127,6 +129,9 @@ func (e *Epoch) findGenerationSecret(operation *Operation) ([]byte, error) {
 	}
 	secret := ratchet.findSecret(operation.Generation)
 	if secret == nil {
+		secret = e.consumedSecrets[operation.getGenerationID()]
+	}
+	if secret == nil {
 		return nil, fmt.Errorf("%w: inner leaf %d, type %d, generation %d",
 			ErrGenerationConsumed, operation.Leaf, operation.Type, operation.Generation)
 	}
@@ -136,7 +141,11 @@ func (e *Epoch) findGenerationSecret(operation *Operation) ([]byte, error) {
 // consumeGenerationLocked deletes the generation's secret and reports whether it existed.
 func (e *Epoch) consumeGenerationLocked(operation *Operation) bool {
 	ratchet, err := e.tree.advanceRatchet(ratchetID{operation.Leaf, operation.Type}, operation.Generation, false)
-	return err == nil && ratchet.consumeSecret(operation.Generation)
+	if err != nil {
+		return false
+	}
+	e.keepConsumedSecretLocked(ratchet, operation)
+	return ratchet.consumeSecret(operation.Generation)
 }
 
 // importSecret is the draft's ImportSecret.

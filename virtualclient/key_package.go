@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
@@ -240,7 +242,8 @@ type OpenedWelcome struct {
 
 // OpenWelcome decrypts a Welcome addressed to a KeyPackage of any sibling.
 func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
-	for _, epoch := range k.Epochs() {
+	var firstErr error
+	for _, epoch := range k.listClaimingEpochs(welcome) {
 		material := epoch.findWelcomeMaterial(welcome)
 		for material != nil && material.isDeferred() {
 			epoch.deriveDeferredSeeds(epoch.buildUploadOperation(material))
@@ -252,12 +255,28 @@ func (k *Keyring) OpenWelcome(welcome *mls.Welcome) (*OpenedWelcome, error) {
 		initKey, encryptionKey := material.deriveKeys()
 		material.derivedKeys.Store(&[2]mls.KeyPair{initKey, encryptionKey})
 		opened, err := mls.OpenWelcome(welcome, []byte(material.ref), initKey, nil)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			return &OpenedWelcome{opened.GroupInfo, k, opened, epoch, material, encryptionKey}, nil
 		}
-		return &OpenedWelcome{opened.GroupInfo, k, opened, epoch, material, encryptionKey}, nil
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return nil, fmt.Errorf("%w: none of the Welcome's %d recipients is retained", ErrUnknownKeyPackage, len(welcome.Secrets))
+	return nil, cmp.Or(firstErr, fmt.Errorf("%w: none of the Welcome's %d recipients is retained", ErrUnknownKeyPackage, len(welcome.Secrets)))
+}
+
+// listClaimingEpochs returns the first maxClaimingEpochs that retain a recipient of welcome. A stolen sibling can claim
+// any reference, and choose the number of a transferred epoch, so the order is that of the credentials.
+func (k *Keyring) listClaimingEpochs(welcome *mls.Welcome) []*Epoch {
+	const maxClaimingEpochs = 32
+	epochs := slices.DeleteFunc(k.Epochs(), func(epoch *Epoch) bool { return epoch.findWelcomeMaterial(welcome) == nil })
+	getCredentialEpoch := func(epoch *Epoch) uint64 {
+		issued, err := credential.Parse(epoch.Credential())
+		if err != nil {
+			return math.MaxUint64
+		}
+		return issued.Epoch
+	}
+	slices.SortStableFunc(epochs, func(a, b *Epoch) int { return cmp.Compare(getCredentialEpoch(a), getCredentialEpoch(b)) })
+	return epochs[:min(len(epochs), maxClaimingEpochs)]
 }
 
 // KeyPackageRef identifies the KeyPackage that the Welcome is addressed to.

@@ -42,7 +42,8 @@ type Record struct {
 // virtual client's operations in outer groups. It is safe for concurrent use,
 // and holds no lock during public-key operations.
 type Keyring struct {
-	config *mls.Config
+	config               *mls.Config
+	keepsConsumedSecrets bool
 
 	// saveMutex orders SaveChanges calls, so an old record never replaces a newer one.
 	saveMutex sync.Mutex

@@ -71,6 +71,10 @@ type account struct {
 	indexIncarnation uint64
 	// epochsDeadline is until when the device waits for missed epochs after an inner resync.
 	epochsDeadline time.Time
+	// hasAllUploadsOfEpoch reports that the device has skipped no upload since it entered the inner epoch.
+	hasAllUploadsOfEpoch bool
+	// busyMaintenanceCount is the number of consecutive calls of dropConsumedSecrets that have found unread records.
+	busyMaintenanceCount int
 	// missCount is the number of calls of noteMissedEpoch and noteMissedUpload.
 	missCount uint64
 	// approvalCount is the number of running calls of ApproveLink.
@@ -211,7 +215,7 @@ func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete boo
 	a.mutex.Lock()
 	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence && !a.isNextRecord(update.Records[0]) {
 		a.noteMissedEpoch(a.stored.Sequence + 1)
-		a.noteMissedUpload(a.stored.Sequence + 1)
+		a.skipUploads(a.stored.Sequence + 1)
 		a.stored.Sequence, a.stored.InnerIsLost = update.Records[0].Sequence-1, true
 	}
 	a.mutex.Unlock()

@@ -79,6 +79,7 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 	}
 	d.refresher.initialize(d)
 	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
+	d.keyring.KeepConsumedSecrets()
 	d.account = &account{device: d, stored: stored, pending: map[string]*virtualclient.Transition{}}
 	return d
 }

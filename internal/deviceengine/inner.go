@@ -36,12 +36,7 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 	case korvelv1.AccountRecord_RESTORE:
 		c.applyRestoreRecord(record)
 	case korvelv1.AccountRecord_KEY_PACKAGE_UPLOAD:
-		// A revoked device's upload may claim the references of an earlier one, so it must not overtake that.
-		if len(record.Body) == 0 || c.stored.MissedUploadSequence != 0 && record.RevocationCount < c.stored.RevocationCount {
-			c.noteMissedUpload(record.Sequence)
-		} else {
-			c.applyUpload(record.Body, record.Sequence)
-		}
+		c.applyUpload(record.Body, record.Sequence)
 	case korvelv1.AccountRecord_INNER_MESSAGE:
 		return c.applyTransferRecord(record)
 	}
@@ -92,25 +87,27 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	case message.Public.Sender.Type == mls.SenderNewMemberCommit:
 		c.stored.OwesEpochs, c.stored.ResyncedDeviceKey = true, record.DeviceKey
 	}
-	previous := c.device.keyring.Current()
-	if err := c.adoptTransition(transition, record); err != nil {
-		return err
-	}
 	for _, upload := range transition.Uploads {
 		// In an earlier epoch, the committer's leaf index may be another device's.
 		operation, err := virtualclient.ParseUploadOperation(upload)
-		if err == nil && previous != nil && bytes.Equal(operation.EpochID, previous.ID()) {
+		if current := c.device.keyring.Current(); err == nil && current != nil && bytes.Equal(operation.EpochID, current.ID()) {
 			c.applyUpload(upload, record.Sequence)
 		}
 	}
-	return nil
+	return c.adoptTransition(transition, record)
 }
 
+// applyUpload takes an empty upload for one that the service has omitted.
 func (a *account) applyUpload(upload []byte, sequence uint64) {
+	// An epoch keeps the first claim of a reference, so no upload may overtake a missed one of its epoch.
+	if len(upload) == 0 || a.stored.MissedUploadSequence != 0 && !a.hasAllUploadsOfEpoch {
+		a.skipUploads(sequence)
+		return
+	}
 	// A Welcome for a KeyPackage that cannot be derived leads to a resync.
 	err := a.device.keyring.ProcessKeyPackageUpload(upload)
 	if errors.Is(err, virtualclient.ErrUnknownEpoch) && a.stored.LostSequence != 0 {
-		a.noteMissedUpload(sequence)
+		a.skipUploads(sequence)
 	} else if err != nil {
 		a.device.config.Logger.Warn("KeyPackage upload is unusable", "sequence", sequence, "error", err)
 	}
@@ -140,7 +137,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	if a.inner == nil { // Every backup of the store then has the ratchet, although its first key is announced later.
 		a.stored.CatchUpSecret = virtualclient.GenerateCatchUpSecret()
 	}
-	a.inner, a.transferOpener = transition.Inner, nil
+	a.inner, a.transferOpener, a.hasAllUploadsOfEpoch = transition.Inner, nil, true
 	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.ExpectedInnerGroupId = nil, false, nil
 	a.trimRevokedKeys()
 	if epoch != nil {

@@ -136,7 +136,8 @@ func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joi
 			return nil, err
 		}
 		joined, err := g.followJoin(ctx, view, join)
-		if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) {
+		if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) ||
+			isUnusable(err) && readLocked(a, a.hasMissedSecrets) {
 			if err = g.device.account.syncSecrets(ctx); err == nil {
 				joined, err = g.followJoin(ctx, view, join)
 			}

@@ -95,6 +95,17 @@ func (a *account) noteMissedUpload(sequence uint64) {
 	a.missCount++
 }
 
+// skipUploads is noteMissedUpload for a record of the current inner epoch, or for expired records.
+func (a *account) skipUploads(sequence uint64) {
+	a.noteMissedUpload(sequence)
+	a.hasAllUploadsOfEpoch = false
+}
+
+// hasMissedSecrets reports that syncSecrets may supply the true seed of a reference that a sibling has claimed falsely.
+func (a *account) hasMissedSecrets() bool {
+	return a.stored.MissedUploadSequence != 0 || a.stored.MissedEpochSequence != 0
+}
+
 // holdTransfer keeps the latest transfer of each sibling until the device has opened its sealed epochs. The keyring
 // keeps the first version of an epoch, and a transfer lacks the used operation secrets.
 func (a *account) holdTransfer(senderKey []byte, transfer *virtualclient.Transfer) {

@@ -1,0 +1,42 @@
+package virtualclient
+
+// A stolen sibling can repeat a generation that an earlier record of another group has used. A device reads groups in any
+// order, so it would consume that generation first and then be unable to follow the earlier record.
+
+type generationID struct {
+	ratchet    ratchetID
+	generation uint32
+}
+
+// KeepConsumedSecrets makes the consumed secrets of siblings' operations derivable until DropConsumedSecrets. They stay
+// only in this Keyring's memory: no Record, Transfer or clone has them. Call it before any other method.
+func (k *Keyring) KeepConsumedSecrets() { k.keepsConsumedSecrets = true }
+
+// DropConsumedSecrets deletes what KeepConsumedSecrets has kept so far. Call it when every group's log is read.
+func (k *Keyring) DropConsumedSecrets() {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	for _, epoch := range k.epochs {
+		epoch.mutex.Lock()
+		epoch.consumedSecrets = nil
+		epoch.mutex.Unlock()
+	}
+}
+
+// keepConsumedSecretLocked precedes the consumption of operation. The device's own generations are never kept, because
+// it must not use one that a sibling has named (I7).
+func (e *Epoch) keepConsumedSecretLocked(ratchet *operationRatchet, operation *Operation) {
+	if keyring := e.keyring.Load(); keyring == nil || !keyring.keepsConsumedSecrets || operation.Leaf == e.ownIndex {
+		return
+	}
+	if secret := ratchet.findSecret(operation.Generation); secret != nil {
+		if e.consumedSecrets == nil {
+			e.consumedSecrets = map[generationID][]byte{}
+		}
+		e.consumedSecrets[operation.getGenerationID()] = secret
+	}
+}
+
+func (o *Operation) getGenerationID() generationID {
+	return generationID{ratchetID{o.Leaf, o.Type}, o.Generation}
+}
