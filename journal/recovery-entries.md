@@ -39,6 +39,8 @@ went from 6 to 52 MB/s. `service.max_repaired_members` avoided it by giving up P
 - **An entry is not in the account's index, as a Welcome is.** A second model, which attacked the result, found five faults. A device that was removed later skipped its entry. The service refused an entry
   from before a restore. The evidence of an eviction lacks `external_pub`, so a wrong one went unnoticed. A table could name future epochs, each of which then invalidated a repair.
   And a recovered device's first message after the retention took the expired commit for one of 0.3.0, and replaced every leaf.
+- **A sibling of 0.3.0 verifies no `external_pub`.** With two thieves, the victim's key was then never due. Ignoring such reports would have made every theft among devices of 0.3.0 replace
+  the group again. They now exempt only the members who cannot use entries.
 - **Catch-up cost more than the repair.** A fetch returned whole commits, 411 KB each on a blank tree. A fetch now abridges those of 8 KiB or more, and so does the push of an external commit.
 
 ## Measurements

@@ -163,3 +163,31 @@ func TestFirstSendAfterTheEntriesHaveExpiredReplacesNoLeaf(t *testing.T) {
 		})
 	}
 }
+
+// A device of 0.3.0 reports a sibling's commit as verified whatever its external_pub.
+func TestWrongExternalKeyThatVersion3HasVerifiedGetsAnEntry(t *testing.T) {
+	runWithControls(t, func(h *harness, c triggerCase) {
+		secondLaptop := h.enrolUser()
+		secondPhone := h.linkDevice(secondLaptop, withoutBackgroundCommits)
+		g := createStolenGroup(h, h.enrolUser(c.victimOptions...), secondLaptop)
+		verifier := h.copyDevice(g.phone, g.id).session // It announces no client version.
+		g.sender.Disconnect()                           // They would commit to replace the wrong key.
+		g.phone.Disconnect()
+		secondPhone.Disconnect()
+		h.requireNoError(secondLaptop.Close())
+		g.thief.submitHostileCommit(hostileCommit{hasWrongExternalKey: true})
+		if epoch := g.thief.Groups[g.id].Group.Epoch(); c.hasTrigger {
+			report := &korvelv1.ReportVerifiedEpochsRequest{FirstEpoch: 1, LastEpoch: epoch, AfterSequence: 1}
+			h.requireSuccess(verifier.Call(h.ctx, &korvelv1.Request{GroupId: g.id[:], Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: report}}))
+		}
+		secondThief := g.stealCurrentState(h.startDevice(openDevice, secondLaptop.User(), withStore(secondLaptop.Config.Store), withoutBackgroundCommits))
+		secondThief.submitHostileCommit(hostileCommit{victim: g.victim})
+		h.requireNoError(secondPhone.Close())
+		secondPhone = h.startDevice(openDevice, secondPhone.User(), withStore(secondPhone.Config.Store))
+		g.sender.Connect()
+		g.phone.Connect()
+		h.revokeUntilDone(g.phone, g.laptop)
+		h.revokeUntilDone(secondPhone, secondLaptop)
+		h.requireOfflineDelivery(g.id, g.sender, g.victim)
+	})
+}

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+
 	"github.com/cespare/xxhash/v2"
 
 	"korvel.example/korvel/internal/group/grouppb"
@@ -39,15 +41,34 @@ func getUnchainedEpoch(commits *grouppb.DeviceCommits) uint64 {
 func addRevokedCommits(group *groupState, unverified *grouppb.DeviceCommits, headEpoch uint64) {
 	revoked := mergeDeviceCommits(group.RevokedCommits, unverified)
 	group.RevokedCommits, revoked.UserDigest, revoked.EntryEpoch = revoked, 0, 0
-	if unverified.PathEpoch <= getUnchainedEpoch(unverified) {
+	if unverified.PathEpoch > getUnchainedEpoch(unverified) {
+		appendChain(group, unverified, headEpoch)
+	}
+}
+
+// addUnverifiedExternalKeys takes the commits of a revoked device that a sibling of 0.3.0 has verified. After a wrong
+// external_pub, members keep the key before that commit, and need an entry for it if a second thief desynchronizes them.
+func addUnverifiedExternalKeys(group *groupState, commits *grouppb.DeviceCommits) {
+	if commits.PathEpoch <= getUnchainedEpoch(commits) {
 		return
-	} else if len(revoked.Chains) == maxRevokedChains {
-		revoked.UnchainedEpoch = max(revoked.UnchainedEpoch, unverified.PathEpoch)
+	}
+	revoked := mergeDeviceCommits(group.RevokedCommits, &grouppb.DeviceCommits{UserDigest: commits.UserDigest})
+	group.RevokedCommits, revoked.UserDigest = revoked, 0
+	revoked.FirstPathEpoch = min(cmp.Or(revoked.FirstPathEpoch, commits.FirstPathEpoch), commits.FirstPathEpoch)
+	revoked.ExternalKeyEpoch = max(revoked.ExternalKeyEpoch, commits.PathEpoch)
+	appendChain(group, commits, commits.PathEpoch)
+}
+
+// appendChain modifies group.RevokedCommits, of which the caller has made a copy.
+func appendChain(group *groupState, commits *grouppb.DeviceCommits, headEpoch uint64) {
+	revoked := group.RevokedCommits
+	if len(revoked.Chains) == maxRevokedChains {
+		revoked.UnchainedEpoch = max(revoked.UnchainedEpoch, commits.PathEpoch)
 		return
 	}
 	revoked.Chains = append(revoked.Chains, &grouppb.CommitChain{
-		UserDigest: unverified.UserDigest, HeadEpoch: headEpoch,
-		FirstEpoch: max(unverified.FirstPathEpoch, unverified.UnchainedEpoch+1), LastEpoch: unverified.PathEpoch,
+		UserDigest: commits.UserDigest, HeadEpoch: headEpoch,
+		FirstEpoch: max(commits.FirstPathEpoch, commits.UnchainedEpoch+1), LastEpoch: commits.PathEpoch,
 	})
 	revoked.HasEntries = false
 	group.RecoveryVersion++

@@ -29,7 +29,7 @@ type RepairPlan struct {
 	Epoch, Head uint64
 	// RevokedCommits is that of the group, if the request concerns it.
 	RevokedCommits *grouppb.DeviceCommits
-	// RecoverableUsers may be desynchronized, and need no new leaf if all their devices can use recovery entries.
+	// RecoverableUsers need no new leaf if all their devices can use recovery entries.
 	RecoverableUsers []string
 	// Origin identifies the causes of the repair.
 	Origin RepairOrigin
@@ -39,6 +39,10 @@ type RepairPlan struct {
 	AwaitsRefresh bool
 
 	unjoinedUsers []string
+	// keyOnlyUsers are those of RecoverableUsers for whom only an external_pub is in doubt. That concerns no user who
+	// cannot use entries. With replacesKeyOnlyUsers the others get a new leaf, because the caller can commit no entry.
+	keyOnlyUsers         map[string]bool
+	replacesKeyOnlyUsers bool
 	// recoveryKeys has no key once a commit has had the entries.
 	recoveryKeys *korvelv1.RecoveryKeys
 }
@@ -46,9 +50,15 @@ type RepairPlan struct {
 // RepairOrigin is equal for two plans of a group only if the second concerns no later commit than the first.
 type RepairOrigin struct{ revokedEpoch, unrepairedEpoch uint64 }
 
-// BuildResponse takes those of RecoverableUsers who have a device that cannot use recovery entries.
+// BuildResponse takes those of RecoverableUsers who have a device that cannot use recovery entries, in ascending order.
 func (p *RepairPlan) BuildResponse(outdatedUsers []string) *korvelv1.LeaseRepairResponse {
-	response := &korvelv1.LeaseRepairResponse{UnjoinedUsers: slices.Concat(p.unjoinedUsers, outdatedUsers)}
+	response := &korvelv1.LeaseRepairResponse{UnjoinedUsers: slices.Clone(p.unjoinedUsers)}
+	for _, user := range p.RecoverableUsers {
+		_, isOutdated := slices.BinarySearch(outdatedUsers, user)
+		if isKeyOnly := p.keyOnlyUsers[user]; isOutdated && !isKeyOnly || !isOutdated && isKeyOnly && p.replacesKeyOnlyUsers {
+			response.UnjoinedUsers = append(response.UnjoinedUsers, user)
+		}
+	}
 	slices.Sort(response.UnjoinedUsers)
 	if len(p.recoveryKeys.Keys) > 0 && len(p.RecoverableUsers) > len(outdatedUsers) {
 		response.RecoveryKeys = p.recoveryKeys
@@ -69,13 +79,15 @@ type repairPlanner struct {
 	// replacedJoinEpoch.
 	replaced          *grouppb.DeviceCommits
 	replacedJoinEpoch uint64
-	isOffender        func(user string, member *grouppb.Member) bool
+	// externalKeyEpoch is that of the revoked commits, until a commit has had their entries.
+	externalKeyEpoch uint64
+	isOffender       func(user string, member *grouppb.Member) bool
 }
 
 func (v *View) newRepairPlanner(id ID, row *grouppb.Group, usesEntries bool) *repairPlanner {
 	return &repairPlanner{
 		View: v, id: id, group: row, usesEntries: usesEntries, keyEpochs: map[uint64]bool{},
-		plan:     &RepairPlan{Epoch: row.GetEpoch(), Head: v.GetPosition(id).Head, recoveryKeys: &korvelv1.RecoveryKeys{}},
+		plan:     &RepairPlan{Epoch: row.GetEpoch(), Head: v.GetPosition(id).Head, recoveryKeys: &korvelv1.RecoveryKeys{}, keyOnlyUsers: map[string]bool{}},
 		replaced: &grouppb.DeviceCommits{}, isOffender: func(string, *grouppb.Member) bool { return false },
 	}
 }
@@ -125,14 +137,15 @@ func getLatestJoin(member *grouppb.Member) *grouppb.Join { return member.Joins[l
 func (p *repairPlanner) addKeyBefore(epoch uint64) { p.keyEpochs[epoch-1] = true }
 
 func (p *repairPlanner) addRevokedCommits(revoked *grouppb.DeviceCommits) {
-	p.plan.RevokedCommits, p.plan.Origin.revokedEpoch = revoked, revoked.PathEpoch
+	p.plan.RevokedCommits, p.plan.Origin.revokedEpoch = revoked, max(revoked.PathEpoch, revoked.ExternalKeyEpoch)
 	p.replaced = &grouppb.DeviceCommits{
 		PathEpoch: getUnchainedEpoch(revoked), WelcomeEpochs: slices.Clone(revoked.WelcomeEpochs), OverflowWelcomeEpoch: revoked.OverflowWelcomeEpoch,
 	}
 	if len(revoked.Chains) == 0 || revoked.HasEntries {
 		return
-	} else if !p.usesEntries {
-		p.replaced.PathEpoch = revoked.PathEpoch
+	}
+	if p.externalKeyEpoch = revoked.ExternalKeyEpoch; !p.usesEntries {
+		p.replaced.PathEpoch, p.plan.replacesKeyOnlyUsers = max(p.replaced.PathEpoch, revoked.PathEpoch), true
 		return
 	}
 	// The malformed commit of the same request needs fewer keys than the remainder.
@@ -141,7 +154,7 @@ func (p *repairPlanner) addRevokedCommits(revoked *grouppb.DeviceCommits) {
 		p.replaced.PathEpoch = max(p.replaced.PathEpoch, p.visitChain(p.id, chain, &rowBudget, p.addKeyBefore))
 	}
 	if !p.repeatEntries(revoked.FirstPathEpoch) {
-		p.replaced.PathEpoch = revoked.PathEpoch
+		p.replaced.PathEpoch = max(revoked.PathEpoch, revoked.ExternalKeyEpoch)
 	}
 	p.plan.AwaitsRefresh = p.hasRevokedLeaf(revoked)
 }
@@ -250,6 +263,8 @@ func (p *repairPlanner) classifyMembers(caller string, unrepairedEpoch, unconfir
 			plan.unjoinedUsers, plan.NeedsConfirmation = append(plan.unjoinedUsers, user), true
 		case unrepairedEpoch != 0 && joinEpoch <= unrepairedEpoch, mayBeDesynchronized(member, plan.RevokedCommits):
 			plan.RecoverableUsers = append(plan.RecoverableUsers, user)
+		case p.externalKeyEpoch != 0 && max(joinEpoch, member.LastCommitEpoch) <= p.externalKeyEpoch:
+			plan.RecoverableUsers, plan.keyOnlyUsers[user] = append(plan.RecoverableUsers, user), true
 		}
 	})
 }

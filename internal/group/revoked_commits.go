@@ -25,7 +25,7 @@ const partialSealRulesVersion = 5
 // newRepairError returns a refusal that is not final: the same message may be accepted after the repair.
 func newRepairError(revoked *grouppb.DeviceCommits) error {
 	return korvelv1.Errorf(korvelv1.Error_REPAIR_REQUIRED, "a revoked device started epoch %d, which members may be unable to follow",
-		slices.Max(append([]uint64{revoked.PathEpoch}, revoked.WelcomeEpochs...)))
+		slices.Max(append([]uint64{revoked.PathEpoch, revoked.ExternalKeyEpoch}, revoked.WelcomeEpochs...)))
 }
 
 // SetCommitter records that deviceKey has submitted h. member is the row of its user in the epoch of h.
@@ -123,6 +123,9 @@ func markRevokedCommits(group *groupState, member *grouppb.Member, isRevoked fun
 		return true
 	})
 	for _, commits := range revoked {
+		if index := findVerifier(commits, member.DeviceCommits); index >= 0 && member.DeviceCommits[index].OmitsExternalKey {
+			addUnverifiedExternalKeys(group, commits)
+		}
 		unverified := transferVerifiedPaths(commits, member.DeviceCommits)
 		if unverified.PathEpoch != 0 || len(unverified.WelcomeEpochs) > 0 {
 			addRevokedCommits(group, unverified, commits.PathEpoch)

@@ -65,19 +65,25 @@ func addVerifiedEpochs(member *grouppb.Member, report *grouppb.VerifiedEpochs) (
 		member.DeviceCommits = append(member.DeviceCommits, commits)
 	}
 	commits.FirstVerifiedEpoch, commits.LastVerifiedEpoch = report.FirstEpoch, report.LastEpoch
+	commits.OmitsExternalKey = report.OmitsExternalKey
 	return true
 }
 
-// transferVerifiedPaths moves the paths of revoked to the element of survivors that has verified the most of them,
-// and returns the other commits.
-func transferVerifiedPaths(revoked *grouppb.DeviceCommits, survivors []*grouppb.DeviceCommits) (unverified *grouppb.DeviceCommits) {
-	verifierIndex := -1
+// findVerifier returns the index of the element of survivors that has verified the most paths of revoked, or -1.
+func findVerifier(revoked *grouppb.DeviceCommits, survivors []*grouppb.DeviceCommits) (verifierIndex int) {
+	verifierIndex = -1
 	for index, survivor := range survivors {
 		if survivor.FirstVerifiedEpoch <= revoked.PathEpoch && revoked.PathEpoch <= survivor.LastVerifiedEpoch &&
 			(verifierIndex < 0 || survivor.FirstVerifiedEpoch < survivors[verifierIndex].FirstVerifiedEpoch) {
 			verifierIndex = index
 		}
 	}
+	return verifierIndex
+}
+
+// transferVerifiedPaths moves the paths of revoked to their verifier in survivors, and returns the other commits.
+func transferVerifiedPaths(revoked *grouppb.DeviceCommits, survivors []*grouppb.DeviceCommits) (unverified *grouppb.DeviceCommits) {
+	verifierIndex := findVerifier(revoked, survivors)
 	if revoked.PathEpoch == 0 || verifierIndex < 0 {
 		return revoked
 	}

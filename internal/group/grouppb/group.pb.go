@@ -771,10 +771,14 @@ type DeviceCommits struct {
 	// The latest commit with recovery entries, which no sibling can verify.
 	EntryEpoch uint64 `protobuf:"varint,11,opt,name=entry_epoch,json=entryEpoch,proto3" json:"entry_epoch,omitempty"`
 	// In Group: where to find the commits after unchained_epoch, and whether a commit has had the entries for all of them.
-	Chains        []*CommitChain `protobuf:"bytes,12,rep,name=chains,proto3" json:"chains,omitempty"`
-	HasEntries    bool           `protobuf:"varint,13,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chains     []*CommitChain `protobuf:"bytes,12,rep,name=chains,proto3" json:"chains,omitempty"`
+	HasEntries bool           `protobuf:"varint,13,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
+	// As in the device's latest VerifiedEpochs.
+	OmitsExternalKey bool `protobuf:"varint,14,opt,name=omits_external_key,json=omitsExternalKey,proto3" json:"omits_external_key,omitempty"`
+	// In Group: the latest commit of chains whose path is verified, but not its external_pub. It needs only an entry.
+	ExternalKeyEpoch uint64 `protobuf:"varint,15,opt,name=external_key_epoch,json=externalKeyEpoch,proto3" json:"external_key_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeviceCommits) Reset() {
@@ -898,6 +902,20 @@ func (x *DeviceCommits) GetHasEntries() bool {
 	return false
 }
 
+func (x *DeviceCommits) GetOmitsExternalKey() bool {
+	if x != nil {
+		return x.OmitsExternalKey
+	}
+	return false
+}
+
+func (x *DeviceCommits) GetExternalKeyEpoch() uint64 {
+	if x != nil {
+		return x.ExternalKeyEpoch
+	}
+	return 0
+}
+
 // CommitChain names the commits from first_epoch to last_epoch that Epoch.previous_commit_epoch reaches from head_epoch.
 type CommitChain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -969,14 +987,16 @@ func (x *CommitChain) GetLastEpoch() uint64 {
 
 // VerifiedEpochs is a ReportVerifiedEpochsRequest and its sender.
 type VerifiedEpochs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	KeyDigest     uint64                 `protobuf:"fixed64,2,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
-	FirstEpoch    uint64                 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
-	LastEpoch     uint64                 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	User        string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	KeyDigest   uint64                 `protobuf:"fixed64,2,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	FirstEpoch  uint64                 `protobuf:"varint,3,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	LastEpoch   uint64                 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The sender, a device of 0.3.0, has not verified the published external_pub of those epochs.
+	OmitsExternalKey bool `protobuf:"varint,6,opt,name=omits_external_key,json=omitsExternalKey,proto3" json:"omits_external_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VerifiedEpochs) Reset() {
@@ -1042,6 +1062,13 @@ func (x *VerifiedEpochs) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *VerifiedEpochs) GetOmitsExternalKey() bool {
+	if x != nil {
+		return x.OmitsExternalKey
+	}
+	return false
 }
 
 // SealBudget sets Member.seal_budget_full_unix_ms.
@@ -3211,7 +3238,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
 	"escrow_key\x18? \x01(\fR\tescrowKey\x12\"\n" +
 	"\ffallback_key\x18\x8c\x01 \x01(\fR\vfallbackKey\x12\"\n" +
-	"\forganization\x18- \x01(\tR\forganization\"\x94\x04\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\xf0\x04\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x01 \x01(\x06R\tkeyDigest\x12\x1d\n" +
@@ -3232,7 +3259,9 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"entryEpoch\x121\n" +
 	"\x06chains\x18\f \x03(\v2\x19.korvel.group.CommitChainR\x06chains\x12\x1f\n" +
 	"\vhas_entries\x18\r \x01(\bR\n" +
-	"hasEntries\"\x8d\x01\n" +
+	"hasEntries\x12,\n" +
+	"\x12omits_external_key\x18\x0e \x01(\bR\x10omitsExternalKey\x12,\n" +
+	"\x12external_key_epoch\x18\x0f \x01(\x04R\x10externalKeyEpoch\"\x8d\x01\n" +
 	"\vCommitChain\x12\x1f\n" +
 	"\vuser_digest\x18\x01 \x01(\x06R\n" +
 	"userDigest\x12\x1d\n" +
@@ -3241,7 +3270,7 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
 	"firstEpoch\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xa5\x01\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xd3\x01\n" +
 	"\x0eVerifiedEpochs\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -3250,7 +3279,8 @@ const file_internal_group_grouppb_group_proto_rawDesc = "" +
 	"firstEpoch\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"B\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12,\n" +
+	"\x12omits_external_key\x18\x06 \x01(\bR\x10omitsExternalKey\"B\n" +
 	"\n" +
 	"SealBudget\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12 \n" +

@@ -226,6 +226,8 @@ func (m *DeviceCommits) CloneVT() *DeviceCommits {
 	r.UnchainedEpoch = m.UnchainedEpoch
 	r.EntryEpoch = m.EntryEpoch
 	r.HasEntries = m.HasEntries
+	r.OmitsExternalKey = m.OmitsExternalKey
+	r.ExternalKeyEpoch = m.ExternalKeyEpoch
 	if rhs := m.WelcomeEpochs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -279,6 +281,7 @@ func (m *VerifiedEpochs) CloneVT() *VerifiedEpochs {
 	r.FirstEpoch = m.FirstEpoch
 	r.LastEpoch = m.LastEpoch
 	r.Incarnation = m.Incarnation
+	r.OmitsExternalKey = m.OmitsExternalKey
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1847,6 +1850,21 @@ func (m *DeviceCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExternalKeyEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExternalKeyEpoch))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.OmitsExternalKey {
+		i--
+		if m.OmitsExternalKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HasEntries {
 		i--
 		if m.HasEntries {
@@ -2032,6 +2050,16 @@ func (m *VerifiedEpochs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsExternalKey {
+		i--
+		if m.OmitsExternalKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
@@ -4511,6 +4539,12 @@ func (m *DeviceCommits) SizeVT() (n int) {
 	if m.HasEntries {
 		n += 2
 	}
+	if m.OmitsExternalKey {
+		n += 2
+	}
+	if m.ExternalKeyEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExternalKeyEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4558,6 +4592,9 @@ func (m *VerifiedEpochs) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.OmitsExternalKey {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7482,6 +7519,45 @@ func (m *DeviceCommits) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEntries = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsExternalKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsExternalKey = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExternalKeyEpoch", wireType)
+			}
+			m.ExternalKeyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExternalKeyEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7750,6 +7826,26 @@ func (m *VerifiedEpochs) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsExternalKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsExternalKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

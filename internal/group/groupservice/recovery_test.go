@@ -148,6 +148,28 @@ func TestEntriesDoNotCountIfASealOvertakesThem(t *testing.T) {
 	})
 }
 
+// A sibling of 0.3.0 verifies no external_pub. Members of that release hold no recovery key, so they need no new leaf for it.
+func TestVerificationByVersion3ExemptsOnlyOutdatedMembers(t *testing.T) {
+	runWithGroup(t, 4, func(f *fixture) {
+		sender, owner, current, phone := f.members[0], f.members[1], f.members[2], generateDeviceKey()
+		f.accounts.outdatedUsers = []string{f.members[3].User}
+		f.commitProposals(owner)
+		report := &servicepb.DeviceRequest{
+			Caller:  &servicepb.Caller{User: owner.User, DeviceKey: phone, ClientVersion: korvelv1.ClientVersion3},
+			Request: wrapRequest(f.id, &korvelv1.ReportVerifiedEpochsRequest{FirstEpoch: 1, LastEpoch: 2, AfterSequence: owner.Cursor}),
+		}
+		grouptest.Must(servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, report))
+		f.sealMember(owner, 1, phone)
+		f.refreshAs(owner, phone)
+		query := &korvelv1.LeaseRepairRequest{AfterRevokedCommit: true}
+		if users := f.requireSuccess(sender, query).GetRepairLease().UnjoinedUsers; !slices.Equal(users, []string{current.User}) {
+			f.Fatalf("a sender of 0.3.0 must replace %q, expected only %q", users, current.User)
+		}
+		f.commitEntries(sender, f.requireDueKeys(sender, 1))
+		f.requireDueKeys(sender)
+	})
+}
+
 func TestEntryGoesOnlyToEarlierMembersAndExpiresWithItsCommit(t *testing.T) {
 	runWithGroup(t, 3, func(f *fixture) {
 		sender, removed, member, joiner := f.members[0], f.members[1], f.members[2], f.authority.NewMember("joiner")

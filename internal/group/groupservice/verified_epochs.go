@@ -10,6 +10,7 @@ import (
 // report only costs a repair.
 func (c *call) reportVerifiedEpochs(request *korvelv1.ReportVerifiedEpochsRequest) error {
 	report, hints := group.DescribeVerifiedEpochs(c.caller.User, c.caller.DeviceKey, request), c.FindHints(c.id[:])
+	report.OmitsExternalKey = c.caller.ClientVersion < korvelv1.ClientVersion4
 	var needsWrite bool
 	err := c.readSnapshot(func(view *group.View) error {
 		if group.CoversNewPath(view.GetMember(c.id, report.User), report) {

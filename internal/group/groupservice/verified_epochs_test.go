@@ -10,7 +10,7 @@ import (
 )
 
 func (f *fixture) reportVerifiedEpochs(user string, deviceKey []byte, request *korvelv1.ReportVerifiedEpochsRequest) {
-	input := &servicepb.DeviceRequest{Caller: &servicepb.Caller{User: user, DeviceKey: deviceKey}, Request: wrapRequest(f.id, request)}
+	input := &servicepb.DeviceRequest{Caller: &servicepb.Caller{User: user, DeviceKey: deviceKey, ClientVersion: korvelv1.ClientVersion4}, Request: wrapRequest(f.id, request)}
 	if refusal := grouptest.Must(servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, input)).GetError(); refusal != nil {
 		f.Fatalf("report_verified_epochs returned %v, expected success", refusal)
 	}
