@@ -244,8 +244,10 @@ func (e *editor) requestLink(command *accountpb.RequestLink) error {
 }
 
 // prepareLink lets a group that evicts the user before the link's inner commit include the device in its deposits (P7).
+// After that commit, the reply waits for the ledger, as that of the commit does (P9).
 func (e *editor) prepareLink(key []byte) error {
 	err := e.checkCaller()
+	e.result.NeedsLedger = err == nil && !containsKey(e.LinkingKeys, key)
 	if err == nil && containsKey(e.LinkingKeys, key) && !containsKey(e.ApprovedKeys, key) {
 		e.ApprovedKeys, e.isModified = append(e.ApprovedKeys, key), true
 	}

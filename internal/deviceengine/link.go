@@ -166,6 +166,9 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	if err == nil {
 		err = d.endUnreportedEvictions(ctx)
 	}
+	if err == nil { // addDevice may have found its commit in a push, which does not wait for the ledger (P9).
+		err = d.prepareLink(ctx, keyPackage.Leaf.SignatureKey)
+	}
 	if err != nil {
 		return ID{}, err
 	}

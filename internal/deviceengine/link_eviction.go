@@ -18,6 +18,7 @@ import (
 var errEvictable = errors.New("device: a group may evict the user")
 
 // prepareLink makes the device with key a recipient in the repairs' later evictions, until the next revocation.
+// If that device is already linked, it instead waits until no restore can lose the link.
 func (d *Device) prepareLink(ctx context.Context, key []byte) error {
 	body := &korvelv1.Request_PrepareLink{PrepareLink: &korvelv1.PrepareLinkRequest{DeviceKey: key}}
 	_, err := d.call(ctx, &korvelv1.Request{Body: body})
