@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -96,19 +98,20 @@ func (c ReviewClient) DecideReview(
 
 func undoAdditions(
 	ctx context.Context, additions []*korvelv1.MembershipChange, callDecide func(context.Context, *korvelv1.DecideReviewRequest) error,
-) (err error) {
+) error {
 	additionsByDevice := map[string][]*korvelv1.MembershipChange{}
 	for _, addition := range additions {
 		additionsByDevice[string(addition.GetDeviceKey())] = append(additionsByDevice[string(addition.GetDeviceKey())], addition)
 	}
-	client := Client{CallUndo: func(ctx context.Context, request *korvelv1.UndoMembershipChangesRequest) error {
+	callUndo := func(ctx context.Context, request *korvelv1.UndoMembershipChangesRequest) error {
 		return callDecide(ctx, &korvelv1.DecideReviewRequest{Undo: request})
-	}}
-	for key, selected := range additionsByDevice {
-		client.DeviceKey = []byte(key)
-		err = cmp.Or(err, client.undoInBatches(ctx, nil, selected, false))
 	}
-	return err
+	var calls errgroup.Group // The replies for one device may wait for the archive.
+	for key, selected := range additionsByDevice {
+		client := Client{DeviceKey: []byte(key), CallUndo: callUndo}
+		calls.Go(func() error { return client.undoInBatches(ctx, nil, selected, false) })
+	}
+	return calls.Wait()
 }
 
 // ListReviewEntries returns an identifier of each active device and each addition of review.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +15,12 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-const maxConcurrentRequests = 32
+const (
+	maxConcurrentRequests = 32
+	// slotTimeout bounds the time for which a request counts towards maxConcurrentRequests. During an outage of the archive
+	// the service applies each request but delays its reply, which must not keep the additions in the other groups.
+	slotTimeout = time.Second
+)
 
 // Client acts on the changes that one device of User has made from Since on.
 type Client struct {
@@ -104,7 +110,7 @@ func (c Client) undoInBatches(ctx context.Context, signIn *korvelv1.SignIn, sele
 		selected = slices.CompactFunc(selected, func(a, b *korvelv1.MembershipChange) bool { return compareGroups(a, b) == 0 })
 	}
 	var calls errgroup.Group // An unavailable group does not stop the others.
-	calls.SetLimit(maxConcurrentRequests)
+	slots := make(chan struct{}, maxConcurrentRequests)
 	for batch := range slices.Chunk(selected, korvelv1.MaxChangesPerUndo) {
 		request := &korvelv1.UndoMembershipChangesRequest{
 			User: c.User, DeviceKey: c.DeviceKey, SinceUnixMs: c.Since.UnixMilli(), All: selectsAll, SignIn: signIn,
@@ -114,7 +120,13 @@ func (c Client) undoInBatches(ctx context.Context, signIn *korvelv1.SignIn, sele
 			request.ChangeIds = append(request.ChangeIds, change.GetId())
 		}
 		request.GroupIds = slices.CompactFunc(request.GroupIds, bytes.Equal)
-		calls.Go(func() error { return c.CallUndo(ctx, request) })
+		slots <- struct{}{}
+		calls.Go(func() error {
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			defer releaseSlot()
+			defer time.AfterFunc(slotTimeout, releaseSlot).Stop()
+			return c.CallUndo(ctx, request)
+		})
 	}
 	return calls.Wait()
 }
