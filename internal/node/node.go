@@ -264,6 +264,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		SegmentAge: n.config.Storage.SegmentAge.Duration, MaxSealWait: 3 * policy.SiblingTimeout.Duration,
 		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
+		ReadTime: n.clock.readTime,
 	}
 	newAccountService, newGroupService := n.buildFactories(accounts, groups, publisher)
 	return map[shard.Kind]shard.ServiceFactory{

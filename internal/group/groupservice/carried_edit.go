@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"korvel.example/korvel/internal/group"
 	"korvel.example/korvel/internal/servicepb"
@@ -28,7 +27,7 @@ func (c *carriedEdits) refuseEdits(cause error) error {
 
 // admitEdits takes the result of validating the commit in epoch.
 func (c *handshakeCall) admitEdits(epoch *group.Epoch, admission *group.Admission) (err error) {
-	c.refusedEdits, err = admission.AttributeEdits(epoch, c.edits, time.Now().UnixMilli())
+	c.refusedEdits, err = admission.AttributeEdits(epoch, c.edits, c.config.readUnixMs())
 	if err == nil && len(c.refusedEdits) > 0 {
 		return group.ErrConflict
 	}

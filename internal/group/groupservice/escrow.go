@@ -64,7 +64,7 @@ func (c *call) findRequiredRecipients(sender group.Depositor) (recipients *korve
 
 // deferDeposit lets an epoch accept the messages of clients that cannot deposit.
 func (c *messageCall) deferDeposit(pending *grouppb.PendingDeposit) error {
-	pending.UnixMs = time.Now().UnixMilli()
+	pending.UnixMs = c.config.readUnixMs()
 	body := &grouppb.Command_DeferDeposit{DeferDeposit: pending}
 	_, err := c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
 	return err
@@ -131,7 +131,7 @@ func (c *call) getEscrow(request *korvelv1.GetEscrowRequest) (response *korvelv1
 				return err
 			}
 			pending := view.GetPendingDeposit(c.id, request.Epoch)
-			if pending != nil && time.Since(time.UnixMilli(pending.UnixMs)).Abs() < pendingDepositTimeout {
+			if pending != nil && c.config.ReadTime().Sub(time.UnixMilli(pending.UnixMs)).Abs() < pendingDepositTimeout {
 				return korvelv1.Errorf(korvelv1.Error_ESCROW_REQUIRED, "the deposit of epoch %d is pending", request.Epoch)
 			}
 			return err

@@ -180,6 +180,8 @@ type fixture struct {
 	events            []*servicepb.GroupEvent
 	// expectedRefreshCount is the sum of the arguments of Config.ExpectRefreshes.
 	expectedRefreshCount atomic.Int64
+	// clockOffset is the duration by which Config.ReadTime is ahead of the local clock.
+	clockOffset atomic.Int64
 }
 
 const (
@@ -213,6 +215,7 @@ func runWithWrapper(
 		factory := NewFactory(Config{
 			IssuerKeys: f.authority.IssuerKeys, SenderKey: f.authority.SenderKey, Retention: testRetention,
 			SegmentAge:      testSegmentAge,
+			ReadTime:        func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) },
 			PushToOneMember: f.gateway.pushToOneMember,
 			ExpectRefreshes: func(groupCount int) { f.expectedRefreshCount.Add(int64(groupCount)) },
 			Publish: func(_ shard.ID, events []*servicepb.GroupEvent) {

@@ -58,7 +58,11 @@ type Config struct {
 	// and the rest for log heads and members.
 	CacheBytes int
 	Logger     *slog.Logger
+	// ReadTime is the wall clock of records and membership changes. The default is time.Now.
+	ReadTime func() time.Time
 }
+
+func (c *Config) readUnixMs() int64 { return c.ReadTime().UnixMilli() }
 
 func (c *Config) getTreeCacheBytes() int { return min(c.CacheBytes/4, maxTreeCacheBytes) }
 
@@ -107,6 +111,9 @@ func NewFactory(config Config) shard.ServiceFactory {
 	coreCount := runtime.GOMAXPROCS(0)
 	config.CacheBytes = cmp.Or(config.CacheBytes, max(coreCount, 2)*defaultCacheBytesPerCore)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.ReadTime == nil {
+		config.ReadTime = time.Now
+	}
 	if config.PushToOneMember == nil {
 		config.PushToOneMember = func(context.Context, shard.ID, *servicepb.MemberPushRequest, time.Duration) string { return "" }
 	}

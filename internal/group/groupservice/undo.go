@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +17,7 @@ import (
 const maxConcurrentLookups = 32
 
 func (c *call) buildActor() *servicepb.Actor {
-	return &servicepb.Actor{User: c.caller.User, DeviceKey: c.caller.DeviceKey, UnixMs: time.Now().UnixMilli()}
+	return &servicepb.Actor{User: c.caller.User, DeviceKey: c.caller.DeviceKey, UnixMs: c.config.readUnixMs()}
 }
 
 // newScanHandler serves a linearizable read of many rows.
