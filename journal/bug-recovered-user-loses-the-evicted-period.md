@@ -20,4 +20,4 @@ promise that a sender waits at most 60 s for an eviction.
 
 **Cost.** None: there is no fix.
 
-**Test.** `TestFaultRecoveredUserLosesTheEvictedPeriod`, an expected failure.
+**Test.** `TestRecoveredUserGetsAGapForTheEvictedPeriod`. The gap is now [a stated limit](two-gaps.md).

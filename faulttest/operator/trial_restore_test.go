@@ -41,6 +41,11 @@ func (c *cluster) retireNodes(retiredIDs, remainingIDs []int) {
 // startTrialRestore restores a new backup on the machine of node id alone, with empty directories and no other seed.
 func (c *cluster) startTrialRestore(id int) {
 	c.t.Helper()
+	c.restoreBesideProduction(id, "--trial")
+}
+
+func (c *cluster) restoreBesideProduction(id int, resumeFlags ...string) {
+	c.t.Helper()
 	backupDirectory := c.createBackup("trial-backup")
 	c.requireOperator("backup", "ledger", c.buildPath("trial-ledger"))
 	c.replaceConfigText(id, `(?s)\[\[cluster.initial_members.*`,
@@ -48,7 +53,8 @@ func (c *cluster) startTrialRestore(id int) {
 	c.site = "trial"
 	c.restoreNodes(backupDirectory, id)
 	c.site = "primary"
-	c.requireCommand("backup", "resume", "--config", c.getConfigPath(id), "--ledger", c.buildPath("trial-ledger"), "--trust-ledger", "--trial")
+	resume := []string{"backup", "resume", "--config", c.getConfigPath(id), "--ledger", c.buildPath("trial-ledger"), "--trust-ledger"}
+	c.requireCommand(append(resume, resumeFlags...)...)
 }
 
 // waitForClusterID returns the ID in the stored topology of node id.
