@@ -37,6 +37,7 @@ Using the newest membership among the answers has no counterexample in the model
 - A node that could read but not write kept its leaderships. The writer's lag now decides, not a read.
 - My claim that old volumes write nothing holds for each shard only. One that has been idle since the snapshot matches the archive, and its start chunk then fences the right volumes.
 - Volumes from before a `backup restore` matched their own cluster's chains, which nothing had ended, and served a revoked device. A resume now names its cluster in the chains that it has replayed. An operator can forget
-  `--trial`, but a production that is alive can answer: its leaders remove the name. I first made a restarted replica that reads such a name distrust its disk. That would fence a production which is
-  merely stopped during a trial, so only a verification by the archive is refused. The same names lead a restore through the archives of earlier restores.
+  `--trial`, but a production that is alive can answer: its leaders remove the name. I first let a restarted replica serve despite such a name, to spare a production that is
+  stopped during an undeclared trial. Replaced machines then served a revoked device and erased the name, so now only a replica that was already running removes it. The same names lead a restore through the archives of earlier restores.
 - I had given the placement shard no committed entry, so that its rollback needs no operator. Every copy then matched the archive, and two sets of machines superseded each other 46 times in 25 s.
+- After a resume from the archive, a device's receipt fenced the cluster again, because the resume vouched only for the positions of the old ledgers. It now includes the archive's, and receipts name only archived positions.

@@ -52,7 +52,7 @@ func TestFaultLedgersOfATrialRestoreHideARevocation(t *testing.T) {
 			s.phone.closeDevice()
 			s.colleague.closeDevice()
 			c.site = "standby"
-			c.restoreCluster(backupDirectory, "--ledger", c.buildPath("ledger-copy"), "--trust-ledger")
+			c.restoreCluster(backupDirectory, "--ledger", c.buildPath("ledger-copy"), "--trust-ledger", "--trial")
 			c.waitUntilHealthy()
 			c.requireAdmin("users")
 			c.stopAllNodes()

@@ -31,6 +31,9 @@ type entryChunk struct {
 // IncludeArchive adds the ledger of chunk, the head of chain, unless another copy has its last entry: reading it takes
 // one request for each chunk.
 func (c Copies) IncludeArchive(ctx context.Context, chain archive.Reader, chunk archive.Chunk) Copies {
+	if head := chunk.GetLedger(); head != nil {
+		c.archivedHeads = append(slices.Clone(c.archivedHeads), head)
+	}
 	if chunk.GetLedger().GetLastIndex() == 0 {
 		return c
 	}

@@ -45,7 +45,7 @@ func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissing
 		g.fenceShard(ctx, shard.CauseBehindLedger)
 		return false, fmt.Errorf("the shard's history lacks position %d of the archive", archived.Position)
 	}
-	current.recordArchivedPosition(max(archived.Position, archived.LastIndex))
+	current.recordArchivedHead(archived)
 	// The successor is a trial restore, or this shard has been resumed since.
 	isExtended, next.SuccessorClusterId = isExtended || next.SuccessorClusterId != 0, 0
 	return isExtended, nil
@@ -63,8 +63,12 @@ func readExtension(reader shard.Reader, archived *ledgerpb.Head) (*ledgerpb.Head
 	return head, entries
 }
 
-func (r *replicator) recordArchivedPosition(position uint64) {
-	if r.archivedPosition.Load() != position {
-		r.recordProgress(func() { r.archivedPosition.Store(position) })
+func (r *replicator) recordArchivedHead(head *ledgerpb.Head) {
+	if position := max(head.Position, head.LastIndex); r.archivedPosition.Load() != position {
+		r.recordProgress(func() {
+			r.archivedHead = head
+			r.issueReceipts() // A reply that has waited for position carries its receipt.
+			r.archivedPosition.Store(position)
+		})
 	}
 }

@@ -29,6 +29,8 @@ type Copies struct {
 	startTime time.Time
 	// copies is in descending order of position.
 	copies []ledgerCopy
+	// archivedHeads are those of the archive, whose entries are among the copies.
+	archivedHeads []*ledgerpb.Head
 }
 
 type ledgerCopy struct {
@@ -42,7 +44,7 @@ func FindCopies(ctx context.Context, id shard.ID, sources []Source) Copies {
 	copies := readHeads(ctx, newHeadRequest(id), sources)
 	copies = slices.DeleteFunc(copies, func(c ledgerCopy) bool { return c.head.GetPosition() == 0 })
 	slices.SortStableFunc(copies, func(a, b ledgerCopy) int { return compareHeads(b.head, a.head) })
-	return Copies{id, startTime, copies}
+	return Copies{id: id, startTime: startTime, copies: copies}
 }
 
 // ReportCurrentCopy resets the lag in the metrics of the reachable sources.

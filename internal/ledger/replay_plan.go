@@ -47,7 +47,7 @@ func (c Copies) PlanReplay(ctx context.Context, control ControlFunc) (*ReplayPla
 	if err != nil {
 		return nil, err
 	}
-	p := &ReplayPlan{Status: status, control: control, related: Copies{id: c.id}}
+	p := &ReplayPlan{Status: status, control: control, related: Copies{id: c.id, archivedHeads: c.archivedHeads}}
 	for _, found := range c.copies {
 		if err := p.addCopy(ctx, found); err != nil {
 			return nil, fmt.Errorf("compare the ledger with %s: %w", found, err)
@@ -186,6 +186,11 @@ func (p *ReplayPlan) BuildAdvance(isVerified bool) *ledgerpb.Advance {
 	}
 	if isVerified {
 		advance.VerifiedPosition = p.related.GetNewestHead().GetPosition()
+		for _, head := range p.related.archivedHeads {
+			if hasSameOrigin(head, p.Ledger.Head) {
+				advance.VerifiedPosition = max(advance.VerifiedPosition, head.Position)
+			}
+		}
 	}
 	return advance
 }

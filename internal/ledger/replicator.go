@@ -39,12 +39,14 @@ type replicator struct {
 	trialID       uint64
 	// archivedPosition is one up to which the archive has every entry.
 	archivedPosition atomic.Uint64
-	// receipt is nil until a majority has stored a position of this leader.
+	// receipt is nil until a majority and the archive have stored a position of this leader.
 	receipt atomic.Pointer[korvelv1.HistoryReceipt]
 
 	mutex   sync.Mutex
 	members shard.Members
 	senders map[shard.Member]*sender
+	// archivedHead describes the archive's last chunk. It may be nil.
+	archivedHead *ledgerpb.Head
 	// progressed is closed and replaced whenever members or a sender's head changes.
 	progressed chan struct{}
 }
@@ -212,14 +214,22 @@ func (s *sender) renewReceipt(sent *ledgerpb.Head) {
 	if sent != nil {
 		s.confirmedHead = sent
 	}
-	for _, other := range s.senders {
-		s.issueReceipt(other.confirmedHead)
-	}
+	s.issueReceipts()
 }
 
-// issueReceipt raises the receipt to sent, if that is on a majority. The caller holds the mutex.
+// issueReceipts requires the mutex.
+func (r *replicator) issueReceipts() {
+	for _, s := range r.senders {
+		r.issueReceipt(s.confirmedHead)
+	}
+	r.issueReceipt(r.archivedHead)
+}
+
+// issueReceipt raises the receipt to sent, if that is on a majority and in the archive. A resume from either then has
+// every receipt's position. The caller holds the mutex.
 func (r *replicator) issueReceipt(sent *ledgerpb.Head) {
-	if sent.GetOriginUnixMs() == 0 || sent.Position <= r.receipt.Load().GetPosition() || !r.isOnMajority(sent.Position) {
+	if sent.GetOriginUnixMs() == 0 || sent.Position <= r.receipt.Load().GetPosition() || !r.isOnMajority(sent.Position) ||
+		sent.Position > r.archivedHead.GetPosition() {
 		return
 	}
 	receipt := buildReceipt(r.guard.replica.ShardID(), sent)

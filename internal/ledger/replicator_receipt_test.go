@@ -11,7 +11,7 @@ type identifiedReplica struct{ listingReplica }
 
 func (identifiedReplica) ShardID() shard.ID { return shard.NewID(shard.KindAccount, 0) }
 
-func TestReceiptCoversAMajorityOfDifferentPositions(t *testing.T) {
+func TestReceiptCoversTheArchiveAndAMajorityOfDifferentPositions(t *testing.T) {
 	r := newReplicator(t.Context(), &guard{replica: identifiedReplica{}, Guards: NewGuards(nil)})
 	for id := range shard.NodeID(3) {
 		voter := shard.Member{NodeID: id + 1}
@@ -22,7 +22,10 @@ func TestReceiptCoversAMajorityOfDifferentPositions(t *testing.T) {
 		s.head = &ledgerpb.Head{OriginUnixMs: 1, Position: position}
 		s.renewReceipt(s.head)
 	}
-	if actual := r.receipt.Load().GetPosition(); actual != 3 {
-		t.Errorf("the receipt has position %d, expected 3", actual)
+	for _, test := range []struct{ archived, expected uint64 }{{0, 0}, {2, 2}, {5, 3}} {
+		r.recordArchivedHead(&ledgerpb.Head{OriginUnixMs: 1, Position: test.archived})
+		if actual := r.receipt.Load().GetPosition(); actual != test.expected {
+			t.Errorf("with %d archived, the receipt has position %d, expected %d", test.archived, actual, test.expected)
+		}
 	}
 }

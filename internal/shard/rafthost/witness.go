@@ -75,6 +75,9 @@ func (r *replica) queryWitnessesIfDue() {
 		search.isReadingArchive = true
 		r.readArchiveHead(func(head *archive.Chunk) {
 			search.head, search.isReadingArchive = head, false
+			if head != nil && head.GetSuccessorClusterId() != 0 && r.record.Trust == TrustVerified && !r.isStopped && !r.isRestoring {
+				r.distrustDisk("a restored cluster has replaced this one") // Its leader would remove the successor's name.
+			}
 			if r.needsWitness() {
 				r.checkWitnesses()
 			}
