@@ -29,6 +29,6 @@
 **What the reading missed.** A model tester then cost an offline sibling messages from before the theft in three ways: by a transfer that claims a Welcome's reference, by an upload that
 repeats the generation of a group's creation, and by a commit that repeats a sibling's generation in another group. For the last two, a device keeps its siblings' consumed secrets in memory until
 it has read every group. Deferring their deletion from the store was rejected, since a crash would leave them there. A device that restarts in the middle of its backlog, or needs over
-30 maintenance intervals for it, can still get that gap.
+30 maintenance intervals for it, can still get that gap (`TestFaultRestartAfterARepeatedGenerationCostsEarlierMessages`).
 
 **Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `false_claim_test.go`, `sibling_generation_test.go`, `displacement_test.go`, `retention_limit_test.go`.

@@ -18,7 +18,7 @@ func (k *Keyring) DropConsumedSecrets() {
 	defer k.mutex.RUnlock()
 	for _, epoch := range k.epochs {
 		epoch.mutex.Lock()
-		epoch.consumedSecrets = nil
+		epoch.consumedSecrets, epoch.consumedUploads = nil, nil
 		epoch.mutex.Unlock()
 	}
 }
@@ -31,10 +31,20 @@ func (e *Epoch) keepConsumedSecretLocked(ratchet *operationRatchet, operation *O
 	}
 	if secret := ratchet.findSecret(operation.Generation); secret != nil {
 		if e.consumedSecrets == nil {
-			e.consumedSecrets = map[generationID][]byte{}
+			e.consumedSecrets, e.consumedUploads = map[generationID][]byte{}, map[generationID]bool{}
 		}
 		e.consumedSecrets[operation.getGenerationID()] = secret
 	}
+}
+
+// consumeUploadLocked consumes the generation of an upload, and reports whether this is its first upload. A group's
+// creation may have consumed it before. A repeated upload must not restore a used seed.
+func (e *Epoch) consumeUploadLocked(operation *Operation) bool {
+	id, isFirst := operation.getGenerationID(), e.consumeGenerationLocked(operation)
+	if e.consumedSecrets[id] != nil {
+		isFirst, e.consumedUploads[id] = !e.consumedUploads[id], true
+	}
+	return isFirst
 }
 
 func (o *Operation) getGenerationID() generationID {

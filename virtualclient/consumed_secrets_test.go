@@ -22,3 +22,17 @@ func TestConsumedSecretOfASiblingStaysOnlyInMemory(t *testing.T) {
 	phone.keyring.DropConsumedSecrets()
 	requireResult(epoch, sibling, ErrGenerationConsumed)
 }
+
+func TestUploadIsRetainedOnceAlthoughItsGenerationIsConsumed(t *testing.T) {
+	laptop, phone, _ := createSiblings(t)
+	phone.keyring.KeepConsumedSecrets()
+	batch := mustSucceed(laptop.keyring.CreateKeyPackages(laptop.reserveGeneration(), KeyPackageOptions{Count: 1}))
+	phone.keyring.Consume(mustSucceed(ParseUploadOperation(batch.Upload)))
+	requireError(t, phone.keyring.ProcessKeyPackageUpload(batch.Upload), nil)
+	invitation := inviteToPeerGroup(batch.KeyPackages[0])
+	requireSameEpoch(t, invitation.Group, phone.acceptWelcome(invitation.Welcome).Group)
+
+	requireError(t, phone.keyring.ProcessKeyPackageUpload(batch.Upload), nil)
+	_, err := phone.keyring.OpenWelcome(invitation.Welcome)
+	requireError(t, err, ErrUnknownKeyPackage)
+}

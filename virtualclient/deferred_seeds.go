@@ -56,7 +56,7 @@ func (e *Epoch) deriveDeferredSeeds(operation *Operation) {
 				e.keyPackages[ref] = material
 			}
 		}
-		e.consumeGenerationLocked(operation)
+		e.consumeUploadLocked(operation)
 	})
 }
 

@@ -30,6 +30,8 @@ type Epoch struct {
 	isSaved     bool
 	// consumedSecrets is described at Keyring.KeepConsumedSecrets.
 	consumedSecrets map[generationID][]byte
+	// consumedUploads has those of consumedSecrets whose upload the epoch has retained.
+	consumedUploads map[generationID]bool
 }
 
 // epochConstants is the part of an Epoch that never changes.

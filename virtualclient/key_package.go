@@ -160,7 +160,7 @@ func (k *Keyring) ProcessKeyPackageUpload(data []byte) error {
 
 func (e *Epoch) retainUpload(upload keyPackageUpload) {
 	e.modify(func() {
-		if e.consumeGenerationLocked(upload.operation) {
+		if e.consumeUploadLocked(upload.operation) {
 			e.addKeyPackagesLocked(upload.materials)
 		}
 	})
