@@ -66,6 +66,15 @@ func TestFaultLostAccountOfANumberedUserIsUnrecoverable(t *testing.T) {
 
 // enrolAndLoseAccount rolls the only account shard back to before the enrolment of phone, whose group survives.
 func (c *cluster) enrolAndLoseAccount(phone *application) {
+	c.loseAccountChanges(func() {
+		harness.RequireSuccess(c.t, "enrol", phone.startDevice(device.Enrol))
+		phone.createGroup()
+		phone.closeDevice()
+	})
+}
+
+// loseAccountChanges runs changeAccounts, and rolls the only replica of account-0 back to the state before it.
+func (c *cluster) loseAccountChanges(changeAccounts func()) {
 	t := c.t
 	shards := c.listShards()
 	nodeID := shards[slices.IndexFunc(shards, func(shard shardStatus) bool { return shard.Name == "account-0" })].Leader
@@ -73,13 +82,13 @@ func (c *cluster) enrolAndLoseAccount(phone *application) {
 	copyDirectory(t, c.getDataDirectory(nodeID), c.buildPath("snapshot"))
 	c.startNodes(nodeID)
 	c.waitUntilHealthy()
-	harness.RequireSuccess(t, "enrol", phone.startDevice(device.Enrol))
-	phone.createGroup()
-	phone.closeDevice()
+	changeAccounts()
 	c.signalNodes(syscall.SIGTERM, nodeID)
 	harness.RequireSuccess(t, "delete the ledger", os.RemoveAll(c.getLedgerDirectory(nodeID)))
 	chains, _ := filepath.Glob(c.buildPath("config/archive/objects/*/account-0"))
-	harness.RequireSuccess(t, "delete the shard's archive", os.RemoveAll(chains[0]))
+	for _, chain := range chains { // Release 0.3.0 has no archive.
+		harness.RequireSuccess(t, "delete the shard's archive", os.RemoveAll(chain))
+	}
 	harness.RequireSuccess(t, "delete the data", os.RemoveAll(c.getDataDirectory(nodeID)))
 	harness.RequireSuccess(t, "roll back the data", os.Rename(c.buildPath("snapshot"), c.getDataDirectory(nodeID)))
 	c.startNodes(nodeID)

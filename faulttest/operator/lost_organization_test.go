@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"korvel.example/korvel/device"
@@ -97,4 +98,41 @@ func TestFaultDefaultHelpDeskDeactivatesALostAccount(t *testing.T) {
 		t.Error("the help desk of default has deactivated a user of home")
 	}
 	harness.ExpectSuccess(t, "deactivate as the help desk of home", deactivateAs("home"))
+}
+
+// Release 0.3.0 records no organization at a join, and loses the account. In the control this release does both.
+func TestFaultDefaultHelpDeskDeactivatesALostAccountOfTheThirdRelease(t *testing.T) {
+	run := func(t *testing.T, isThirdRelease bool) {
+		options := clusterOptions{shardCount: 1, replicationFactor: 1}
+		if isThirdRelease {
+			options.binary = os.Getenv("KORVEL_THIRD_RELEASE_BINARY")
+		}
+		c := startCluster(t, options)
+		c.stopAllNodes()
+		for _, id := range c.listNodes() { // The user kofi belongs to the organization kofi.
+			c.replaceConfigText(id, `\[sign_in\]`, "[sign_in]\nuser_claim = 'sub'\norganization_claim = 'email'")
+		}
+		c.startNodes(c.listNodes()...)
+		c.waitUntilHealthy()
+		c.loseAccountChanges(func() {
+			line := commandLine{c, c.binary}
+			line.requireDevice("kofi-phone", "enrol", "kofi", "phone")
+			line.requireDevice("kofi-phone", "create")
+		})
+		if isThirdRelease {
+			c.upgradeNodes()
+		}
+		deactivateAs := func(organization string) error {
+			t.Setenv("KORVEL_ADMIN_TOKEN", c.provider.SignClaims(map[string]any{"sub": "admin", "email": organization}))
+			output, err := c.runAdmin("deactivate", "kofi", "--yes")
+			t.Logf("the help desk of %s: %v: %s", organization, err, output)
+			return err
+		}
+		if deactivateAs("default") == nil {
+			t.Fatal("the help desk of default has deactivated a user of another organization")
+		}
+		harness.ExpectSuccess(t, "deactivate as the user's help desk", deactivateAs("kofi"))
+	}
+	t.Run("trigger", func(t *testing.T) { run(t, true) })
+	t.Run("control", func(t *testing.T) { run(t, false) })
 }

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"korvel.example/korvel/internal/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -33,7 +33,7 @@ func TestDelayedRepliesBlockNoOtherGroup(t *testing.T) {
 	} {
 		for name, replyDelay := range map[string]time.Duration{"outage": time.Hour, "control": 0} {
 			t.Run(entryPoint+" "+name, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.RunTest(t, func(t *testing.T) {
 					var timelyGroupCount atomic.Int64
 					start := time.Now()
 					err := undoChanges(t.Context(), func(_ context.Context, request *korvelv1.UndoMembershipChangesRequest) error {
