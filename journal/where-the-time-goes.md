@@ -70,3 +70,7 @@ A data node synced its log 345 times a second for 0.8 ms, and its links and run 
 
 We had expected repairs to dominate. With siblings online, they verify the stolen device's commits first: 318 of 5.2 million sends met `REPAIR_REQUIRED`, and the service sent 1.87 GB/s on 54 cores.
 The defaults fail when siblings are offline, which this workload lacks.
+
+## The second run: with the cheap repair and the archive
+The question: do the defaults now carry the peak when siblings were offline while the stolen devices committed, and recover from a lost zone? One machine shows the bytes of one repair, but not
+a stream of them in groups of 5,000 beside the peak's traffic.
