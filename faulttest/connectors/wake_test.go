@@ -96,7 +96,8 @@ func TestFaultFirstWakeWaitsForUnusedInterval(t *testing.T) {
 		time.Sleep(time.Second)
 		phone.Disconnect()
 		time.Sleep(time.Second)
-		if wakes := hook.listWakes(phone, "", time.Time{}); len(wakes) > 0 {
+		// The enrolment can wake the phone before its session is active, but that interval has long ended.
+		if wakes := hook.listWakes(phone, "", time.Now().Add(-35*time.Second)); len(wakes) > 0 {
 			t.Fatalf("invalid test: the phone was woken before the message: %v", wakes)
 		}
 		start := time.Now()

@@ -194,9 +194,11 @@ func TestFaultReceiveExitsZeroAfterReadError(t *testing.T) {
 			file.Close()
 		}
 		output, _ := io.ReadAll(pipe)
-		if err, count := command.Wait(), bytes.Count(output, []byte("unread-")); err == nil && count != messageCount {
+		count, gapCount := bytes.Count(output, []byte("unread-")), bytes.Count(output, []byte("gap")) // A damaged event is a gap.
+		if err := command.Wait(); err == nil && (count+gapCount != messageCount || gapCount > 0 && !isDamaged) {
 			_, err := c.runCommand(callTimeout, phone.buildCommandArguments("list")...)
-			t.Errorf("receive printed %d of %d messages and exited 0, with standard error %q; the next command: %v", count, messageCount, &errorOutput, err)
+			t.Errorf("receive printed %d of %d messages and %d gaps and exited 0, with standard error %q; the next command: %v",
+				count, messageCount, gapCount, &errorOutput, err)
 		}
 	})
 }
