@@ -74,3 +74,52 @@ The defaults fail when siblings are offline, which this workload lacks.
 ## The second run: with the cheap repair and the archive
 The question: do the defaults now carry the peak when siblings were offline while the stolen devices committed, and recover from a lost zone? One machine shows the bytes of one repair, but not
 a stream of them in groups of 5,000 beside the peak's traffic.
+
+One checked run of `workloads/peak-repairs.toml` at beae00c2, with default settings, on as many new machines. MinIO ran beside one data node. It had 265 revocations. Ten laptops had updated their leaves
+in all their groups while the phone was off, and two thieves in 3,000 groups had also hijacked leaves and sent malformed commits. A zone of 3 data nodes and 10 gateways was cut off from second 108 to 128. It cost 121 core-hours.
+
+No promise was violated and no device reported a gap. **36,839 of 6.7 million calls failed**, all on one worker from which the host withheld 74% of the CPU time. The probe had none.
+
+| Time since the report, ms: median; maximum | 3,000 groups, 23 users | 150 groups, 230 users | 150 groups, cold phone and unverified commits, 10 users | Limit for 3,000; 150 |
+|---|---|---|---|---|
+| Recorded | 88; 377 | 107; 1,669 | 337; 494 | 57 |
+| Sealed | 222; 564 | 183; 2,115 | 392; 527 | 64 |
+| Replacement uploaded | 201; 605 | 219; 3,478 | 422; 607 | 114 |
+| Acknowledged | 399; 2,142 | 339; 3,442 | 510; 1,547 | 71 and the archive's write |
+| Half of the groups refreshed | 377; 1,027 | 253; 2,177 | 519; 638 | |
+| 90% | 677; 3,435 | 342; 3,478 | 639; 795 | |
+| The last | 1,260; 4,430 | 520; 5,466 | 998; 1,174 | |
+| **Done** | **1,245; 4,494** | **568; 5,464** | **1,032; 1,547** | **250; 190** |
+| Done, for the reports before second 104 | 1,152; 3,029 | 505; 2,874 | The same | |
+| First 90%, mean: waiting for the upload; for a committer; lost races; the commit's request | 232; 95; 0; 172 | 204; 5; 0; 131 | 430; 63; 0; 34 | |
+| The last group, mean: the same four | 244; 1,026; 16; 435 | 279; 351; 36; 177 | 431; 397; 0; 99 | |
+
+The two thieves in 3,000 groups, whose siblings were stale, were done after 2.1 and 2.8 s.
+
+| Share of the cores' time, from second 10 to 103: mean; highest machine | Data nodes | Gateways | Workers of the first organization |
+|---|---|---|---|
+| Computing, in the process | 28%; 31% | 17%; 20% | 37%; 42% |
+| Sending, in the network's tunnel | 5%; 6% | 10%; 12% | 5%; 5% |
+| Other kernel work, and MinIO | 8% | 12% | 5% |
+| Idle, waiting for the disk | 1.5%; 2% | 0 | 0 |
+| Idle, waiting for requests | 44% | 54% | 43% |
+| Withheld by the host | 13%; 32% | 7%; 47% | 10%; 31% |
+
+| Single requests outside the fault, ms | Typical | Slowest 1% |
+|---|---|---|
+| The probe's acknowledgement; delivery | 27; 176 | 250; 459 |
+| The first organization's, which has all revocations | 33; 172 | 483; 1,114 |
+| All devices', with the starved worker | 30; 180 | 47,186; 96,469 |
+
+- **The repairs no longer matter.** 1,986 sends met `REPAIR_REQUIRED`. The gateways sent 1.6 to 1.8 GB/s, and 2.0 in the worst 10 s, against 1.5 in the first run. The service took 53 cores. A harder run of 0.3.0, with
+  messages of up to 8 KB, had reached 8.6 GB/s, so that is no like-for-like comparison.
+- **The last were last because of the fault.** Four of the five slowest large revocations and all five slowest small ones were reported between seconds 108 and 130. Most of their time was again the wait for a committer, up to 3.9 s.
+  The fifth, before the fault, waited 2.8 s for its sibling's commit.
+- **The zone.** The probe's delivery p99 was under 1 s after 9 s, apart from four seconds at up to 1.15 s. The first organization's stayed above 1 s until 6 s after the return, and 26 s after the cut.
+- **One slow gateway cost as much as the zone.** From second 16 to 32 the probe's delivery p99 was 1.4 to 7 s. The host withheld 70% of one gateway's CPU time then, and the delay ended when that gateway judged itself slow, after 17 s.
+- **The acknowledgement** is later than in the first run, by 160 and 60 ms at the median. It now waits for the archive of the account and of each sealed shard. Done did not move, since the refreshes take longer.
+- Two data nodes judged their disks slow three times, although a sync took 0.9 ms on average. We did not find out whether the host had stalled them.
+
+## What stands in the way
+No speed work has followed yet. A large revocation takes 4.6 times its limit, and half of that is the wait for the last committers. Machines that get a quarter to a half of their CPU time also fail every run on such hosts, so a peak without a failed call needs
+spare workers, or the simulator must move devices away from a starved one.
