@@ -15,7 +15,7 @@ import (
 // P3, P4, P7: the devices of one account are of 0.3.0 and of the current release, and so are the other members. Each release
 // links the other, and refreshes the leaf after a device of the other has committed with no sibling online and is revoked.
 func TestFaultAccountWithDevicesOfTwoReleases(t *testing.T) {
-	for _, reporter := range []string{"sibling", "help_desk"} { // The help desk's report precedes any verification of the commit.
+	for _, reporter := range []string{"sibling", "help_desk"} {
 		t.Run(reporter, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t)
@@ -50,6 +50,9 @@ func TestFaultAccountWithDevicesOfTwoReleases(t *testing.T) {
 				}
 			}
 			revokeAfterCommit := func(stolenName, removedUser, survivor string) {
+				if reporter == "sibling" { // With a short backlog it refreshes by an ordinary commit, and otherwise by a resync.
+					runCommand(survivor, "sync")
+				}
 				runCommand("kofi-"+stolenName, "sync")
 				runCommand("kofi-"+stolenName, "remove", group, removedUser)
 				if reporter == "help_desk" {
