@@ -373,7 +373,7 @@ func TestHeldRandomHistoriesWithRestores(t *testing.T) {
 				m.executeStep()
 			}
 			m.verifyState()
-			harness.CompareReplicas(t, c.getConfigPath(len(c.addresses)))
+			harness.CompareReplicas(t, c.findOperatorConfig())
 		})
 	}
 }
