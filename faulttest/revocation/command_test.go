@@ -167,6 +167,11 @@ func TestHeldDeactivationAfterLastRevocation(t *testing.T) {
 
 // TestFaultReceiveExitsZeroAfterReadError covers C18. The store is damaged while receive waits for its reader.
 func TestFaultReceiveExitsZeroAfterReadError(t *testing.T) {
+	t.Run("value", func(t *testing.T) { checkReceiveAfterDamage(t, 2048) })
+	t.Run("page_pointer", func(t *testing.T) { checkReceiveAfterDamage(t, 0) }) // This is a read error, and not a gap.
+}
+
+func checkReceiveAfterDamage(t *testing.T, pageOffset int64) {
 	runWithControl(t, func(t *testing.T, isDamaged bool) {
 		const messageCount, messageBytes = 100, 100_000
 		c := startCluster(t, "")
@@ -189,7 +194,7 @@ func TestFaultReceiveExitsZeroAfterReadError(t *testing.T) {
 		if isDamaged {
 			file, err := os.OpenFile(phone.getStorePath(), os.O_WRONLY, 0)
 			harness.RequireSuccess(t, "open the store", err)
-			_, err = file.WriteAt(make([]byte, 16), messageCount*messageBytes/2/4096*4096+2048)
+			_, err = file.WriteAt(bytes.Repeat([]byte{0xff}, 16), messageCount*messageBytes/2/4096*4096+pageOffset)
 			harness.RequireSuccess(t, "damage the store", err)
 			file.Close()
 		}

@@ -64,7 +64,9 @@ func TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry(t *testing.T) {
 			c.startNodes(firstNodes...)
 			c.gateway = c.startNode(gatewayID)
 			waitUntil(t, "a healthy cluster", func() (bool, any) {
-				c.gateway.AcceptRollbacks(t.Context()) // The placement shard may be older than the archive.
+				if len(rolledBackNodes) == len(firstNodes) { // Otherwise the cluster must heal unaided (O4).
+					c.gateway.AcceptRollbacks(t.Context()) // The placement shard may be older than the archive.
+				}
 				status := c.gateway.GetStatus(t.Context())
 				return status.Healthy, status.Shards
 			})
