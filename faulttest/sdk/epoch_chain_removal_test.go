@@ -86,6 +86,7 @@ func TestFaultRemovalAfterRollbackExcludesOfflineSibling(t *testing.T) {
 		}
 		phone.callGroup("update", group)
 		phone.sendMessage(group, "second")
+		tablet.deleteCatchUpSecret()
 		tablet.openDevice()
 		tablet.syncDevice()
 		tablet.expectMessages(group, "first", "second")
@@ -113,6 +114,8 @@ func TestFaultPartialChainDisplacesCompleteTransfer(t *testing.T) {
 		laptop.stopProcess()
 		phone.restoreStore(phoneBackup)
 		tablet.restoreStore(tabletBackup)
+		phone.deleteCatchUpSecret()
+		tablet.deleteCatchUpSecret()
 		tablet.openDevice()
 		tablet.syncDevice()
 		tablet.stopProcess()

@@ -10,8 +10,22 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/faulttest/internal/harness"
+	"korvel.example/korvel/internal/deviceengine/storepb"
 )
+
+// deleteCatchUpSecret makes the closed store like one of 0.3.0, which gets its missed epochs only from the epoch chain.
+func (p *deviceProcess) deleteCatchUpSecret() {
+	t, stored := p.cluster.t, &storepb.Account{}
+	opened, err := store.OpenSQLite(p.StorePath, storeKey)
+	harness.RequireSuccess(t, "open the store", err)
+	encoded, err := opened.Get("account")
+	harness.RequireSuccess(t, "read the account", errors.Join(err, stored.UnmarshalVT(encoded)))
+	stored.CatchUpSecret, stored.CatchUpIndex, stored.CatchUpKeyEndEpoch, stored.CatchUpKeys = nil, 0, 0, nil
+	encoded, err = stored.MarshalVT()
+	harness.RequireSuccess(t, "write the account", errors.Join(err, opened.Write([]store.Change{{Key: "account", Value: encoded}}), opened.Close()))
+}
 
 // P7, P9: a sibling that never saw the lost link answers the phone's resync, and its chain replaces the phone's, which
 // held the key for the tablet. In the control that sibling stays offline.
@@ -66,6 +80,7 @@ func TestFaultTransferReplacesChainAfterRollback(t *testing.T) {
 		phone.openDevice()
 		phone.callGroup("update", group)
 		phone.sendMessage(group, "after the restart")
+		tablet.deleteCatchUpSecret()
 		tablet.openDevice()
 		tablet.syncDevice()
 		tablet.expectMessages(group, "later", "after the restart")
@@ -98,6 +113,7 @@ func TestFaultRestoredStoreDropsSkippedUploads(t *testing.T) {
 		ama.sendMessage(newer, "later")
 		tablet.syncDevice()
 		phone.restoreStore(backup)
+		phone.deleteCatchUpSecret()
 		phone.openDevice()
 		phone.expectMessages(older, "later")
 		phone.expectMessages(newer, "hello", "later")
