@@ -14,6 +14,9 @@ A new field of the command selects the rule, so earlier log entries and the ledg
 **Cost.** `done` waits for the record of the seal, and with former groups for their shards and one more write. With the link between the two leaders cut, it took 9 s instead of 0.02 to 1.8 s (two runs each).
 The acknowledgement and `sealed` do not wait, so a message between `sealed` and `done` can still be a gap for such a member.
 
+**A second trigger.** If the user was added again before the sealer read the account, the group was neither stale nor former. Groups with a new leaf are now told too, while the count is unnotified.
+That repeats the call for the groups that were refreshed before a change of leader.
+
 **Not covered.** For a revocation that a restore replays or reopens, the call is still only in the leader's memory.
 
 **Tests.** `TestRevocationIsDoneOnlyAfterFormerGroupsAreTold` and `TestFaultLeaderChangeLosesTheRepairOfAFormerGroup`.

@@ -42,11 +42,13 @@ func BuildSealRequests(reader shard.Reader, user string, layout shard.Layout) ma
 }
 
 // BuildFormerSealRequests returns the requests for the groups that the user has left. They enforce nothing there, but
-// the members may have been unable to follow a commit of the revoked device (P7).
+// the members may have been unable to follow a commit of the revoked device (P7). Until they have been told, a group
+// with a new leaf counts too, since the user may have been added again after the revocation.
 func BuildFormerSealRequests(reader shard.Reader, user string, layout shard.Layout) map[shard.ID]*servicepb.SealRequest {
 	requests := sealRequests{user, GetAccount(reader, user), layout, map[shard.ID]*servicepb.SealRequest{}}
 	visitMemberships(reader, user, func(membership *korvelv1.Membership) {
-		if membership.State == korvelv1.Membership_REMOVED {
+		hasNewLeaf := isMember(membership) && !isStale(membership, requests.account.GetRevocationCount())
+		if membership.State == korvelv1.Membership_REMOVED || hasNewLeaf && requests.account.GetFirstUnnotifiedCount() > 0 {
 			requests.addGroup(membership.GroupId)
 		}
 	})
