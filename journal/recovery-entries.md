@@ -41,6 +41,8 @@ went from 6 to 52 MB/s. `service.max_repaired_members` avoided it by giving up P
   And a recovered device's first message after the retention took the expired commit for one of 0.3.0, and replaced every leaf.
 - **A sibling of 0.3.0 verifies no `external_pub`.** With two thieves, the victim's key was then never due. Ignoring such reports would have made every theft among devices of 0.3.0 replace
   the group again. They now exempt only the members who cannot use entries.
+- **A member without a recovery key blamed the wrong commit.** It had joined an epoch with a wrong `external_pub`, and repaired after an honest resync against that key. Its entries
+  omitted the key that the others held. It now blames the commit that added it, as they do.
 - **Catch-up cost more than the repair.** A fetch returned whole commits, 411 KB each on a blank tree. A fetch now abridges those of 8 KiB or more, and so does the push of an external commit.
 
 ## Measurements

@@ -324,7 +324,7 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	t.Join(joined.sequence, joined.Group.Epoch(), joined.unconfirmedEpoch)
 	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
 	if isWrongExternalKey(t.mls, joined.externalKey) {
-		t.recordWrongExternalKey(cmp.Or(joined.earlierRecoveryKey, &storepb.RecoveryKey{}))
+		t.recordWrongExternalKey(cmp.Or(joined.earlierRecoveryKey, newMissingRecoveryKey(t.Epoch)))
 	}
 	if joined.isWelcome { // Only another user can have made that commit (I3).
 		t.AddVerifiedEpoch(t.Epoch)

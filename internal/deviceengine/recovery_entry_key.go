@@ -26,6 +26,12 @@ func (t *transaction) getRecoveryKey() *storepb.RecoveryKey {
 	return &storepb.RecoveryKey{Epoch: t.mls.Epoch(), PrivateKey: key.Private, PublicKey: key.Public}
 }
 
+// newMissingRecoveryKey is for a device that has joined joinEpoch, whose published external_pub is wrong. It has no keys,
+// and names the latest epoch whose key the other members can hold.
+func newMissingRecoveryKey(joinEpoch uint64) *storepb.RecoveryKey {
+	return &storepb.RecoveryKey{Epoch: max(joinEpoch, 1) - 1}
+}
+
 func (t *transaction) hasRecoveryKey() bool {
 	return t.earlierRecoveryKey == nil || len(t.earlierRecoveryKey.PrivateKey) > 0
 }

@@ -44,9 +44,6 @@ func (t *transaction) buildRecoveryState(record *korvelv1.Record) (*recoveryStat
 func (t *transaction) keepRecoveryState(state *recoveryState, record *korvelv1.Record) {
 	if t.recovery = state; state == nil {
 		return
-	} else if t.IsDesynchronized() {
-		// If the recovery key is older, the fault is that of the commit which published the first wrong external_pub.
-		t.Repair.UnrepairedEpoch = state.key.Epoch + 1
 	}
 	if head := t.group.getView().Head; head > record.Sequence { // The repair may be in the log already.
 		t.group.handleEvent(groupstate.KeyTableReported{Sequence: head})

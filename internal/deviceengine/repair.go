@@ -44,8 +44,12 @@ func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error)
 			t.Repair.UnrepairedEpoch = record.Epoch + 1
 		}
 	case isSecretDefect(cause):
+		earlierKey := t.earlierRecoveryKey
 		t.loseSecrets(t.scaleByMembers(repairDelayPerMember))
 		t.Desynchronize(record.Epoch + 1)
+		if earlierKey != nil { // The fault is that of the commit which published the first wrong external_pub.
+			t.Repair.UnrepairedEpoch = earlierKey.Epoch + 1
+		}
 	default:
 		t.loseSecrets(t.scaleByMembers(resyncDelayPerMember))
 	}
