@@ -27,8 +27,18 @@
 **Cost.** Above the limit, up to 512 hashes for a secret, and up to 511 consumed secrets stay derivable for each checkpoint.
 
 **What the reading missed.** A model tester then cost an offline sibling messages from before the theft in three ways: by a transfer that claims a Welcome's reference, by an upload that
-repeats the generation of a group's creation, and by a commit that repeats a sibling's generation in another group. For the last two, a device keeps its siblings' consumed secrets in memory until
-it has read every group. Deferring their deletion from the store was rejected, since a crash would leave them there. A device that restarts in the middle of its backlog, or needs over
-30 maintenance intervals for it, can still get that gap (`TestFaultRestartAfterARepeatedGenerationCostsEarlierMessages`).
+repeats the generation of a group's creation, and by a commit that repeats a sibling's generation in another group. For the last two, a device keeps its siblings' consumed secrets until
+it has read every group. A device that needs over 30 maintenance intervals for its backlog can still get that gap.
+
+| Where those secrets stay | Decision |
+|---|---|
+| In memory only | Built first. A woken app that exits after the account's log lost the messages (`TestFaultRestartAfterARepeatedGenerationCostsEarlierMessages`) |
+| In the store, as unconsumed | Rejected: after a crash nothing would delete them before their epoch |
+| In the store, only while a backlog is known | Rejected: the account's log is stored before the groups' heads are known |
+| In the store, in a list of their own | Built, at 43 bytes each. Maintenance, `Sync` and a disconnection delete the list if every group is read |
+
+The list costs forward secrecy only for secrets consumed since the last deletion. After an interrupted backlog the store has no more of them than it had while the device was offline.
+After a crash online it has those of up to a minute, where it had those of 5 s. A lost message cannot be replaced, so that was accepted.
+At first a disconnection deleted the list only after a `Sync` or a maintenance run, and `TestStoreDoesNotGrowWithTraffic` failed. A connection now tracks whether it knows every head.
 
 **Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `false_claim_test.go`, `sibling_generation_test.go`, `displacement_test.go`, `retention_limit_test.go`.

@@ -1,23 +1,36 @@
 package virtualclient
 
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/mls/wire"
+)
+
 // A stolen sibling can repeat a generation that an earlier record of another group has used. A device reads groups in any
 // order, so it would consume that generation first and then be unable to follow the earlier record.
+
+// consumedSecretsFormatVersion starts a Record in which a list of consumed secrets precedes the stored form of the epoch.
+const consumedSecretsFormatVersion = 2
 
 type generationID struct {
 	ratchet    ratchetID
 	generation uint32
 }
 
-// KeepConsumedSecrets makes the consumed secrets of siblings' operations derivable until DropConsumedSecrets. They stay
-// only in this Keyring's memory: no Record, Transfer or clone has them. Call it before any other method.
+// KeepConsumedSecrets makes the consumed secrets of siblings' operations derivable until DropConsumedSecrets. Records have
+// them, so they survive a restart, but no Transfer or clone does. Call it before any other method.
 func (k *Keyring) KeepConsumedSecrets() { k.keepsConsumedSecrets = true }
 
-// DropConsumedSecrets deletes what KeepConsumedSecrets has kept so far. Call it when every group's log is read.
+// DropConsumedSecrets deletes what KeepConsumedSecrets has kept so far. Call it when every group's log is read, and
+// then SaveChanges.
 func (k *Keyring) DropConsumedSecrets() {
 	k.mutex.RLock()
 	defer k.mutex.RUnlock()
 	for _, epoch := range k.epochs {
 		epoch.mutex.Lock()
+		epoch.isSaved = epoch.isSaved && len(epoch.consumedSecrets) == 0
 		epoch.consumedSecrets, epoch.consumedUploads = nil, nil
 		epoch.mutex.Unlock()
 	}
@@ -49,4 +62,44 @@ func (e *Epoch) consumeUploadLocked(operation *Operation) bool {
 
 func (o *Operation) getGenerationID() generationID {
 	return generationID{ratchetID{o.Leaf, o.Type}, o.Generation}
+}
+
+func compareGenerationIDs(a, b generationID) int {
+	return cmp.Or(compareRatchetIDs(a.ratchet, b.ratchet), cmp.Compare(a.generation, b.generation))
+}
+
+// marshalRecord returns the Value of the Record of e.
+func (e *Epoch) marshalRecord() []byte {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.consumedSecrets) == 0 {
+		return e.marshalLocked()
+	}
+	ids := slices.SortedFunc(maps.Keys(e.consumedSecrets), compareGenerationIDs)
+	out := wire.AppendList([]byte{consumedSecretsFormatVersion}, ids, func(id generationID, dst []byte) []byte {
+		dst = append(wire.AppendUint32(dst, id.ratchet.leaf), byte(id.ratchet.operationType))
+		dst = wire.AppendVector(wire.AppendUint32(dst, id.generation), e.consumedSecrets[id])
+		return wire.AppendOptional(dst, e.consumedUploads[id])
+	})
+	return wire.AppendVector(out, e.marshalLocked())
+}
+
+// parseRecord decodes the result of marshalRecord.
+func parseRecord(value []byte) (*Epoch, error) {
+	if len(value) == 0 || value[0] != consumedSecretsFormatVersion {
+		return parseEpoch(value)
+	}
+	return decode("derivation epoch with consumed secrets", value, func(d *wire.Decoder) *Epoch {
+		d.ReadFormatVersion(consumedSecretsFormatVersion)
+		secrets, uploads := map[generationID][]byte{}, map[generationID]bool{}
+		d.ReadList(func() {
+			id := generationID{ratchetID{readLeafIndex(d), OperationType(d.ReadUint8())}, d.ReadUint32()}
+			secrets[id], uploads[id] = readSecret(d, innerSuite.HashSize()), d.ReadOptional()
+		})
+		e := readEmbedded(d, parseEpoch)
+		if e != nil {
+			e.consumedSecrets, e.consumedUploads = secrets, uploads
+		}
+		return e
+	})
 }

@@ -207,10 +207,14 @@ func readSigningMaterial(d *wire.Decoder, e *Epoch) {
 	}
 }
 
-// marshal returns the stored form of e.
+// marshal returns the stored form of e, without its consumed secrets.
 func (e *Epoch) marshal() []byte {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	return e.marshalLocked()
+}
+
+func (e *Epoch) marshalLocked() []byte {
 	out := appendSigningMaterial(appendRetainedEpoch(e, []byte{formatVersion}), e)
 	out = wire.AppendList(wire.AppendUint32(out, e.ownIndex), e.listKeyPackages(), appendStoredKeyPackage)
 	return e.tree.appendCheckpoints(out)

@@ -166,7 +166,7 @@ func (k *Keyring) Consume(operation *Operation) {
 
 // Load adds the epoch in the Value of a stored Record.
 func (k *Keyring) Load(value []byte) error {
-	epoch, err := parseEpoch(value)
+	epoch, err := parseRecord(value)
 	if err != nil {
 		return err
 	}
@@ -209,7 +209,7 @@ func (k *Keyring) collectChanges() (records []Record) {
 	defer k.mutex.Unlock()
 	for id, epoch := range k.epochs {
 		if !epoch.swapSaved(true) {
-			records = append(records, Record{epoch.id, epoch.marshal()})
+			records = append(records, Record{epoch.id, epoch.marshalRecord()})
 			k.storedIDs[id] = true
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"korvel.example/korvel/internal/localcluster"
 )
 
-// A thief's upload repeats the generation of a group's creation. A returning sibling keeps that secret only in memory,
-// so an exit after it has read the account's log loses the group's messages from before the theft (P7).
+// A thief's upload repeats the generation of a group's creation. A returning sibling exits after it has read the
+// account's log, and must still get the group's messages from before the theft (P7).
 func TestFaultRestartAfterARepeatedGenerationCostsEarlierMessages(t *testing.T) {
 	const usedGenerationCount = 8
 	run := func(t *testing.T, firstGeneration uint32) {

@@ -73,8 +73,6 @@ type account struct {
 	epochsDeadline time.Time
 	// hasAllUploadsOfEpoch reports that the device has skipped no upload since it entered the inner epoch.
 	hasAllUploadsOfEpoch bool
-	// busyMaintenanceCount is the number of consecutive calls of dropConsumedSecrets that have found unread records.
-	busyMaintenanceCount int
 	// missCount is the number of calls of noteMissedEpoch and noteMissedUpload.
 	missCount uint64
 	// approvalCount is the number of running calls of ApproveLink.
@@ -199,6 +197,7 @@ func (a *account) sync(ctx context.Context) error {
 			return err
 		} else if isComplete {
 			a.completedSync = number
+			c.backlog.completedSync.Store(number)
 		}
 	}
 	c.markAccountKnown()
@@ -250,7 +249,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 		g.schedule()
 	}
 	if c := d.connection.Load(); c != nil && len(change.joinedGroups) > 0 {
-		c.spawn(func() { d.subscribe(c.ctx, change.joinedGroups) })
+		c.spawnSubscription(func() { d.subscribe(c.ctx, change.joinedGroups) })
 	}
 	if needsInnerWork {
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)

@@ -18,7 +18,7 @@ const (
 	maintenanceInterval = groupstate.MaxTimerDelay
 	// firstMaintenanceDelay lets a device that is only woken briefly delete its secrets too.
 	firstMaintenanceDelay = 5 * time.Second
-	// maxBusyMaintenanceCount bounds how long a device that always has unread records keeps consumed secrets in memory.
+	// maxBusyMaintenanceCount bounds how long a device that always has unread records keeps consumed secrets.
 	maxBusyMaintenanceCount = 30
 	// innerUpdateFactor is the lifetime of a derivation epoch in units of SelfUpdateInterval.
 	innerUpdateFactor = 4
@@ -62,22 +62,8 @@ func (d *Device) runMaintenance(ctx context.Context) error {
 	if err := d.waitUntilResumed(ctx); err != nil {
 		return err
 	}
-	d.account.dropConsumedSecrets()
+	d.maintainConsumedSecrets()
 	return d.maintainKeyring(ctx)
-}
-
-// dropConsumedSecrets deletes the siblings' consumed secrets from memory, unless an unread record may need one.
-func (a *account) dropConsumedSecrets() {
-	hasBacklog := slices.ContainsFunc(a.device.getGroups(), func(g *group) bool {
-		view := g.getView()
-		return view.NeedsJoin() || view.NeedsRecords()
-	})
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.busyMaintenanceCount++; !hasBacklog || a.busyMaintenanceCount > maxBusyMaintenanceCount {
-		a.busyMaintenanceCount = 0
-		a.device.keyring.DropConsumedSecrets()
-	}
 }
 
 // finishAccountWork does the background work that a device would miss if it closed now. Only the end of ctx is an

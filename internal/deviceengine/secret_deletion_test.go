@@ -1,13 +1,16 @@
 package deviceengine_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/internal/deviceengine"
 	"korvel.example/korvel/internal/fixture"
+	"korvel.example/korvel/internal/group/grouptest"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 func (h *harness) closeAndReadSecrets(d *fixture.Device) *deviceengine.Secrets {
@@ -91,4 +94,30 @@ func TestShortConnectionDeletesUnusedEpochs(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStoreLosesConsumedSecretsOnceEveryGroupIsRead(t *testing.T) {
+	h := newHarness(t)
+	laptop := h.enrolUser()
+	phone := h.linkDevice(laptop)
+	group := h.createGroup(laptop, h.enrolUser())
+	requireNoConsumedSecrets := func(step string) {
+		t.Helper()
+		keyring := grouptest.Must(deviceengine.ReadKeyring(h.copyStore(phone.Config.Store)))
+		keyring.DropConsumedSecrets()
+		h.requireNoError(keyring.SaveChanges(func(records []virtualclient.Record) error {
+			return fmt.Errorf("after %s, %d stored epochs have consumed secrets, expected 0", step, len(records))
+		}))
+	}
+	readSiblingCommit := func() {
+		h.requireSuccess(laptop.UpdateLeaf(h.ctx, group))
+		h.requireNoError(phone.SyncGroup(h.ctx, group))
+	}
+	h.requireNoError(phone.Sync(h.ctx))
+	readSiblingCommit()
+	h.requireNoError(phone.Sync(h.ctx))
+	requireNoConsumedSecrets("Sync")
+	readSiblingCommit()
+	h.requireNoError(phone.Close())
+	requireNoConsumedSecrets("Close")
 }
