@@ -87,7 +87,8 @@ func TestReplacedSiblingReadsItsBacklogAndDownloadsNoTree(t *testing.T) {
 
 func TestReplacementCannotBeClaimedAndItsSeedIsDeletedAfterTheLastJoin(t *testing.T) {
 	r := newReplacementTest(t, func(config *deviceengine.Config) { config.KeyPackageCount = -1 })
-	tablet := r.linkDevice(r.phone, withoutTakeover)
+	// The proxy hides that the group is unattended. Otherwise the tablet could refresh it, and none would be pending.
+	tablet := r.linkDevice(r.phone, r.proxy.configureDevice, withoutTakeover)
 	r.committer.Disconnect()
 	r.offerReplacement(r.laptop)
 	if claimed, err := r.observer.ClaimKeyPackage(r.ctx, r.phone.User()); err == nil &&
