@@ -26,3 +26,7 @@ So the tests use MinIO, `Probe` refuses a store that overwrites, and `Create` re
 - **XChaCha20-Poly1305 with a random nonce, bound to the key.** A chunk a second from 320 shards is 10^10 objects a year, beyond the
   2^32 that AES-GCM allows for random nonces. The bucket's name and prefix are not bound, so an archive can be copied.
 - **A directory links a synced temporary file to its name.** A rename would overwrite, and `O_EXCL` would expose half an object after a crash.
+
+## Threads of the directory backend
+It first allowed 64 calls at once. The leaders of 25 shards then blocked as many threads in syncs: a node had 36 threads instead of 13, and their stacks of 8 MiB raised its data segment from 730 to 930 MB with the same
+resident memory. A node under a cap of 1 GiB crashed once, we infer from that. The limit is now 6, so a revocation's writes to many shards queue behind each other in a directory archive.

@@ -15,8 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxDirectoryCalls bounds the threads that a stalled file system can block.
-const maxDirectoryCalls = 64
+// maxDirectoryCalls bounds the threads that the file system can block. Each keeps its stack, which counts towards
+// a cap on the process's data.
+const maxDirectoryCalls = 6
 
 // Directory is a Backend with one file for each key. Processes may share it. List reads every name under its
 // prefix, so poll for a known key with Get.
