@@ -30,3 +30,7 @@ So the tests use MinIO, `Probe` refuses a store that overwrites, and `Create` re
 ## Threads of the directory backend
 It first allowed 64 calls at once. The leaders of 25 shards then blocked as many threads in syncs: a node had 36 threads instead of 13, and their stacks of 8 MiB raised its data segment from 730 to 930 MB with the same
 resident memory. A node under a cap of 1 GiB crashed once, we infer from that. The limit is now 6, so a revocation's writes to many shards queue behind each other in a directory archive.
+
+## A write during an unmount
+A test that hides the archive saw a link succeed once under load, and never in 142 repetitions. By reading, a write that had passed the check of the root then created it again with its parents, which started an empty archive.
+A test with an injected unmount confirms that race, although not that it caused the one failure. A write now creates directories only if its parent is missing, after a second check. That leaves the instant between those two calls.

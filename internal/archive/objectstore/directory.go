@@ -86,12 +86,13 @@ func (d *Directory) getPath(key string) string { return d.fs.PathJoin(d.root, ke
 
 // createFile links a complete temporary file to its name, which fails if the name exists.
 func (d *Directory) createFile(key string, data []byte) error {
-	parent := d.getPath(path.Dir(key))
-	if err := d.fs.MkdirAll(parent, 0o700); err != nil {
-		return err
-	}
-	temporaryPath := d.fs.PathJoin(parent, "."+rand.Text())
+	temporaryPath := d.fs.PathJoin(d.getPath(path.Dir(key)), "."+rand.Text())
 	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = d.createParents(key); err == nil {
+			file, err = d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -107,6 +108,14 @@ func (d *Directory) createFile(key string, data []byte) error {
 		return err
 	}
 	return d.syncParents(key)
+}
+
+// createParents checks root again. If its volume was unmounted during this call, MkdirAll would start an empty archive.
+func (d *Directory) createParents(key string) error {
+	if _, err := d.fs.Stat(d.root); err != nil {
+		return err
+	}
+	return d.fs.MkdirAll(d.getPath(path.Dir(key)), 0o700)
 }
 
 func (d *Directory) syncParents(key string) error {
