@@ -53,9 +53,9 @@ func (e *encodedStates) appendGroup(group *groupState, appliedIndex uint64) {
 	fingerprints := group.fingerprints[max(0, len(group.fingerprints)-len(group.inlineFingerprints)):]
 	record = append(record, byte(len(fingerprints)))
 	for _, f := range fingerprints {
-		for _, field := range [...]uint32{f.ratchetHash, f.generationHash, f.senderTag} {
-			record = binary.LittleEndian.AppendUint32(record, field)
-		}
+		record = binary.LittleEndian.AppendUint64(record, f.generationHash)
+		record = binary.LittleEndian.AppendUint32(record, f.ratchetHash)
+		record = binary.LittleEndian.AppendUint32(record, f.senderTag)
 	}
 	for _, sender := range group.senders {
 		record = binary.LittleEndian.AppendUint64(record, sender)
@@ -115,7 +115,7 @@ func (e *encodedStates) decodeWithoutSenders(id ID, group *groupState) (_ encode
 	group.fingerprints, data = group.inlineFingerprints[:data[rowBytes]], data[rowBytes+1:]
 	for index := range group.fingerprints {
 		getField := binary.LittleEndian.Uint32
-		group.fingerprints[index], data = fingerprint{getField(data), getField(data[4:]), getField(data[8:])}, data[12:]
+		group.fingerprints[index], data = fingerprint{binary.LittleEndian.Uint64(data), getField(data[8:]), getField(data[12:])}, data[fingerprintBytes:]
 	}
 	return data, true
 }

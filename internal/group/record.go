@@ -108,16 +108,21 @@ func parseRecord(encoded []byte) (record storedRecord, err error) {
 	return record, nil
 }
 
+// fingerprintBytes is the size of a fingerprint, in memory and in encodedStates.
+const fingerprintBytes = 16
+
 // fingerprint summarises a message for the search for duplicates.
 type fingerprint struct {
+	// generationHash has 64 bits, because a collision among a lagging sender's messages costs a scan of the store.
+	generationHash uint64
 	// ratchetHash covers the user and the epoch.
-	ratchetHash, generationHash, senderTag uint32
+	ratchetHash, senderTag uint32
 }
 
 // computeFingerprint uses a secret seed, because Apply reads one record for each collision.
 func (r *storedRecord) computeFingerprint() fingerprint {
 	ratchetHash := maphash.Comparable(senderSeed, hashSender(r.user)+r.epoch)
-	return fingerprint{uint32(ratchetHash), uint32(maphash.Bytes(senderSeed, r.generationID)), r.senderTag}
+	return fingerprint{maphash.Bytes(senderSeed, r.generationID), uint32(ratchetHash), r.senderTag}
 }
 
 // mayConflict is true for any two messages of which findCopy takes one as a copy of the other, or as a conflict.

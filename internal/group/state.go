@@ -60,7 +60,7 @@ func (g *groupState) getPosition() Position {
 
 func (g *groupState) estimateBytes() int {
 	const fixedBytes = 440
-	return fixedBytes + 8*cap(g.fingerprints) + 8*cap(g.senders)
+	return fixedBytes + fingerprintBytes*cap(g.fingerprints) + 8*cap(g.senders)
 }
 
 // advanceHead accounts for a new record. A full fingerprints slice keeps its newer half.
