@@ -10,7 +10,7 @@ linters:
     forbidigo:
       forbid:
         - pattern: ^synctest\.Test$
-          msg: use internal/bubble.RunTest, which does not crash the race detector
+          msg: use internal/test/bubble.RunTest, which does not crash the race detector
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/browsertest"
+	"korvel.example/korvel/internal/test/browsertest"
 )
 
 // TestFaultLoneBrowserRefreshesTooSlowly covers P3 with a hundredth of 3,000 groups, and of the 60 s. No other member is

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/browsertest"
+	"korvel.example/korvel/internal/test/browsertest"
 )
 
 // runGo returns the output of the go command for the target goos and goarch.

@@ -9,12 +9,12 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 // SignInFunc is a func(ctx context.Context, nonce string) (idToken string, err error). It makes the
 // user authenticate again, and returns an OIDC ID token that contains nonce.
-type SignInFunc = deviceengine.SignInFunc
+type SignInFunc = engine.SignInFunc
 
 // Config configures a Device.
 type Config struct {
@@ -72,7 +72,7 @@ type Config struct {
 }
 
 // startEngine calls start with the engine's form of config, if that is valid.
-func startEngine[T any](ctx context.Context, config Config, start func(context.Context, deviceengine.Config) (*T, error)) (*T, error) {
+func startEngine[T any](ctx context.Context, config Config, start func(context.Context, engine.Config) (*T, error)) (*T, error) {
 	if err := config.checkStore(); err != nil {
 		return nil, err
 	}
@@ -89,8 +89,8 @@ func (c Config) checkStore() error {
 	return nil
 }
 
-func (c Config) buildEngineConfig() deviceengine.Config {
-	config := deviceengine.Config{
+func (c Config) buildEngineConfig() engine.Config {
+	config := engine.Config{
 		User:                 c.User,
 		Name:                 c.Name,
 		Client:               c.Client,
@@ -119,11 +119,11 @@ func (c Config) buildEngineConfig() deviceengine.Config {
 // Shared holds what the devices of one process and one service may share: trusted issuer keys,
 // validated public trees, signature results and the CPU limiter. It holds no secret. Devices share
 // keys and cached results only if their Config.RootKey and Config.IssuerKeys are equal.
-type Shared struct{ engine *deviceengine.Shared }
+type Shared struct{ engine *engine.Shared }
 
 // NewShared returns a Shared whose cache holds cacheEntries results. Only devices with Config.DisableStore
 // use the cache.
-func NewShared(cacheEntries int) *Shared { return &Shared{deviceengine.NewShared(cacheEntries)} }
+func NewShared(cacheEntries int) *Shared { return &Shared{engine.NewShared(cacheEntries)} }
 
 // SetSlotCount bounds the concurrent computations to count, or to one if count is lower, and returns
 // the previous bound. The default occupies every core during a backlog, which delays sends and the

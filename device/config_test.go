@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"korvel.example/korvel/device/store"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 func TestConfigHasEverySettingOfTheEngineExceptHooks(t *testing.T) {
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[deviceengine.Config]()) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[engine.Config]()) {
 		if _, isPublic := reflect.TypeFor[Config]().FieldByName(field.Name); isPublic == (field.Name == "Hooks") {
 			t.Errorf("Config has the field %s: %t, expected %t", field.Name, isPublic, !isPublic)
 		}

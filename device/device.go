@@ -4,16 +4,16 @@ import (
 	"context"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 // Device is one device of a user.
-type Device struct{ engine *deviceengine.Device }
+type Device struct{ engine *engine.Device }
 
 // ID identifies a device. It is the device's Ed25519 public key.
 type ID = credential.DeviceID
 
-func wrapDevice(engine *deviceengine.Device, err error) (*Device, error) {
+func wrapDevice(engine *engine.Device, err error) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +23,7 @@ func wrapDevice(engine *deviceengine.Device, err error) (*Device, error) {
 // Enrol creates the account of config.User with this as its first device. When it returns, other
 // users can add the user to groups. After a failure or crash, call it again with the same store.
 func Enrol(ctx context.Context, config Config) (*Device, error) {
-	return wrapDevice(startEngine(ctx, config, deviceengine.Enrol))
+	return wrapDevice(startEngine(ctx, config, engine.Enrol))
 }
 
 // Recover is Enrol for a user who has lost every device. It revokes them all, and resyncs each of
@@ -33,7 +33,7 @@ func Enrol(ctx context.Context, config Config) (*Device, error) {
 // It returns once it has joined every group, so the device can read each message that is sent later. If ctx ends
 // during that wait, the recovery stands: with the same store, Recover waits again and Open returns the device at once.
 func Recover(ctx context.Context, config Config) (*Device, error) {
-	return wrapDevice(startEngine(ctx, config, deviceengine.Recover))
+	return wrapDevice(startEngine(ctx, config, engine.Recover))
 }
 
 // Open resumes the device in config.Store and connects it. It does not wait for the network, and
@@ -43,7 +43,7 @@ func Open(config Config) (*Device, error) {
 	if err := config.checkStore(); err != nil {
 		return nil, err
 	}
-	return wrapDevice(deviceengine.Open(config.buildEngineConfig()))
+	return wrapDevice(engine.Open(config.buildEngineConfig()))
 }
 
 // ID returns the device's identifier.

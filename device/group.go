@@ -3,23 +3,23 @@ package device
 import (
 	"context"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 // GroupID identifies a group. It is a byte array whose String and text encoding are hexadecimal.
-type GroupID = deviceengine.GroupID
+type GroupID = engine.GroupID
 
 // NewGroupID returns a random GroupID.
-func NewGroupID() GroupID { return deviceengine.NewGroupID() }
+func NewGroupID() GroupID { return engine.NewGroupID() }
 
 // ParseGroupID decodes the result of GroupID.String.
-func ParseGroupID(text string) (GroupID, error) { return deviceengine.ParseGroupID(text) }
+func ParseGroupID(text string) (GroupID, error) { return engine.ParseGroupID(text) }
 
 // Position locates an accepted record in its group's log. Its fields are:
 //
 //	Sequence uint64 // the record's index, from 1
 //	Epoch    uint64 // the epoch in which it was sent
-type Position = deviceengine.Position
+type Position = engine.Position
 
 // GroupState is the device's current view of a group. Its fields are:
 //
@@ -29,7 +29,7 @@ type Position = deviceengine.Position
 //	MemberCount        int
 //	RevocationCount    uint64 // of the credential in the user's leaf
 //	NeedsResync        bool   // the device lacks the secrets: no EpochAuthenticator or MemberCount
-type GroupState = deviceengine.GroupState
+type GroupState = engine.GroupState
 
 // Change is the content of one commit. Its fields are:
 //
@@ -38,7 +38,7 @@ type GroupState = deviceengine.GroupState
 //	UpdateLeaf bool     // gives an update path to a commit that only adds; all others have one
 //
 // A user may be in both lists, unless the KeyPackage is older than the leaf: see [Device.ReplaceMembers].
-type Change = deviceengine.Change
+type Change = engine.Change
 
 // KeyPackage is a claimed KeyPackage, with which a user can be added to one group. Its fields are:
 //
@@ -46,7 +46,7 @@ type Change = deviceengine.Change
 //	Data, Reference []byte // the encoding, which is all that Commit reads, and its hash
 //	LastResort      bool
 //	RevocationCount uint64
-type KeyPackage = deviceengine.KeyPackage
+type KeyPackage = engine.KeyPackage
 
 // CreateGroup creates a group whose only member is the user.
 func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {

@@ -5,7 +5,7 @@ import (
 	"log"
 	"testing"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 var cluster *localcluster.Cluster

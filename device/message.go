@@ -3,11 +3,11 @@ package device
 import (
 	"context"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 // MaxPlaintextBytes bounds the plaintext of one message.
-const MaxPlaintextBytes = deviceengine.MaxPlaintextBytes
+const MaxPlaintextBytes = engine.MaxPlaintextBytes
 
 // Event is an item for the application. The events of a group are in log order. Its fields are:
 //
@@ -20,61 +20,61 @@ const MaxPlaintextBytes = deviceengine.MaxPlaintextBytes
 //	Plaintext    []byte
 //	Changes      []MemberChange // of an EventMembersChanged; must not be modified
 //	Time         time.Time      // when the service accepted the message or commit, or zero
-type Event = deviceengine.Event
+type Event = engine.Event
 
 // EventKind says what an Event reports. Its String and text encoding are its name in snake case.
-type EventKind = deviceengine.EventKind
+type EventKind = engine.EventKind
 
 // The values of EventKind.
 const (
 	// EventMessage is an application message of another member or of a sibling. A device receives
 	// its own messages only with Config.DeliverOwnMessages.
-	EventMessage = deviceengine.EventMessage
+	EventMessage = engine.EventMessage
 	// EventGap reports that the records from Sequence to LastSequence cannot be read.
-	EventGap = deviceengine.EventGap
+	EventGap = engine.EventGap
 	// EventJoined reports that this device reads the group after Sequence. Sender, if known, added the user.
-	EventJoined = deviceengine.EventJoined
+	EventJoined = engine.EventJoined
 	// EventRemoved reports that the user's leaf was removed.
-	EventRemoved = deviceengine.EventRemoved
+	EventRemoved = engine.EventRemoved
 	// EventMalformedCommit reports a commit of Sender that this device cannot process. The
 	// device recovers by itself.
-	EventMalformedCommit = deviceengine.EventMalformedCommit
+	EventMalformedCommit = engine.EventMalformedCommit
 	// EventRestored reports that the service has lost the end of the group's log in a restore. The records
 	// after LastSequence, which is zero if it is unknown, will reach no member that lacks them.
-	EventRestored = deviceengine.EventRestored
+	EventRestored = engine.EventRestored
 	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves, or removed evicted users.
-	EventMembersChanged = deviceengine.EventMembersChanged
+	EventMembersChanged = engine.EventMembersChanged
 )
 
 // MemberChange is the effect of one commit on one user. Its fields are:
 //
 //	User string
 //	Kind MemberChangeKind
-type MemberChange = deviceengine.MemberChange
+type MemberChange = engine.MemberChange
 
 // MemberChangeKind says how a membership changed. Its String and text encoding are in snake case.
-type MemberChangeKind = deviceengine.MemberChangeKind
+type MemberChangeKind = engine.MemberChangeKind
 
 // The values of MemberChangeKind.
 const (
 	// MemberAdded: Event.Sender added the user.
-	MemberAdded = deviceengine.MemberAdded
+	MemberAdded = engine.MemberAdded
 	// MemberJoinedExternally: the user had no leaf and entered without any member's consent. An honest
 	// service allows that only after it has evicted the user, so applications should show it.
-	MemberJoinedExternally = deviceengine.MemberJoinedExternally
+	MemberJoinedExternally = engine.MemberJoinedExternally
 	// MemberRemoved: Event.Sender removed the user.
-	MemberRemoved = deviceengine.MemberRemoved
+	MemberRemoved = engine.MemberRemoved
 	// MemberRemovedByService: the user left, was evicted or was deactivated. Event.Sender only
 	// committed the service's proposal. With no Sender, the service says that a user of MemberEvicted may no longer rejoin.
-	MemberRemovedByService = deviceengine.MemberRemovedByService
+	MemberRemovedByService = engine.MemberRemovedByService
 	// MemberReplaced: Event.Sender removed the user and added them again.
-	MemberReplaced = deviceengine.MemberReplaced
+	MemberReplaced = engine.MemberReplaced
 	// MemberResynced: the user replaced their leaf by external commit, which needs none of its keys.
-	MemberResynced = deviceengine.MemberResynced
+	MemberResynced = engine.MemberResynced
 	// MemberEvicted: according to the service, the user has no leaf but may rejoin. From now on this device
 	// deposits the group's message keys for them, so applications should show them as a reader. No commit
 	// causes it, and Event.Sender is empty.
-	MemberEvicted = deviceengine.MemberEvicted
+	MemberEvicted = engine.MemberEvicted
 )
 
 // Send encrypts plaintext for the group and returns once the message is durable in its log.

@@ -1,7 +1,7 @@
 package device
 
 import (
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 // Observation is one protocol step, for Config.Observe. Its slices must not be modified. Its fields are:
@@ -16,19 +16,19 @@ import (
 //	EpochID            []byte // this and the next two are set with ObservedGeneration, and with an attempt that has a new leaf
 //	OperationType      uint8
 //	Generation         uint32
-type Observation = deviceengine.Observation
+type Observation = engine.Observation
 
 // ObservationKind says what an Observation reports.
-type ObservationKind = deviceengine.ObservationKind
+type ObservationKind = engine.ObservationKind
 
 // The values of ObservationKind.
 const (
 	// ObservedCommitAttempt precedes the submission of a new commit or Update proposal.
-	ObservedCommitAttempt = deviceengine.ObservedCommitAttempt
+	ObservedCommitAttempt = engine.ObservedCommitAttempt
 	// ObservedCommit follows the application of any member's commit.
-	ObservedCommit = deviceengine.ObservedCommit
+	ObservedCommit = engine.ObservedCommit
 	// ObservedJoin follows a join. Epoch is the epoch that was joined.
-	ObservedJoin = deviceengine.ObservedJoin
+	ObservedJoin = engine.ObservedJoin
 	// ObservedGeneration reports that the device took an operation generation.
-	ObservedGeneration = deviceengine.ObservedGeneration
+	ObservedGeneration = engine.ObservedGeneration
 )

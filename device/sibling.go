@@ -3,16 +3,16 @@ package device
 import (
 	"context"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Link is a new device that waits for a sibling's approval. Wait and Close must not overlap.
-type Link struct{ engine *deviceengine.Link }
+type Link struct{ engine *engine.Link }
 
 // BeginLink registers this device with the account of config.User, to be approved by a sibling.
 func BeginLink(ctx context.Context, config Config) (*Link, error) {
-	engine, err := startEngine(ctx, config, deviceengine.BeginLink)
+	engine, err := startEngine(ctx, config, engine.BeginLink)
 	if err != nil {
 		return nil, err
 	}

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/pendingchange"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/protocol/pendingchange"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -26,7 +26,7 @@ type testService struct {
 	ctx     context.Context
 	cluster *localcluster.Cluster
 	client  *transport.Client
-	groupID deviceengine.GroupID
+	groupID engine.GroupID
 }
 
 func startService(t *testing.T) *testService {
@@ -36,7 +36,7 @@ func startService(t *testing.T) *testService {
 	t.Cleanup(func() { requireNoError(t, cluster.Close()) })
 	client := transport.Dial(transport.Config{Addresses: cluster.ClientAddresses(), TLS: cluster.ClientTLSConfig()})
 	t.Cleanup(client.Close)
-	return &testService{t, ctx, cluster, client, deviceengine.NewGroupID()}
+	return &testService{t, ctx, cluster, client, engine.NewGroupID()}
 }
 
 // bridge carries the bytes of one of a peer's groups through the public API.

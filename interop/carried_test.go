@@ -11,20 +11,20 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/link"
 )
 
 // commitConcurrently makes one call for each of changes, and returns the number of calls that each commit completed.
-func (s *testService) commitConcurrently(d *deviceengine.Device, changes []deviceengine.Change) (shareCounts []int) {
-	positions := make([]deviceengine.Position, len(changes))
+func (s *testService) commitConcurrently(d *engine.Device, changes []engine.Change) (shareCounts []int) {
+	positions := make([]engine.Position, len(changes))
 	var calls sync.WaitGroup
 	for index, change := range changes {
 		calls.Go(func() { positions[index] = requireValue(d.Commit(s.ctx, s.groupID, change)) })
 	}
 	calls.Wait()
 	for _, position := range positions {
-		others := slices.DeleteFunc(slices.Clone(positions), func(other deviceengine.Position) bool { return other != position })
+		others := slices.DeleteFunc(slices.Clone(positions), func(other engine.Position) bool { return other != position })
 		shareCounts = append(shareCounts, len(others))
 	}
 	return shareCounts
@@ -38,17 +38,17 @@ func TestOtherImplementationsFollowCarriedChanges(t *testing.T) {
 		DialContext: link.New(100*time.Millisecond, 0).DialContext,
 	})
 	t.Cleanup(config.Client.Close)
-	kofi := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, config)))
+	kofi := s.closeAtCleanup(requireValue(engine.Enrol(s.ctx, config)))
 	s.groupID = requireValue(kofi.CreateGroup(s.ctx))
 	bridges, users := []*bridge{s.startBridge("openmls"), s.startBridge("ts-mls")}, []string{"openmls", "ts-mls"}
 	for index := range 8 {
 		users = append(users, fmt.Sprint("guest", index))
-		s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig(users[2+index], "phone"))))
+		s.closeAtCleanup(requireValue(engine.Enrol(s.ctx, s.buildDeviceConfig(users[2+index], "phone"))))
 	}
 	addUsers := func(users []string) []int {
-		var changes []deviceengine.Change
+		var changes []engine.Change
 		for _, user := range users {
-			changes = append(changes, deviceengine.Change{Add: []*deviceengine.KeyPackage{requireValue(kofi.ClaimKeyPackage(s.ctx, user))}})
+			changes = append(changes, engine.Change{Add: []*engine.KeyPackage{requireValue(kofi.ClaimKeyPackage(s.ctx, user))}})
 		}
 		return s.commitConcurrently(kofi, changes)
 	}
@@ -68,9 +68,9 @@ func TestOtherImplementationsFollowCarriedChanges(t *testing.T) {
 	}
 
 	t.Log("both follow commits that carry Removes, and Adds")
-	var removals []deviceengine.Change
+	var removals []engine.Change
 	for _, guest := range users[len(bridges):] {
-		removals = append(removals, deviceengine.Change{Remove: []string{guest}})
+		removals = append(removals, engine.Change{Remove: []string{guest}})
 	}
 	for isShared := false; !isShared; {
 		removalCounts := s.commitConcurrently(kofi, removals)

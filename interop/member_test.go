@@ -9,33 +9,33 @@ import (
 	"testing"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
-func (s *testService) buildDeviceConfig(user, name string) deviceengine.Config {
+func (s *testService) buildDeviceConfig(user, name string) engine.Config {
 	// A background self-update would take the epoch of a commit that a peer has already merged.
-	return deviceengine.Config{User: user, Name: name, Client: s.client, SignIn: s.cluster.SignIn(user), SelfUpdateInterval: -1}
+	return engine.Config{User: user, Name: name, Client: s.client, SignIn: s.cluster.SignIn(user), SelfUpdateInterval: -1}
 }
 
-func (s *testService) closeAtCleanup(d *deviceengine.Device) *deviceengine.Device {
+func (s *testService) closeAtCleanup(d *engine.Device) *engine.Device {
 	s.t.Cleanup(func() { requireNoError(s.t, d.Close()) })
 	return d
 }
 
-func (s *testService) linkDevice(approver *deviceengine.Device, config deviceengine.Config) *deviceengine.Device {
-	link := requireValue(deviceengine.BeginLink(s.ctx, config))
+func (s *testService) linkDevice(approver *engine.Device, config engine.Config) *engine.Device {
+	link := requireValue(engine.BeginLink(s.ctx, config))
 	requireValue(approver.ApproveLink(s.ctx, link.Code()))
 	return s.closeAtCleanup(requireValue(link.Wait(s.ctx)))
 }
 
-func (s *testService) receiveMessage(d *deviceengine.Device) string {
+func (s *testService) receiveMessage(d *engine.Device) string {
 	for {
 		event := requireValue(d.Receive(s.ctx))
 		requireNoError(s.t, d.Acknowledge(event))
-		if event.Kind == deviceengine.EventMessage {
+		if event.Kind == engine.EventMessage {
 			return string(event.Plaintext)
 		}
-		if event.Kind != deviceengine.EventJoined && event.Kind != deviceengine.EventMembersChanged {
+		if event.Kind != engine.EventJoined && event.Kind != engine.EventMembersChanged {
 			s.t.Fatalf("unexpected event %+v", event)
 		}
 	}
@@ -57,7 +57,7 @@ func (b *bridge) checkMembers(expected map[string]uint64) []byte {
 }
 
 // checkEpoch checks that all members agree and can read each other's messages.
-func (s *testService) checkEpoch(kofi *deviceengine.Device, revocationCount uint64, bridges []*bridge) {
+func (s *testService) checkEpoch(kofi *engine.Device, revocationCount uint64, bridges []*bridge) {
 	s.t.Helper()
 	checkDelivery := func(sender string) {
 		for _, b := range bridges {
@@ -84,7 +84,7 @@ func (s *testService) checkEpoch(kofi *deviceengine.Device, revocationCount uint
 
 func TestOtherImplementationsAreMembers(t *testing.T) {
 	s := startService(t)
-	laptop := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig("kofi", "laptop"))))
+	laptop := s.closeAtCleanup(requireValue(engine.Enrol(s.ctx, s.buildDeviceConfig("kofi", "laptop"))))
 	phone := s.linkDevice(laptop, s.buildDeviceConfig("kofi", "phone"))
 	openMLS, tsMLS := s.startBridge("openmls"), s.startBridge("ts-mls")
 	bridges := []*bridge{openMLS, tsMLS}
@@ -132,7 +132,7 @@ func TestOtherImplementationsAreMembers(t *testing.T) {
 		b.submitCommit(payload{})
 		b.checkMembers(map[string]uint64{"openmls": 0, "ts-mls": 0})
 		b.addMember("kofi")
-		for requireValue(phone.Receive(s.ctx)).Kind != deviceengine.EventJoined {
+		for requireValue(phone.Receive(s.ctx)).Kind != engine.EventJoined {
 			continue
 		}
 		s.checkEpoch(phone, 1, bridges)

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 )

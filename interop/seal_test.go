@@ -6,13 +6,13 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 func TestOtherImplementationsWorkInSealedGroups(t *testing.T) {
 	s := startService(t)
-	phone := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig("kofi", "phone"))))
-	ama := s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig("ama", "laptop"))))
+	phone := s.closeAtCleanup(requireValue(engine.Enrol(s.ctx, s.buildDeviceConfig("kofi", "phone"))))
+	ama := s.closeAtCleanup(requireValue(engine.Enrol(s.ctx, s.buildDeviceConfig("ama", "laptop"))))
 	bridges := []*bridge{s.startBridge("openmls"), s.startBridge("ts-mls")}
 	requireNoError(t, ama.CreateGroupWithID(s.ctx, s.groupID))
 	requireValue(ama.AddMembers(s.ctx, s.groupID, "kofi"))
@@ -22,7 +22,7 @@ func TestOtherImplementationsWorkInSealedGroups(t *testing.T) {
 		b.joinGroup()
 	}
 	revocationCount := uint64(0)
-	revokeNewDevice := func() deviceengine.ID {
+	revokeNewDevice := func() engine.ID {
 		requireNoError(t, phone.SyncGroup(s.ctx, s.groupID))
 		stolen := s.linkDevice(phone, s.buildDeviceConfig("kofi", "laptop"))
 		phone.Disconnect()
@@ -68,7 +68,7 @@ func TestOtherImplementationsWorkInSealedGroups(t *testing.T) {
 		phone.Connect()
 		for _, text := range append(expected, "ama", "after the deposit") {
 			event := requireValue(phone.Receive(s.ctx))
-			for event.Kind != deviceengine.EventMessage {
+			for event.Kind != engine.EventMessage {
 				event = requireValue(phone.Receive(s.ctx))
 			}
 			if string(event.Plaintext) != text {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/wire"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -36,7 +36,7 @@ type siblingBridge struct {
 }
 
 // linkOpenMLS requests a link, which approver grants by the link code.
-func (s *testService) linkOpenMLS(approver *deviceengine.Device) *siblingBridge {
+func (s *testService) linkOpenMLS(approver *engine.Device) *siblingBridge {
 	inner := startPeer(s.t, "openmls")
 	session := s.client.OpenSession("kofi", ed25519.NewKeyFromSeed(inner.SigningSeed), transport.Handler{})
 	b := &siblingBridge{bridge: &bridge{testService: s, peer: inner, session: session}, identity: *inner}
@@ -57,7 +57,7 @@ func (s *testService) linkOpenMLS(approver *deviceengine.Device) *siblingBridge 
 }
 
 // addGroup returns the bridge of an outer group that OpenMLS has yet to create or join.
-func (b *siblingBridge) addGroup(id deviceengine.GroupID) *bridge {
+func (b *siblingBridge) addGroup(id engine.GroupID) *bridge {
 	group := &bridge{testService: new(*b.testService), peer: new(b.identity), session: b.session}
 	group.groupID, group.peer.Group = id, id.String()
 	b.groups = append(b.groups, group)
@@ -138,7 +138,7 @@ func (b *siblingBridge) commitInnerGroup(removedKey []byte) {
 }
 
 // revokeDevice records the revocation, makes the inner Remove and refreshes every group.
-func (b *siblingBridge) revokeDevice(id deviceengine.ID, revocationCount uint64) {
+func (b *siblingBridge) revokeDevice(id engine.ID, revocationCount uint64) {
 	signIn := b.signInFor("kofi", korvelv1.SignIn_REVOKE, id[:], revocationCount)
 	b.callService(&korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{SignIn: signIn, DeviceKey: id[:]}}})
 	b.commitInnerGroup(id[:])

@@ -7,17 +7,17 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // siblingTest holds Kofi, with an SDK device and an OpenMLS device, and the SDK device of Ama.
 type siblingTest struct {
 	*testService
-	phone, colleague *deviceengine.Device
+	phone, colleague *engine.Device
 	openMLS          *siblingBridge
 	// offlineDevices are further devices of Kofi.
-	offlineDevices []deviceengine.ID
+	offlineDevices []engine.ID
 }
 
 func startSiblingTest(t *testing.T) *siblingTest {
@@ -25,18 +25,18 @@ func startSiblingTest(t *testing.T) *siblingTest {
 	config := s.buildDeviceConfig("kofi", "phone")
 	config.KeyPackageCount = -1 // The test decides whose KeyPackage Ama claims.
 	config.Hooks.DisableHedging = true
-	s.phone = s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, config)))
+	s.phone = s.closeAtCleanup(requireValue(engine.Enrol(s.ctx, config)))
 	for range 2 {
 		linked := s.linkDevice(s.phone, config)
 		linked.Disconnect()
 		s.offlineDevices = append(s.offlineDevices, linked.ID())
 	}
 	s.openMLS = s.linkOpenMLS(s.phone)
-	s.colleague = s.closeAtCleanup(requireValue(deviceengine.Enrol(s.ctx, s.buildDeviceConfig("ama", "phone"))))
+	s.colleague = s.closeAtCleanup(requireValue(engine.Enrol(s.ctx, s.buildDeviceConfig("ama", "phone"))))
 	return s
 }
 
-func (s *siblingTest) followJoin(id deviceengine.GroupID) *bridge {
+func (s *siblingTest) followJoin(id engine.GroupID) *bridge {
 	s.openMLS.processAccountLog()
 	group := s.openMLS.addGroup(id)
 	group.joinGroup()
@@ -61,7 +61,7 @@ func (s *siblingTest) checkAgreement(group *bridge, expectedEpoch, revocationCou
 	s.t.Helper()
 	group.processLog()
 	authenticator := group.checkMembers(map[string]uint64{"kofi": revocationCount, "ama": 0})
-	for _, d := range []*deviceengine.Device{s.phone, s.colleague} {
+	for _, d := range []*engine.Device{s.phone, s.colleague} {
 		requireNoError(s.t, d.SyncGroup(s.ctx, group.groupID))
 		if state := requireValue(d.GetGroup(group.groupID)); state.Epoch != expectedEpoch || !bytes.Equal(state.EpochAuthenticator, authenticator) {
 			s.t.Fatalf("%s has epoch %d and authenticator %x, expected %d and %x",
@@ -111,7 +111,7 @@ func TestOpenMLSIsSibling(t *testing.T) {
 		s.inviteKofi()
 	}
 	s.createGroupOnPhone()
-	created := s.openMLS.addGroup(deviceengine.NewGroupID())
+	created := s.openMLS.addGroup(engine.NewGroupID())
 	created.createGroup()
 	created.addMember("ama")
 	for _, group := range s.openMLS.groups {
@@ -141,7 +141,7 @@ func TestOpenMLSIsSibling(t *testing.T) {
 }
 
 // waitForRevocation returns the revocation count once the service reports every group as refreshed.
-func (s *siblingTest) waitForRevocation(id deviceengine.ID) uint64 {
+func (s *siblingTest) waitForRevocation(id engine.ID) uint64 {
 	var status *korvelv1.RevocationStatus
 	for !status.GetDone() {
 		request := &korvelv1.GetRevocationRequest{DeviceKey: id[:]}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"korvel.example/korvel/internal/assembly"
+	"korvel.example/korvel/internal/platform/assembly"
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
 )

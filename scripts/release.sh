@@ -4,7 +4,7 @@
 set -eu
 repository=$(cd "$(dirname "$0")/.." && pwd)
 output_directory=${1:-$repository/dist}
-name=korvel-$(sed -n 's/^const Version = "\(.*\)"$/\1/p' "$repository/internal/release/release.go")-$(go env GOOS)-$(go env GOARCH)
+name=korvel-$(sed -n 's/^const Version = "\(.*\)"$/\1/p' "$repository/internal/protocol/release/release.go")-$(go env GOOS)-$(go env GOARCH)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 

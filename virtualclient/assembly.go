@@ -3,7 +3,7 @@ package virtualclient
 import (
 	"crypto/ed25519"
 
-	"korvel.example/korvel/internal/assembly"
+	"korvel.example/korvel/internal/platform/assembly"
 	"korvel.example/korvel/mls"
 )
 

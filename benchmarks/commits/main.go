@@ -14,7 +14,7 @@ import (
 	"syscall"
 
 	"korvel.example/korvel/benchmarks/internal/client"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/benchmarks/internal/client"
-	"korvel.example/korvel/internal/resourceusage"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/platform/resourceusage"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
 )

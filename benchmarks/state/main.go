@@ -18,7 +18,7 @@ import (
 
 	"korvel.example/korvel/benchmarks/internal/client"
 	"korvel.example/korvel/benchmarks/internal/report"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/workload"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"korvel.example/korvel/benchmarks/internal/report"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 const expirySampleInterval, expirySampleCount = 30 * time.Second, 8

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/benchmarks/internal/client"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/operator/profile"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )

@@ -20,7 +20,7 @@ import (
 	"korvel.example/korvel/benchmarks/internal/client"
 	"korvel.example/korvel/benchmarks/internal/cpuset"
 	"korvel.example/korvel/benchmarks/internal/natscluster"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 const defaultNodeCount = 3

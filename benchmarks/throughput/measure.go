@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/benchmarks/internal/report"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 type phaseReport struct {

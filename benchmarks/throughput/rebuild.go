@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // rebuildReport describes the rebuild of one node from an empty disk. The sizes are from before it.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/probe"
 	"korvel.example/korvel/internal/sim/sibling"
 )

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/probe"
 	"korvel.example/korvel/internal/sim/report"
 	"korvel.example/korvel/internal/sim/sibling"

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/resourceusage"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/platform/resourceusage"
+	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/population"
 )

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestSavedPopulationIsReusable(t *testing.T) {

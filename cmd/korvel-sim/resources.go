@@ -8,7 +8,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/mem"
 
-	"korvel.example/korvel/internal/priority"
+	"korvel.example/korvel/internal/platform/priority"
 )
 
 const (

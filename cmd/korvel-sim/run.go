@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/operator/profile"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/runner"
 	"korvel.example/korvel/internal/sim/workload"

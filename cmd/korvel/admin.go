@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"korvel.example/korvel/internal/admin"
-	"korvel.example/korvel/internal/profile"
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/operator/profile"
+	"korvel.example/korvel/internal/service/admin"
+	"korvel.example/korvel/internal/service/signin"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
-	"korvel.example/korvel/internal/profile"
-	"korvel.example/korvel/internal/proxydial"
+	"korvel.example/korvel/internal/operator/profile"
+	"korvel.example/korvel/internal/platform/proxydial"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -23,8 +23,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
-	"korvel.example/korvel/internal/peer/peertest"
-	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/cluster/peer/peertest"
+	"korvel.example/korvel/internal/operator/profile"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/admin"
+	"korvel.example/korvel/internal/service/admin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -12,10 +12,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"korvel.example/korvel/internal/admin"
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/service/admin"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/account/accountservice"
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/deployment"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/operator/deployment"
+	"korvel.example/korvel/internal/service/account/accountservice"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/service/servicepb"
+	"korvel.example/korvel/internal/service/signin"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/profile"
-	"korvel.example/korvel/internal/release"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/operator/profile"
+	"korvel.example/korvel/internal/protocol/release"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -61,7 +61,7 @@ func (h adminHarness) runAdmin(expectedExitCode int, expectedPattern string, arg
 
 // createUser enrols a laptop and returns the user's phone.
 func (h adminHarness) createUser(user string) *fixture.Device {
-	laptop, err := h.StartDevice(h.ctx, deviceengine.Enrol, h.BuildConfig(user, "laptop"))
+	laptop, err := h.StartDevice(h.ctx, engine.Enrol, h.BuildConfig(user, "laptop"))
 	h.requireNoError(err)
 	phone, err := h.StartDevice(h.ctx, laptop.LinkSibling, h.BuildConfig(user, "phone\u202e"))
 	h.requireNoError(err)
@@ -124,7 +124,7 @@ func TestAdminCommands(t *testing.T) {
 
 // checkTheftCommands revokes a user's only device, undoes its changes, and revokes its replacement of the same name.
 func (h adminHarness) checkTheftCommands(colleague *fixture.Device) {
-	stolen, err := h.StartDevice(h.ctx, deviceengine.Enrol, h.BuildConfig("esi", "laptop"))
+	stolen, err := h.StartDevice(h.ctx, engine.Enrol, h.BuildConfig("esi", "laptop"))
 	h.requireNoError(err)
 	group, err := stolen.CreateGroupWith(h.ctx, colleague.User(), "ama")
 	h.requireNoError(err)

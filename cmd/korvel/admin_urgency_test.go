@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/operator/profile"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/backup"
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/pki"
-	"korvel.example/korvel/internal/restore"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/backup"
+	"korvel.example/korvel/internal/cluster/restore"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/operator/pki"
+	"korvel.example/korvel/internal/service/node"
 )
 
 func newBackupCommand() *cobra.Command {

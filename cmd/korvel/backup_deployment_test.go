@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestCommandsRefuseTheFilesOfAnotherDeployment(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/ledger"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/cluster/ledger"
+	"korvel.example/korvel/internal/cluster/restore"
+	"korvel.example/korvel/internal/service/node"
 )
 
 const unverifiedLedgerAdvice = `No shard was opened. Start the nodes that have the ledgers, or pass their ledger directories with --ledger.

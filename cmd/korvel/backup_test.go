@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestBackupCommands(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/profile"
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/operator/profile"
+	"korvel.example/korvel/internal/service/signin"
 )
 
 // clientSession holds the flags and outputs that all clients of a cluster share.

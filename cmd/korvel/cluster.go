@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/deployment"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/pki"
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/operator/deployment"
+	"korvel.example/korvel/internal/operator/pki"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

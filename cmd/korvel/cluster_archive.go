@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/service/node"
 )
 
 const archiveUsage = "`location` of the archive: https://HOST/BUCKET[/PREFIX] of an S3-compatible store, " +

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/service/node"
 )
 
 func runRootCommand(t *testing.T, arguments ...string) error {

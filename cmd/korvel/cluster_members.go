@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/deployment"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/operator/deployment"
 )
 
 func newRemoveNodeCommand() *cobra.Command {

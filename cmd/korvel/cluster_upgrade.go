@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/deployment"
+	"korvel.example/korvel/internal/operator/deployment"
 )
 
 func newClusterUpgradeCommand() *cobra.Command {

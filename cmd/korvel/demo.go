@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"korvel.example/korvel/internal/demo"
+	"korvel.example/korvel/internal/sim/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/deployment"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/operator/deployment"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func newDevCommand() *cobra.Command {

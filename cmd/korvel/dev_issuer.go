@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/service/signin"
 )
 
 func newDevIssuerCommand() *cobra.Command {

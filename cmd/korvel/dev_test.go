@@ -5,8 +5,8 @@ import (
 	"context"
 	"testing"
 
-	"korvel.example/korvel/internal/deployment"
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/operator/deployment"
+	"korvel.example/korvel/internal/service/node"
 )
 
 // readinessWriter calls stop when korvel dev reports that the cluster is ready.

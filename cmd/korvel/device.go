@@ -16,7 +16,7 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/operator/profile"
 )
 
 const (

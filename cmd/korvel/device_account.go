@@ -12,7 +12,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -99,7 +99,7 @@ func (s *deviceSession) recoverAccount(ctx context.Context, arguments []string) 
 // recoverOrResume opens the store's device if a recovery has created it and no device has been linked since.
 func recoverOrResume(ctx context.Context, config device.Config) (*device.Device, error) {
 	recovered, cause := device.Recover(ctx, config)
-	if !errors.Is(cause, device.ErrAlreadyEnrolled) || !deviceengine.HoldsRecoveredDevice(config.Store, config.User) {
+	if !errors.Is(cause, device.ErrAlreadyEnrolled) || !engine.HoldsRecoveredDevice(config.Store, config.User) {
 		return recovered, cause
 	}
 	recovered, err := device.Open(config)
@@ -126,7 +126,7 @@ func (s *deviceSession) approveRecovery(ctx context.Context, arguments []string)
 func (s *deviceSession) eraseStore(ctx context.Context, _ []string) error {
 	err := s.withDevice(func(ctx context.Context, _ []string) error { return s.device.SyncAccount(ctx) })(ctx, nil)
 	if errors.Is(err, device.ErrNotEnrolled) {
-		err = deviceengine.CheckUnfinishedLink(ctx, deviceengine.Config{Client: s.config.Client, Store: s.config.Store})
+		err = engine.CheckUnfinishedLink(ctx, engine.Config{Client: s.config.Client, Store: s.config.Store})
 	}
 	switch {
 	case err == nil:

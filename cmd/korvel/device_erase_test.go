@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // failingWriter records a line and then fails, which interrupts the command that printed it.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestRecoverCommandRejoinsEvictingGroups(t *testing.T) {
@@ -19,11 +19,11 @@ func TestRecoverCommandRejoinsEvictingGroups(t *testing.T) {
 	h := adminHarness{t, running, t.Context()}
 	h.requireNoError(err)
 	defer func() { h.requireNoError(h.Close()) }()
-	lost, err := h.StartDevice(h.ctx, deviceengine.Enrol, h.BuildConfig("kofi", "laptop"))
+	lost, err := h.StartDevice(h.ctx, engine.Enrol, h.BuildConfig("kofi", "laptop"))
 	h.requireNoError(err)
-	colleague, err := h.StartDevice(h.ctx, deviceengine.Enrol, h.BuildConfig("ama", "desktop"))
+	colleague, err := h.StartDevice(h.ctx, engine.Enrol, h.BuildConfig("ama", "desktop"))
 	h.requireNoError(err)
-	groups := make([]deviceengine.GroupID, 60)
+	groups := make([]engine.GroupID, 60)
 	for index := range groups {
 		groups[index], err = colleague.CreateGroupWith(h.ctx, "kofi")
 		h.requireNoError(err)

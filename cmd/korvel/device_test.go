@@ -13,8 +13,8 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestDeviceCommands(t *testing.T) {

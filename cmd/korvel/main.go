@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/release"
+	"korvel.example/korvel/internal/protocol/release"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // exitCodeError is an error that chooses the exit code of the process.

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestMain(m *testing.M) {

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/node"
 )
 
 const unsafeRecoveryWarning = `Unsafe recovery restarts a shard from its most current reachable replica.

@@ -6,7 +6,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/service/node"
 )
 
 func newNodeCommand() *cobra.Command {

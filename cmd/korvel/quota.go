@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/account/accountservice"
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/service/account/accountservice"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/service/servicepb"
 )
 
 func newQuotaCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestQuotaCommandChangesOneUsersQuota(t *testing.T) {
@@ -17,7 +17,7 @@ func TestQuotaCommandChangesOneUsersQuota(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer f.Close()
-	provisioner, err := f.StartDevice(t.Context(), deviceengine.Enrol, f.BuildConfig("provisioner", "server"))
+	provisioner, err := f.StartDevice(t.Context(), engine.Enrol, f.BuildConfig("provisioner", "server"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +28,7 @@ func TestQuotaCommandChangesOneUsersQuota(t *testing.T) {
 		{"nobody --memberships-per-day 5", `user "nobody" has no account`, nil},
 		{"provisioner", "bytes: 268435456 a day", nil},
 		{"provisioner --memberships-per-day 25", "memberships: 25 a day, 25 available", nil},
-		{"provisioner", "memberships: 25 a day, 5 available", deviceengine.ErrQuotaExceeded},
+		{"provisioner", "memberships: 25 a day, 5 available", engine.ErrQuotaExceeded},
 		{"provisioner --memberships-per-day 0", "memberships: 10000 a day, 10000 available", nil},
 	} {
 		root, output := newRootCommand(), &strings.Builder{}

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/admin"
-	"korvel.example/korvel/internal/undo"
-	"korvel.example/korvel/internal/username"
+	"korvel.example/korvel/internal/protocol/undo"
+	"korvel.example/korvel/internal/protocol/username"
+	"korvel.example/korvel/internal/service/admin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/admin"
-	"korvel.example/korvel/internal/servicepb"
+	"korvel.example/korvel/internal/service/admin"
+	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -5,7 +5,7 @@ package browsersignin
 import (
 	"context"
 
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/service/signin"
 )
 
 // Flow is an OIDC authorization-code flow with PKCE and a loopback redirect.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"korvel.example/korvel/internal/bubble"
+	"korvel.example/korvel/internal/test/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

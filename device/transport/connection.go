@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/platform/backoff"
 )
 
 const (

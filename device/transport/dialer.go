@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/platform/backoff"
 )
 
 // hedgeDelay is how long a TCP dial runs before the next address is dialled too.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

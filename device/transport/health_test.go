@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/bubble"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/test/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

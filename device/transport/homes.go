@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
+	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -2,6 +2,6 @@
 
 package transport
 
-import "korvel.example/korvel/internal/proxydial"
+import "korvel.example/korvel/internal/platform/proxydial"
 
 var dialByEnvironment = proxydial.DialByEnvironment

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/bubble"
+	"korvel.example/korvel/internal/test/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/traffic"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

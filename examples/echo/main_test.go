@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestMain(m *testing.M) {
@@ -35,7 +35,7 @@ func TestEchoAnswersMessage(t *testing.T) {
 }
 
 func exchangeMessage(ctx context.Context, f *fixture.Fixture) error {
-	ama, err := f.StartDevice(ctx, deviceengine.Enrol, f.BuildConfig("ama", "phone"))
+	ama, err := f.StartDevice(ctx, engine.Enrol, f.BuildConfig("ama", "phone"))
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func exchangeMessage(ctx context.Context, f *fixture.Fixture) error {
 	for ; err != nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		_, err = ama.AddMembers(ctx, group, user)
 	}
-	probe, err := fixture.SendProbe(ctx, []deviceengine.GroupID{group}, ama)
+	probe, err := fixture.SendProbe(ctx, []engine.GroupID{group}, ama)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/internal/engine/storepb"
 )
 
 // client is one installation: a store, and the instances of the SDK that run on it in turn.

@@ -12,7 +12,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )

@@ -13,8 +13,8 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )

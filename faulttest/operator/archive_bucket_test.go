@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"korvel.example/korvel/internal/archive/objectstore/miniotest"
+	"korvel.example/korvel/internal/cluster/archive/objectstore/miniotest"
 )
 
 // TestHeldUpgradeToABucket checks P9 with the archive in MinIO.

@@ -18,10 +18,10 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/ledger"
-	"korvel.example/korvel/internal/ledger/ledgerpb"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/ledger"
+	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/engine"
 )
 
 func (c *cluster) computePeerAddress(id int) string {
@@ -131,8 +131,8 @@ func TestFaultRestartCancelsTheRebuildAfterARestore(t *testing.T) {
 		if exitsAfterSync {
 			exiting := c.installApplication(users[1], "phone")
 			exiting.openStoreAndClient()
-			engine, err := deviceengine.Open(deviceengine.Config{
-				Client: exiting.config.Client, Store: exiting.config.Store, Hooks: deviceengine.Hooks{DisableRefresh: true},
+			engine, err := engine.Open(engine.Config{
+				Client: exiting.config.Client, Store: exiting.config.Store, Hooks: engine.Hooks{DisableRefresh: true},
 			})
 			harness.RequireSuccess(t, "open", err)
 			harness.RequireSuccess(t, "Sync", engine.Sync(exiting.createContext()))

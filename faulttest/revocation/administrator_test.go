@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -14,9 +14,9 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/escrow"
-	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/protocol/escrow"
+	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/protocol/escrow"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

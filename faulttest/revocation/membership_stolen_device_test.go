@@ -16,7 +16,7 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -24,7 +24,7 @@ import (
 
 // apiClient is a client of the documented API that uses the secrets in a device's store.
 type apiClient struct {
-	*deviceengine.Secrets
+	*engine.Secrets
 	t         *testing.T
 	session   *transport.Session
 	sentBytes int
@@ -33,7 +33,7 @@ type apiClient struct {
 func (a *application) openAPIClient() *apiClient {
 	a.t.Helper()
 	harness.RequireSuccess(a.t, "sync "+a.String(), a.Sync(a.createContext()))
-	secrets, err := deviceengine.ReadSecrets(a.config.Store)
+	secrets, err := engine.ReadSecrets(a.config.Store)
 	harness.RequireSuccess(a.t, "read the store", err)
 	client := transport.Dial(a.transport)
 	a.t.Cleanup(client.Close)
@@ -86,7 +86,7 @@ func (s *apiClient) commitInNewDerivationEpoch(id device.GroupID, generationNumb
 	if response.GetCommit().GetSequence() == 0 {
 		s.t.Fatal("the commit got a conflict")
 	}
-	s.Groups[id] = deviceengine.GroupSecrets{Group: committed.Group, Sequence: response.GetCommit().GetSequence()}
+	s.Groups[id] = engine.GroupSecrets{Group: committed.Group, Sequence: response.GetCommit().GetSequence()}
 }
 
 // measureDeviceCommand is runDeviceCommand, but returns the peak resident size.

@@ -9,7 +9,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
@@ -24,7 +24,7 @@ var commitDefects = []string{
 
 // sendMalformedCommits makes the commits that docs/security.md allows a stolen device before the report.
 func (h *history) sendMalformedCommits(target *application) {
-	secrets, err := deviceengine.ReadSecrets(target.memoryStore)
+	secrets, err := engine.ReadSecrets(target.memoryStore)
 	if err != nil {
 		return
 	}

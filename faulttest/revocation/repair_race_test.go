@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/pendingchange"
+	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"

@@ -8,8 +8,8 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/escrow"
-	"korvel.example/korvel/internal/escrow/escrowpb"
+	"korvel.example/korvel/internal/protocol/escrow"
+	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"

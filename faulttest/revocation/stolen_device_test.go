@@ -18,8 +18,8 @@ import (
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"
@@ -29,7 +29,7 @@ import (
 
 // stolenDevice is a client of the documented API that uses the secrets in a device's store.
 type stolenDevice struct {
-	*deviceengine.Secrets
+	*engine.Secrets
 	t         *testing.T
 	session   *transport.Session
 	sentBytes int
@@ -38,7 +38,7 @@ type stolenDevice struct {
 func (a *application) copySecrets() *stolenDevice {
 	a.t.Helper()
 	harness.RequireSuccess(a.t, "sync "+a.String(), a.Sync(a.createContext()))
-	secrets, err := deviceengine.ReadSecrets(a.config.Store)
+	secrets, err := engine.ReadSecrets(a.config.Store)
 	harness.RequireSuccess(a.t, "read the store", err)
 	client := transport.Dial(a.transport)
 	a.t.Cleanup(client.Close)

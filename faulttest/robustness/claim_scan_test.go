@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -48,7 +48,7 @@ func TestFaultClaimsOfExpiringPoolStallAccountShard(t *testing.T) {
 		for index := range batchCount {
 			generation := virtualclient.Generation{EpochID: stolen.Keyring.Current().ID(), Number: uint32(100 + index)}
 			options := virtualclient.KeyPackageOptions{Count: batchSize, Lifetime: mls.NewLifetime(time.Now(), lifetime)}
-			upload := deviceengine.BuildUploadRequest(requireValue(stolen.Keyring.CreateKeyPackages(generation, options)))
+			upload := engine.BuildUploadRequest(requireValue(stolen.Keyring.CreateKeyPackages(generation, options)))
 			_, err := sockets[0].call(&korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: upload}})
 			harness.RequireSuccess(t, "upload KeyPackages", err)
 		}

@@ -19,7 +19,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -118,11 +118,11 @@ func (a *application) sendMessage(ctx context.Context, group device.GroupID, byt
 }
 
 // closeAndReadSecrets returns what the holder of the device's store knows.
-func (a *application) closeAndReadSecrets() *deviceengine.Secrets {
+func (a *application) closeAndReadSecrets() *engine.Secrets {
 	a.cluster.t.Helper()
 	harness.RequireSuccess(a.cluster.t, "sync the device", a.Sync(a.createContext()))
 	harness.RequireSuccess(a.cluster.t, "close the device", a.Close())
-	return requireValue(deviceengine.ReadSecrets(a.config.Store))
+	return requireValue(engine.ReadSecrets(a.config.Store))
 }
 
 // socket is a WebSocket connection of docs/api.md with at most one session, and no retries.

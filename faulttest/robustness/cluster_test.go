@@ -51,7 +51,7 @@ memtable_bytes = 8_388_608
 
 type clusterOptions struct {
 	// hasMemoryCap selects cappedSettings, their environment variables, and an RLIMIT_DATA of
-	// memoryCapBytes, as internal/node/limitstest does.
+	// memoryCapBytes, as internal/service/node/limitstest does.
 	hasMemoryCap bool
 }
 

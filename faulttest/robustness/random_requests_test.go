@@ -19,7 +19,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -100,7 +100,7 @@ func (g *requestGenerator) generateRequest(group device.GroupID) *korvelv1.Reque
 // sendSignedHandshakes resyncs in group, and then sends correctly signed commits, proposals and messages whose
 // other fields are random. It returns the number of accepted commits.
 func (g *requestGenerator) sendSignedHandshakes(s *socket, group device.GroupID, user string, leaf mls.LeafOptions) (acceptedCount int64) {
-	config := &mls.Config{Identity: deviceengine.ReadIdentity}
+	config := &mls.Config{Identity: engine.ReadIdentity}
 	response, err := s.call(&korvelv1.Request{GroupId: group[:], Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: &korvelv1.GetGroupInfoRequest{}}})
 	if err != nil {
 		return 0

@@ -11,7 +11,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"

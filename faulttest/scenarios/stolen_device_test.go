@@ -8,14 +8,14 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls/wire"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // stolenDevice sends requests of the public protocol with the secrets in a device's store.
 type stolenDevice struct {
-	*deviceengine.Secrets
+	*engine.Secrets
 	t       *testing.T
 	session *transport.Session
 }
@@ -34,7 +34,7 @@ func (a *application) readStoredDevice() *stolenDevice {
 	disk, err := store.OpenSQLite(a.cluster.buildPath("%s.db", a), storeKey)
 	harness.RequireSuccess(a.t, "open the store", err)
 	defer disk.Close()
-	secrets, err := deviceengine.ReadSecrets(disk)
+	secrets, err := engine.ReadSecrets(disk)
 	harness.RequireSuccess(a.t, "read the secrets", err)
 	client := transport.Dial(a.transport)
 	a.t.Cleanup(client.Close)

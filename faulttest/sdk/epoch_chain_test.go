@@ -12,7 +12,7 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/internal/engine/storepb"
 )
 
 // deleteCatchUpSecret makes the closed store like one of 0.3.0, which gets its missed epochs only from the epoch chain.

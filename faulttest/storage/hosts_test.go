@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/operator/profile"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/deviceengine/storepb"
+	"korvel.example/korvel/internal/engine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

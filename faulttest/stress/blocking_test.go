@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
-	de "korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
+	de "korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // The docs give Send 60 s at worst, and a user 60 s of senders' waiting in an hour.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	de "korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/localcluster"
+	de "korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	"korvel.example/korvel/mls/wire"

@@ -17,12 +17,12 @@ import (
 	"testing"
 	"time"
 
-	de "korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/cluster/restore"
+	de "korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/audit"
+	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/stolen"
 	kv "korvel.example/korvel/proto/korvel/v1"
 )

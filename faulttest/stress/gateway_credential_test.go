@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 	kv "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -21,11 +21,11 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"korvel.example/korvel/device/transport"
-	de "korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/fixture"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/signin"
+	de "korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/service/signin"
+	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/link"
+	"korvel.example/korvel/internal/sim/localcluster"
 	kv "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )

@@ -16,8 +16,8 @@ import (
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/device/transport/grpctransport"
-	de "korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/cluster/restore"
+	de "korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/stolen"
 	kv "korvel.example/korvel/proto/korvel/v1"

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 	kv "korvel.example/korvel/proto/korvel/v1"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	de "korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/localcluster"
+	de "korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/stolen"
 	kv "korvel.example/korvel/proto/korvel/v1"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // A refresh that cannot wait for the missed uploads resyncs. The group's earlier messages must still arrive (P7).

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // A thief's upload repeats the generation of a group's creation. A returning sibling exits after it has read the

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // Revoke builds the inner Remove before the device has synced, so it seals the epoch to a catch-up key that a sibling

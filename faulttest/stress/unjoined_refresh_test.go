@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // The thief withholds the sealed epoch of its inner commit, and the user enters a group with a secret of that epoch. An

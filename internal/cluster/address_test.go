@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 func TestClusterStartsAfterAllAddressesHaveChanged(t *testing.T) {

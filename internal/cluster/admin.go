@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // clientNodeID identifies an operator's connection, which is not a member.

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/archive"
-	"korvel.example/korvel/internal/archive/archivepb"
-	"korvel.example/korvel/internal/archive/objectstore"
-	"korvel.example/korvel/internal/backup"
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/archive/archivepb"
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
+	"korvel.example/korvel/internal/cluster/backup"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 const (

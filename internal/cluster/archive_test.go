@@ -9,13 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"korvel.example/korvel/internal/archive"
-	"korvel.example/korvel/internal/archive/archivepb"
-	"korvel.example/korvel/internal/archive/archivetest"
-	"korvel.example/korvel/internal/archive/objectstore"
-	"korvel.example/korvel/internal/ledger/ledgerpb"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/archive/archivepb"
+	"korvel.example/korvel/internal/cluster/archive/archivetest"
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
+	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // archivingService archives its applied index as a ledger's position, at most once for each refresh.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"korvel.example/korvel/internal/backup"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/backup"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // RestoreOptions configures RestoreNode.

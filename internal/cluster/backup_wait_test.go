@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // copyWaitCountKey is the entry of machine.replicas that counts the calls of WaitForCopies, and fails the first.

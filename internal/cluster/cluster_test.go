@@ -18,11 +18,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"korvel.example/korvel/internal/archive/archivetest"
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/peer/peertest"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/archive/archivetest"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/peer/peertest"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
 )
 
 var faultSeedCount = flag.Int("fault-seeds", 2, "number of seeds for TestRandomFaults")

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // Five replicas must survive what I8 refuses with three: a reboot beside a lost disk. Each round ends with a link

@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"korvel.example/korvel/internal/env"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/durable"
+	"korvel.example/korvel/internal/cluster/env"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
 // rollbackKey is the entry of machine.replicas that RecordRollback sets.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"korvel.example/korvel/internal/archive"
-	"korvel.example/korvel/internal/env"
-	"korvel.example/korvel/internal/pki"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/env"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/operator/pki"
 )
 
 // Member names a node and its peer address.

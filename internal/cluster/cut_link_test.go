@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // waitForCalls waits until each of nodes has called every shard and every other of nodes.

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // The codes of peer.RemoteError. errorClasses[i] has code firstClassCode+i.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"korvel.example/korvel/internal/shard/durable"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
 // runtimeRecord names the clusters in which a node has run since its machine booted. It is in the runtime directory,

@@ -16,11 +16,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"korvel.example/korvel/internal/archive/archivetest"
-	"korvel.example/korvel/internal/peer/peertest"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/archive/archivetest"
+	"korvel.example/korvel/internal/cluster/peer/peertest"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
 )
 
 var logLevel = flag.Int("log-level", int(slog.LevelWarn), "slog level of the nodes under test")

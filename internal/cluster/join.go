@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/release"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/durable"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/shard/durable"
+	"korvel.example/korvel/internal/protocol/release"
 )
 
 const (

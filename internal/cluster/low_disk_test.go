@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // Nodes 1 and 2 are low. A shard that is on only one of them must not fill the reserve that their common shards need.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/slowness"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/traffic"
 )
 
 // Collector returns the node's replication and transport metrics.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // reclaimPassTicks covers two of the passes in which a node deletes the segments of moved shards.

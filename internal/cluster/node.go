@@ -17,10 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
 )
 
 // The peer methods of this package.

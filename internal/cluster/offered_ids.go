@@ -5,8 +5,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"korvel.example/korvel/internal/shard/durable"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
 // An initial member lists the replica IDs that it has offered, until it has started its replicas. If the topology

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/pki"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/operator/pki"
 )
 
 // maxGatewayVersionLead bounds how far one report of a gateway can raise the topology's version.

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/iolock"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/platform/iolock"
 )
 
 // The methods of the placement shard. Requests and replies are JSON.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 func buildMember(id int) Member { return Member{ID: shard.NodeID(id), Zone: fmt.Sprint(id % 3)} }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // Raft never confirms a ReadIndex that is in flight when its leader becomes the only voter.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 func TestReplacedMachineIsRefusedWhileItsReplacementRuns(t *testing.T) {

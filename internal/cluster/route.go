@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/platform/backoff"
 )
 
 const (

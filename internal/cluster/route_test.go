@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // callAfterFailures calls the account shard, whose leader answers the first failureCount transmissions with failure.

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
-	"korvel.example/korvel/internal/tracing"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/platform/tracing"
 )
 
 const (

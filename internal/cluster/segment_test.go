@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/durable"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
 const (

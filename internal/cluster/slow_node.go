@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/slowness"
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/resourceusage"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/traffic"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/platform/resourceusage"
 )
 
 const (

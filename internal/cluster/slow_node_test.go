@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // The syncs are shorter than the stall after which a leader transfers without any comparison. The test is

@@ -3,7 +3,7 @@ package cluster
 import (
 	"testing"
 
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/rafthost"
 )
 
 func TestShardIsHealthyOnlyWhenEveryVoterHasAppliedItsMembership(t *testing.T) {

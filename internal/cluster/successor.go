@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/durable"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
 // successorFileName keeps a node stopped even if the cluster that has replaced its own is unreachable.

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 var placementShard = shard.NewID(shard.KindPlacement, 0)

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // maxRetainedDeltas is how many versions a node may lag before it gets the whole topology.

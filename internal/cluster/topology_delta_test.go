@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 func TestUpdateReproducesTheCurrentTopology(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // Without that epoch, the promoted learner would form a quorum with a former copy of node 3.

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
-	"korvel.example/korvel/internal/shard/durable"
-	"korvel.example/korvel/internal/shard/rafthost"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/rafthost"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
 // VersionRange lists the cluster versions at which a program can run.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 const nextVersion = shard.LatestVersion + 1

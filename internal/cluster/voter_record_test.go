@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // refusalCountKey is the entry of machine.replicas that makes HasRecordedVoters refuse, and counts its calls.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/peer"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/peer"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 const (

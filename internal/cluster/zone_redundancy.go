@@ -3,7 +3,7 @@ package cluster
 import (
 	"fmt"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // findMajorityZones returns the zone of each shard that has most of its targets in one. It returns none if the zones of

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 func TestOnlyAnAvoidableMajorityInOneZoneIsReported(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/operator/pki"
 )
 
 const (

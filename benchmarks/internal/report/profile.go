@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 // SaveCPUProfile profiles node for a second less than duration. It logs a failure.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/faulttest/internal/harness"
-	"korvel.example/korvel/internal/browsertest"
+	"korvel.example/korvel/internal/test/browsertest"
 )
 
 // OpenUserPage returns the page of user in Chromium, with a session of token, at the node whose configuration is at configPath.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/service/node"
 )
 
 // CompareReplicas checks that the replicas of each shard have the same rows at one log index. configPath is that

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/sim/localcluster"
 )
 
 func TestMain(m *testing.M) {

@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 var (

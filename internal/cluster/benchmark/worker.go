@@ -25,11 +25,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"korvel.example/korvel/internal/archive"
-	"korvel.example/korvel/internal/archive/objectstore"
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/peer/peertest"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
+	"korvel.example/korvel/internal/cluster/peer/peertest"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 var profilePath = flag.String("cpuprofile", "", "file for the CPU profile of the last node")

@@ -3,7 +3,7 @@ package audit
 import (
 	"testing"
 
-	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"

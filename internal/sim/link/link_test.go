@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/bubble"
+	"korvel.example/korvel/internal/test/bubble"
 )
 
 // The tests run on synctest's virtual clock, so their durations are exact, and

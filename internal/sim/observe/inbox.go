@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 // maxAcknowledgedEvents bounds the events of one Acknowledge call.
@@ -12,20 +12,20 @@ const maxAcknowledgedEvents = 1024
 
 // Inbox is the part of a device through which an application receives events.
 type Inbox interface {
-	Receive(context.Context) (deviceengine.Event, error)
-	Acknowledge(...deviceengine.Event) error
+	Receive(context.Context) (engine.Event, error)
+	Acknowledge(...engine.Event) error
 }
 
 // ConsumeInbox passes each event to handleEvent, and acknowledges together those that were waiting
 // together. It returns nil once ctx is cancelled and the inbox is empty.
-func ConsumeInbox(ctx context.Context, inbox Inbox, handleEvent func(deviceengine.Event)) error {
+func ConsumeInbox(ctx context.Context, inbox Inbox, handleEvent func(engine.Event)) error {
 	cancelled, cancel := context.WithCancel(ctx)
 	cancel()
 	for {
-		var events []deviceengine.Event
+		var events []engine.Event
 		var err error
 		for waitContext := ctx; err == nil && len(events) < maxAcknowledgedEvents; waitContext = cancelled {
-			var event deviceengine.Event
+			var event engine.Event
 			if event, err = inbox.Receive(waitContext); err == nil {
 				handleEvent(event)
 				events = append(events, event)

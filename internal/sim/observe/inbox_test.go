@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 )
 
 // fakeInbox holds waitingCount events, and then returns receiveErr or waits.
@@ -16,18 +16,18 @@ type fakeInbox struct {
 	batchSizes   []int
 }
 
-func (i *fakeInbox) Receive(ctx context.Context) (deviceengine.Event, error) {
+func (i *fakeInbox) Receive(ctx context.Context) (engine.Event, error) {
 	if i.waitingCount > 0 {
 		i.waitingCount--
-		return deviceengine.Event{}, nil
+		return engine.Event{}, nil
 	} else if i.receiveErr != nil {
-		return deviceengine.Event{}, i.receiveErr
+		return engine.Event{}, i.receiveErr
 	}
 	<-ctx.Done()
-	return deviceengine.Event{}, context.Cause(ctx)
+	return engine.Event{}, context.Cause(ctx)
 }
 
-func (i *fakeInbox) Acknowledge(events ...deviceengine.Event) error {
+func (i *fakeInbox) Acknowledge(events ...engine.Event) error {
 	i.batchSizes = append(i.batchSizes, len(events))
 	return nil
 }
@@ -35,7 +35,7 @@ func (i *fakeInbox) Acknowledge(events ...deviceengine.Event) error {
 func TestConsumeInboxAcknowledgesEverythingBeforeItStops(t *testing.T) {
 	inbox, handledCount := &fakeInbox{waitingCount: maxAcknowledgedEvents + 3}, 0
 	ctx, cancel := context.WithCancel(t.Context())
-	err := ConsumeInbox(ctx, inbox, func(deviceengine.Event) {
+	err := ConsumeInbox(ctx, inbox, func(engine.Event) {
 		handledCount++
 		cancel()
 	})
@@ -45,8 +45,8 @@ func TestConsumeInboxAcknowledgesEverythingBeforeItStops(t *testing.T) {
 }
 
 func TestConsumeInboxReturnsStorageError(t *testing.T) {
-	inbox := &fakeInbox{receiveErr: deviceengine.ErrStorage}
-	if err := ConsumeInbox(t.Context(), inbox, func(deviceengine.Event) {}); !errors.Is(err, deviceengine.ErrStorage) {
+	inbox := &fakeInbox{receiveErr: engine.ErrStorage}
+	if err := ConsumeInbox(t.Context(), inbox, func(engine.Event) {}); !errors.Is(err, engine.ErrStorage) {
 		t.Errorf("error = %v, expected ErrStorage", err)
 	}
 }

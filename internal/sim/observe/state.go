@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
 )
 
@@ -12,7 +12,7 @@ import (
 type GroupState struct{ Group, Sequence, Epoch, Authenticator uint64 }
 
 // ListGroupStates returns the local state of d in each of groups.
-func ListGroupStates(d *deviceengine.Device, groups []deviceengine.GroupID) (states []GroupState) {
+func ListGroupStates(d *engine.Device, groups []engine.GroupID) (states []GroupState) {
 	for _, id := range groups {
 		if state, err := d.GetGroup(id); err == nil {
 			states = append(states, GroupState{GetGroupKey(id[:]), state.Sequence, state.Epoch, history.ComputeDigest(state.EpochAuthenticator)})
@@ -22,11 +22,11 @@ func ListGroupStates(d *deviceengine.Device, groups []deviceengine.GroupID) (sta
 }
 
 // Cursors holds, by group, the last sequence that a device has applied.
-type Cursors map[deviceengine.GroupID]uint64
+type Cursors map[engine.GroupID]uint64
 
 // ReadCursors returns the cursors of groups, or of all groups if that is empty. It omits a group that d
 // has left or cannot follow.
-func ReadCursors(d *deviceengine.Device, groups []deviceengine.GroupID) Cursors {
+func ReadCursors(d *engine.Device, groups []engine.GroupID) Cursors {
 	if len(groups) == 0 {
 		groups = d.ListGroups()
 	}
@@ -40,16 +40,16 @@ func ReadCursors(d *deviceengine.Device, groups []deviceengine.GroupID) Cursors 
 }
 
 // NeedsResync reports whether d has postponed a resync of group.
-func NeedsResync(d *deviceengine.Device, group deviceengine.GroupID) bool {
+func NeedsResync(d *engine.Device, group engine.GroupID) bool {
 	state, err := d.GetGroup(group)
 	return err == nil && state.NeedsResync
 }
 
 // FinishResync performs a resync that d has postponed, as the use of group would.
-func FinishResync(ctx context.Context, d *deviceengine.Device, group deviceengine.GroupID) error {
-	for _, runStep := range []func(context.Context, deviceengine.GroupID) error{d.SyncGroup, d.ResyncGroup} {
+func FinishResync(ctx context.Context, d *engine.Device, group engine.GroupID) error {
+	for _, runStep := range []func(context.Context, engine.GroupID) error{d.SyncGroup, d.ResyncGroup} {
 		if NeedsResync(d, group) {
-			if err := runStep(ctx, group); err != nil && !errors.Is(err, deviceengine.ErrNotMember) {
+			if err := runStep(ctx, group); err != nil && !errors.Is(err, engine.ErrNotMember) {
 				return err
 			}
 		}

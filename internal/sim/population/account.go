@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
 )
@@ -36,7 +36,7 @@ func (p *Population) DeriveDeviceSeed(index int) []byte { return p.deriveSecret(
 func (p *Population) deriveInnerGroup(user, deviceCount int) (*innerGroup, error) {
 	planned, inner := p.plan.Users[user], &innerGroup{}
 	creation := mls.CreateOptions{
-		Suite: suite, GroupID: p.deriveSecret("inner ID", user)[:len(deviceengine.GroupID{})],
+		Suite: suite, GroupID: p.deriveSecret("inner ID", user)[:len(engine.GroupID{})],
 		EpochSecret: p.deriveSecret("inner epoch", user),
 	}
 	leaves := make([]*mls.LeafNode, deviceCount)
@@ -109,7 +109,7 @@ func (p *Population) deriveClient(user int) (*virtualClient, error) {
 	if err := c.keyring.SetCredential(c.epoch.ID(), issued.Marshal()); err != nil {
 		return nil, err
 	}
-	lifetime := mls.NewLifetime(p.creationTime, deviceengine.LastResortLifetime)
+	lifetime := mls.NewLifetime(p.creationTime, engine.LastResortLifetime)
 	options := virtualclient.KeyPackageOptions{LastResort: true, Lifetime: lifetime}
 	if c.lastResort, err = c.keyring.CreateKeyPackages(c.buildGeneration(lastResortGeneration), options); err != nil {
 		return nil, err
@@ -150,19 +150,19 @@ func (p *Population) DeriveAccount(user int) (*Account, error) {
 }
 
 // GetLastResort returns the user's last-resort KeyPackage as a claim would.
-func (a *Account) GetLastResort() *deviceengine.KeyPackage {
+func (a *Account) GetLastResort() *engine.KeyPackage {
 	keyPackage := a.lastResort.KeyPackages[0]
-	return &deviceengine.KeyPackage{User: a.name, Data: keyPackage.Marshal(), Reference: keyPackage.Ref(), LastResort: true}
+	return &engine.KeyPackage{User: a.name, Data: keyPackage.Marshal(), Reference: keyPackage.Ref(), LastResort: true}
 }
 
 // ImportDevice returns the user's device at offset, disconnected and without groups.
-func (a *Account) ImportDevice(offset int, config deviceengine.Config) (*deviceengine.Device, error) {
+func (a *Account) ImportDevice(offset int, config engine.Config) (*engine.Device, error) {
 	creation, err := a.inner.enterEpoch(offset)
 	if err != nil {
 		return nil, err
 	}
 	p := a.population
-	source := deviceengine.ImportedAccount{
+	source := engine.ImportedAccount{
 		DeviceKey: a.inner.deviceKeys[offset], Hello: p.hello, Creation: creation, Credential: a.epoch.Credential(),
 		MembershipVersion: uint64(p.plan.Users[a.user].GroupCount),
 	}
@@ -175,7 +175,7 @@ func (a *Account) ImportDevice(offset int, config deviceengine.Config) (*devicee
 		}
 		source.UsedOperations = append(source.UsedOperations, operation)
 	}
-	return deviceengine.Import(config, source)
+	return engine.Import(config, source)
 }
 
 // HasDeviceKey reports whether publicKey belongs to a device of the account.

@@ -1,7 +1,7 @@
 package population
 
 import (
-	"korvel.example/korvel/internal/assembly"
+	"korvel.example/korvel/internal/platform/assembly"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
 )

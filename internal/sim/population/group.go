@@ -3,14 +3,14 @@ package population
 import (
 	"context"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // treeConfig lets a tree index its members as the service and the devices do.
-var treeConfig = &mls.Config{Identity: deviceengine.ReadIdentity}
+var treeConfig = &mls.Config{Identity: engine.ReadIdentity}
 
 // Group holds the secrets of all members of an outer group, in epoch 0.
 type Group struct {
@@ -69,7 +69,7 @@ func (g *Group) buildMember(config *mls.Config, index int) *mls.Group {
 }
 
 // AddToDevice gives device the state of the member at index.
-func (g *Group) AddToDevice(ctx context.Context, device *deviceengine.Device, index int) error {
+func (g *Group) AddToDevice(ctx context.Context, device *engine.Device, index int) error {
 	membership := g.otherMembership
 	if index == 0 {
 		membership = g.ownerMembership

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/group"
-	"korvel.example/korvel/internal/pki"
+	"korvel.example/korvel/internal/operator/pki"
+	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"

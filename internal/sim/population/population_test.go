@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/pki"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/workload"
 	"korvel.example/korvel/mls"
@@ -119,7 +119,7 @@ func runSetupCommits(p *Population, planned *plan.Group) (states []*mls.Group) {
 
 func TestDerivedGroupsAreValidAndHaveTheShapeOfBuiltOnes(t *testing.T) {
 	b := newBuilder(createSecrets(t))
-	config := &mls.Config{Identity: deviceengine.ReadIdentity, ValidateCredential: func(leaf, _ *mls.LeafNode) error {
+	config := &mls.Config{Identity: engine.ReadIdentity, ValidateCredential: func(leaf, _ *mls.LeafNode) error {
 		_, err := b.keySet.VerifyLeaf(leaf.Credential.Identity, leaf.SignatureKey)
 		return err
 	}}

@@ -10,13 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/internal/account"
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/group"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/servicepb"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/service/account"
+	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -212,7 +212,7 @@ func (b *shardBuilder) describeAccount(user int) (*account.Import, error) {
 		source.Devices = append(source.Devices, device)
 	}
 	for _, batch := range a.batches {
-		source.Uploads = append(source.Uploads, deviceengine.BuildUploadRequest(batch))
+		source.Uploads = append(source.Uploads, engine.BuildUploadRequest(batch))
 	}
 	for _, index := range b.groupsByUser[user] {
 		var owner *virtualClient

@@ -17,8 +17,8 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/profile"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/operator/profile"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/sibling"
@@ -54,8 +54,8 @@ type Result struct {
 // because together they would saturate one disk. See journal/peak.md.
 type prober struct {
 	Config
-	devices []*deviceengine.Device
-	groups  []deviceengine.GroupID
+	devices []*engine.Device
+	groups  []engine.GroupID
 	// deliveries maps the scheduled time of each message in flight to the channel for its arrival time.
 	deliveries sync.Map
 	// gaps maps the logPosition of each acknowledged message in flight to a channel that a gap over it closes.
@@ -68,7 +68,7 @@ type prober struct {
 }
 
 type logPosition struct {
-	group    deviceengine.GroupID
+	group    engine.GroupID
 	sequence uint64
 }
 
@@ -87,7 +87,7 @@ func newProber(ctx context.Context, config Config) (*prober, error) {
 	}
 	p := &prober{
 		Config: config, seconds: history.NewSeconds(config.Duration),
-		devices: make([]*deviceengine.Device, max(config.GroupCount/groupsPerUser, 2)), groups: make([]deviceengine.GroupID, config.GroupCount),
+		devices: make([]*engine.Device, max(config.GroupCount/groupsPerUser, 2)), groups: make([]engine.GroupID, config.GroupCount),
 	}
 	err = runParallel(len(p.devices), func(index int) error { return p.startDevice(ctx, index, tlsConfig) })
 	if err != nil {
@@ -99,7 +99,7 @@ func newProber(ctx context.Context, config Config) (*prober, error) {
 // startDevice enrols a user and reads its inbox until the process ends.
 func (p *prober) startDevice(ctx context.Context, index int, tlsConfig *tls.Config) (err error) {
 	user := "probe-" + rand.Text()
-	p.devices[index], err = deviceengine.Enrol(ctx, deviceengine.Config{
+	p.devices[index], err = engine.Enrol(ctx, engine.Config{
 		User: user, Name: "probe", SignIn: sibling.BuildSignIn(p.Profile, user), Store: store.NewMemory(),
 		Client:          transport.Dial(transport.Config{Addresses: p.Profile.Addresses, TLS: tlsConfig}),
 		KeyPackageCount: groupsPerUser, SelfUpdateInterval: -1,
@@ -127,8 +127,8 @@ func (p *prober) createGroup(ctx context.Context, index int) (err error) {
 	return receiver.SyncGroup(ctx, p.groups[index])
 }
 
-func (p *prober) handleEvent(event deviceengine.Event) {
-	if event.Kind == deviceengine.EventGap {
+func (p *prober) handleEvent(event engine.Event) {
+	if event.Kind == engine.EventGap {
 		p.handleGap(event)
 	}
 	if arrival, isInFlight := p.deliveries.LoadAndDelete(observe.ParseScheduledTime(event.Plaintext)); isInFlight {
@@ -137,7 +137,7 @@ func (p *prober) handleEvent(event deviceengine.Event) {
 }
 
 // handleGap ends the wait for the messages that event reports as lost, as after a restore.
-func (p *prober) handleGap(event deviceengine.Event) {
+func (p *prober) handleGap(event engine.Event) {
 	for key := range p.gaps.Range {
 		position := key.(logPosition)
 		if position.group != event.Group || position.sequence < event.Sequence || position.sequence > event.LastSequence {
@@ -172,7 +172,7 @@ func (p *prober) measureLatency(ctx context.Context, start time.Time) Result {
 	return Result{p.seconds, p.failureCount.Load(), p.gapSends}
 }
 
-func (p *prober) sendMessage(ctx context.Context, group int, scheduledTime int64) (deviceengine.Position, error) {
+func (p *prober) sendMessage(ctx context.Context, group int, scheduledTime int64) (engine.Position, error) {
 	sender, plaintext := p.devices[group%len(p.devices)], observe.BuildPlaintext(messageBytes, scheduledTime)
 	if p.HasRestore {
 		return sender.SendWithKey(ctx, p.groups[group], plaintext, strconv.FormatInt(scheduledTime, 10))

@@ -10,7 +10,7 @@ import (
 	"os/exec"
 	"time"
 
-	"korvel.example/korvel/internal/priority"
+	"korvel.example/korvel/internal/platform/priority"
 )
 
 // The parent and the child exchange gob values over the child's standard input and output: the

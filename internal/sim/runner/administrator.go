@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/service/signin"
 	"korvel.example/korvel/internal/sim/history"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
 )
 
@@ -22,8 +22,8 @@ const (
 // each worker sends its index and arrival time, so workers need no channel of their own. A nil barrier
 // belongs to a single worker.
 type barrier struct {
-	device *deviceengine.Device
-	group  deviceengine.GroupID
+	device *engine.Device
+	group  engine.GroupID
 	// round is the number of barriers that this worker has passed.
 	round int
 	// measuredRound is the index of the barrier that precedes the measured phase.
@@ -38,7 +38,7 @@ type barrier struct {
 	maxClockOffsets map[int][]int64
 }
 
-func (b *barrier) handleEvent(event deviceengine.Event) {
+func (b *barrier) handleEvent(event engine.Event) {
 	var sender int
 	var arrivalTime, historyTime int64
 	if _, err := fmt.Sscan(string(event.Plaintext), &sender, &arrivalTime, &historyTime); err == nil {
@@ -92,12 +92,12 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 		arrivalTimes: map[int][]int64{}, maxClockOffsets: map[int][]int64{},
 	}
 	name := w.formatWorkerName(w.WorkerIndex)
-	config := deviceengine.Config{
+	config := engine.Config{
 		User: name, Name: "barrier", Client: w.dialClients(1, false)[0], SignIn: w.buildSignIn("", name),
 		SelfUpdateInterval: -1, DeliverOwnMessages: true, HandleEvent: b.handleEvent,
 	}
 	err = w.retryCall(ctx, func() (err error) {
-		b.device, err = deviceengine.Enrol(ctx, config)
+		b.device, err = engine.Enrol(ctx, config)
 		return err
 	})
 	if err != nil {
@@ -115,7 +115,7 @@ func (w *worker) joinBarrier(ctx context.Context) (err error) {
 }
 
 func (w *worker) createBarrierGroup(ctx context.Context, claimedCount *atomic.Int64) error {
-	b, change := w.barrier, deviceengine.Change{}
+	b, change := w.barrier, engine.Change{}
 	for len(change.Add) < w.Workers.Count-1 {
 		keyPackage, err := b.device.ClaimKeyPackage(ctx, w.formatWorkerName(len(change.Add)+1))
 		if err == nil {

@@ -12,8 +12,8 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/rawsocket"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/platform/rawsocket"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/report"
 )
@@ -74,10 +74,10 @@ func (w *worker) observeAttempt(attempt transport.Attempt) {
 	if len(w.revocations) > 0 {
 		w.depositLog.recordRequest(attempt.Request)
 	}
-	if len(attempt.DeviceKey) != len(deviceengine.ID{}) {
+	if len(attempt.DeviceKey) != len(engine.ID{}) {
 		return
 	}
-	if d, ok := w.devicesByID.Load(deviceengine.ID(attempt.DeviceKey)); ok {
+	if d, ok := w.devicesByID.Load(engine.ID(attempt.DeviceKey)); ok {
 		observe.RecordAttempt(d.(*simulatedDevice), attempt)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/observe"
 )
 
@@ -67,7 +67,7 @@ func (r *revocation) sendControlProbe(ctx context.Context, group int, sequences 
 	sender, plaintext := r.findConnectedMember(group), observe.BuildPlaintext(probeBytes, 0)
 	sequence, err := sender.sendMessage(ctx, repeatingSender{sender}, r.worker.buildGroupID(group), plaintext)
 	isReported := isClosed(r.thefts[0].reported)
-	if isReported && sender.isStolen && errors.Is(err, deviceengine.ErrRevoked) {
+	if isReported && sender.isStolen && errors.Is(err, engine.ErrRevoked) {
 		return nil
 	}
 	if err == nil && !isReported {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -14,7 +14,7 @@ import (
 type depositLog struct {
 	mutex sync.Mutex
 	// deposits holds a set for each group. The transmissions of one request share its address.
-	deposits map[deviceengine.GroupID]map[*korvelv1.DepositEscrowRequest]bool
+	deposits map[engine.GroupID]map[*korvelv1.DepositEscrowRequest]bool
 }
 
 // recordRequest keeps every deposit that was sent, because the service could leak one that it refuses or replaces.
@@ -25,9 +25,9 @@ func (l *depositLog) recordRequest(request *korvelv1.Request) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	id := deviceengine.GroupID(request.GroupId)
+	id := engine.GroupID(request.GroupId)
 	if l.deposits == nil {
-		l.deposits = map[deviceengine.GroupID]map[*korvelv1.DepositEscrowRequest]bool{}
+		l.deposits = map[engine.GroupID]map[*korvelv1.DepositEscrowRequest]bool{}
 	}
 	if l.deposits[id] == nil {
 		l.deposits[id] = map[*korvelv1.DepositEscrowRequest]bool{}
@@ -36,7 +36,7 @@ func (l *depositLog) recordRequest(request *korvelv1.Request) {
 }
 
 // listDeposits returns the deposits of a group, the latest epoch first.
-func (l *depositLog) listDeposits(id deviceengine.GroupID) []*korvelv1.DepositEscrowRequest {
+func (l *depositLog) listDeposits(id engine.GroupID) []*korvelv1.DepositEscrowRequest {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.SortedFunc(maps.Keys(l.deposits[id]), func(a, b *korvelv1.DepositEscrowRequest) int {

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestOutdatedDepositsAreKeptOnce(t *testing.T) {
 	var log depositLog
-	var id deviceengine.GroupID
+	var id engine.GroupID
 	outdated := &korvelv1.DepositEscrowRequest{Epoch: 1, RecipientsVersion: 1}
 	for _, deposit := range []*korvelv1.DepositEscrowRequest{outdated, outdated, {Epoch: 1, RecipientsVersion: 2}} {
 		log.recordRequest(&korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_DepositEscrow{DepositEscrow: deposit}})

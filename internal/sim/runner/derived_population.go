@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/node"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/node"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/population"
 )

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/sim/audit"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/workload"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/iolock"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/internal/platform/iolock"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
@@ -33,7 +33,7 @@ func parseUserName(name string) uint32 {
 	return uint32(user)
 }
 
-func (w *worker) buildGroupID(group int) deviceengine.GroupID { return w.plan.BuildGroupID(group) }
+func (w *worker) buildGroupID(group int) engine.GroupID { return w.plan.BuildGroupID(group) }
 
 // isLocal reports whether this worker hosts user.
 func (w *worker) isLocal(user int) bool { return w.getFirstDevice(user) != nil }
@@ -79,9 +79,9 @@ func (w *worker) listOnlineDevices() []*simulatedDevice {
 // simulatedDevice is one device of the plan, and the observe.Sink of its events.
 type simulatedDevice struct {
 	// Device is nil while the device is closed or runs in its own process.
-	*deviceengine.Device
+	*engine.Device
 	worker      *worker
-	id          deviceengine.ID
+	id          engine.ID
 	index, user int
 	// isOnline marks a background device that is connected in the measured phase.
 	isOnline, isStolen bool
@@ -107,13 +107,13 @@ type malformedCommit struct {
 	sender string
 }
 
-func (d *simulatedDevice) buildConfig() deviceengine.Config {
+func (d *simulatedDevice) buildConfig() engine.Config {
 	w, user := d.worker, d.worker.formatUserName(d.user)
-	config := deviceengine.Config{
+	config := engine.Config{
 		User: user, Name: plan.FormatDeviceName(d.index), Client: w.setupClients[d.index%len(w.setupClients)],
 		SignIn: d.signIn, Shared: w.shared, Logger: w.logger.With("device", d.index),
 		KeyPackageCount: -1, SelfUpdateInterval: -1,
-		HandleEvent: func(event deviceengine.Event) { observe.RecordEvent(d, event) },
+		HandleEvent: func(event engine.Event) { observe.RecordEvent(d, event) },
 	}
 	config.Hooks.DelayInvitedRequest = w.chargeCommitterLink
 	// A later stolen device takes no part in the refresh for an earlier revocation, which would then bypass
@@ -137,18 +137,18 @@ func (w *worker) chargeCommitterLink(ctx context.Context, byteCount int) {
 	_ = backoff.Sleep(ctx, delay) // The request fails if ctx has ended.
 }
 
-func (d *simulatedDevice) setDevice(opened *deviceengine.Device) {
+func (d *simulatedDevice) setDevice(opened *engine.Device) {
 	d.Device, d.id = opened, opened.ID()
 	d.worker.devicesByID.Store(d.id, d)
 }
 
 // messageSender is a device in this process or in its own.
 type messageSender interface {
-	Send(context.Context, deviceengine.GroupID, []byte) (deviceengine.Position, error)
+	Send(context.Context, engine.GroupID, []byte) (engine.Position, error)
 }
 
 // sendMessage sends plaintext through sender, which runs d, and records the sender's view of it.
-func (d *simulatedDevice) sendMessage(ctx context.Context, sender messageSender, group deviceengine.GroupID, plaintext []byte) (sequence uint64, err error) {
+func (d *simulatedDevice) sendMessage(ctx context.Context, sender messageSender, group engine.GroupID, plaintext []byte) (sequence uint64, err error) {
 	position, err := sender.Send(ctx, group, plaintext)
 	if err == nil {
 		d.RecordView(observe.BuildMessageView(group, position.Sequence, d.worker.formatUserName(d.user), plaintext))
@@ -186,22 +186,22 @@ func (d *simulatedDevice) RecordView(view history.View) {
 
 // RecordEvent implements observe.Sink.
 func (d *simulatedDevice) RecordEvent(event observe.Event) {
-	if event.Kind == deviceengine.EventMessage && d.isOnline {
+	if event.Kind == engine.EventMessage && d.isOnline {
 		d.worker.metrics.addDelivery(d.index, event.ScheduledTime)
-	} else if builder := d.worker.builder.Load(); builder != nil && event.Kind == deviceengine.EventJoined {
+	} else if builder := d.worker.builder.Load(); builder != nil && event.Kind == engine.EventJoined {
 		builder.handleJoin(d, int(event.Group))
 	}
 	d.streamMutex.Lock()
 	defer d.streamMutex.Unlock()
 	switch event.Kind {
-	case deviceengine.EventMessage:
+	case engine.EventMessage:
 		d.getStream(event.Group).addDelivery(event.Sequence)
-	case deviceengine.EventGap:
+	case engine.EventGap:
 		entry := d.getStream(event.Group).endRun()
 		entry.Gaps = append(entry.Gaps, &history.Span{First: event.Sequence, Last: event.LastSequence})
-	case deviceengine.EventMalformedCommit:
+	case engine.EventMalformedCommit:
 		d.worker.malformedCommits.Store(malformedCommit{int(event.Group), event.Sender}, true)
-	case deviceengine.EventJoined, deviceengine.EventRemoved:
+	case engine.EventJoined, engine.EventRemoved:
 		if s := d.streams[event.Group]; s != nil {
 			s.endRun()
 		}

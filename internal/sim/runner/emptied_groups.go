@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/protocol/undo"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/workload"
-	"korvel.example/korvel/internal/undo"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -32,12 +32,12 @@ const (
 // outside the plan, because the planned traffic needs the planned members.
 type emptiedGroups struct {
 	*theft
-	ids                           []deviceengine.GroupID
-	onlineMembers, offlineMembers []*deviceengine.Device
+	ids                           []engine.GroupID
+	onlineMembers, offlineMembers []*engine.Device
 	users                         []string
 	startTime                     time.Time
 	// records holds what the other members can read of each group, by sequence.
-	records map[deviceengine.GroupID]map[uint64]*korvelv1.Record
+	records map[engine.GroupID]map[uint64]*korvelv1.Record
 }
 
 // prepareEmptiedGroups does nothing unless the workload has the action.
@@ -45,7 +45,7 @@ func (t *theft) prepareEmptiedGroups(ctx context.Context) error {
 	if !slices.Contains(t.StolenDeviceActions, workload.ActionEmptyGroups) {
 		return nil
 	}
-	e := &emptiedGroups{theft: t, records: map[deviceengine.GroupID]map[uint64]*korvelv1.Record{}}
+	e := &emptiedGroups{theft: t, records: map[engine.GroupID]map[uint64]*korvelv1.Record{}}
 	firstUser := len(t.worker.plan.Users) + intrusionUserCount*len(t.worker.plan.Revocations) + emptiedGroupMemberCount*t.User
 	for index := range emptiedGroupMemberCount {
 		member, err := t.enrolUnplannedUser(ctx, firstUser+index)
@@ -64,14 +64,14 @@ func (t *theft) prepareEmptiedGroups(ctx context.Context) error {
 		e.ids, e.records[id] = append(e.ids, id), map[uint64]*korvelv1.Record{}
 	}
 	t.emptiedGroups = e
-	err := e.runInEachGroup(func(id deviceengine.GroupID) error { return e.createGroup(ctx, id) })
+	err := e.runInEachGroup(func(id engine.GroupID) error { return e.createGroup(ctx, id) })
 	for _, member := range e.offlineMembers {
 		member.Disconnect()
 	}
 	return err
 }
 
-func (e *emptiedGroups) runInEachGroup(run func(deviceengine.GroupID) error) error {
+func (e *emptiedGroups) runInEachGroup(run func(engine.GroupID) error) error {
 	var calls errgroup.Group
 	for _, id := range e.ids {
 		calls.Go(func() error { return run(id) })
@@ -79,14 +79,14 @@ func (e *emptiedGroups) runInEachGroup(run func(deviceengine.GroupID) error) err
 	return calls.Wait()
 }
 
-func (e *emptiedGroups) createGroup(ctx context.Context, id deviceengine.GroupID) error {
+func (e *emptiedGroups) createGroup(ctx context.Context, id engine.GroupID) error {
 	creator := e.onlineMembers[0]
 	err := creator.CreateGroupWithID(ctx, id)
 	if err != nil {
 		return err
 	}
 	_, err = creator.AddMembers(ctx, id, append([]string{e.getUserName()}, e.users[1:]...)...)
-	for _, member := range append([]*deviceengine.Device{e.device.Device}, e.offlineMembers...) {
+	for _, member := range append([]*engine.Device{e.device.Device}, e.offlineMembers...) {
 		err = errors.Join(err, member.SyncGroup(ctx, id))
 	}
 	return err
@@ -97,14 +97,14 @@ func (e *emptiedGroups) removeAllMembers(ctx context.Context) error {
 	defer cancel()
 	// The nodes' clocks may be behind. The device has made no earlier change in these groups.
 	e.startTime = time.Now().Add(-operationTimeout)
-	return e.runInEachGroup(func(id deviceengine.GroupID) error {
+	return e.runInEachGroup(func(id engine.GroupID) error {
 		position, err := e.device.RemoveMembers(ctx, id, e.users...)
 		e.recordEmptiedGroup(id, position.Sequence)
 		return errors.Join(err, e.device.LeaveGroup(ctx, id))
 	})
 }
 
-func (r *revocation) recordEmptiedGroup(id deviceengine.GroupID, sequence uint64) {
+func (r *revocation) recordEmptiedGroup(id engine.GroupID, sequence uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, t := range r.thefts {
@@ -146,7 +146,7 @@ func (e *emptiedGroups) restoreGroups(ctx context.Context) (err error) {
 
 // waitForMembers returns once each of members sees, in every group, a leaf of each and a new one of the owner.
 // It makes no request, so they must rejoin by themselves.
-func (e *emptiedGroups) waitForMembers(ctx context.Context, members []*deviceengine.Device) error {
+func (e *emptiedGroups) waitForMembers(ctx context.Context, members []*engine.Device) error {
 	for _, id := range e.ids {
 		for err := e.checkMembers(ctx, id, members); err != nil; err = e.checkMembers(ctx, id, members) {
 			if !sleepFor(ctx, maxPollInterval) {
@@ -157,7 +157,7 @@ func (e *emptiedGroups) waitForMembers(ctx context.Context, members []*deviceeng
 	return nil
 }
 
-func (e *emptiedGroups) checkMembers(ctx context.Context, id deviceengine.GroupID, members []*deviceengine.Device) error {
+func (e *emptiedGroups) checkMembers(ctx context.Context, id engine.GroupID, members []*engine.Device) error {
 	expectedCount := len(members)
 	if s := e.findLiveSibling(); s != nil {
 		expectedCount++
@@ -175,10 +175,10 @@ func (e *emptiedGroups) checkMembers(ctx context.Context, id deviceengine.GroupI
 	return nil
 }
 
-func (e *emptiedGroups) collectRecords(ctx context.Context, member *deviceengine.Device) error {
+func (e *emptiedGroups) collectRecords(ctx context.Context, member *engine.Device) error {
 	session := e.worker.setupClients[0].OpenSession(member.User(), member.PrivateKey(), transport.Handler{})
 	defer session.Close()
-	return e.runInEachGroup(func(id deviceengine.GroupID) error {
+	return e.runInEachGroup(func(id engine.GroupID) error {
 		records, err := audit.FetchGroupLog(ctx, session, id[:], 0)
 		for _, record := range records {
 			e.records[id][record.Sequence] = record
@@ -189,7 +189,7 @@ func (e *emptiedGroups) collectRecords(ctx context.Context, member *deviceengine
 
 // completeLog adds to the owner's records those of the other members, since nobody may read an emptied group's
 // whole log. For any other group, and if e is nil, it returns ownerRecords.
-func (e *emptiedGroups) completeLog(id deviceengine.GroupID, ownerRecords []*korvelv1.Record) (log []*korvelv1.Record) {
+func (e *emptiedGroups) completeLog(id engine.GroupID, ownerRecords []*korvelv1.Record) (log []*korvelv1.Record) {
 	if e == nil || e.records[id] == nil {
 		return ownerRecords
 	}

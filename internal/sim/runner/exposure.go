@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/device/store"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
@@ -36,7 +36,7 @@ func (v *verifier) readAccount(ctx context.Context, r *revocation) (err error) {
 	}
 	for _, membership := range account.GetMemberships() {
 		if membership.State != korvelv1.Membership_REMOVED {
-			v.addRevokedMember(deviceengine.GroupID(membership.GroupId), r)
+			v.addRevokedMember(engine.GroupID(membership.GroupId), r)
 		}
 	}
 	for _, t := range r.thefts {
@@ -69,7 +69,7 @@ func addSearchHints(_ context.Context, r *revocation) error {
 		if err != nil {
 			return err
 		}
-		keyring, err := deviceengine.ReadKeyring(source)
+		keyring, err := engine.ReadKeyring(source)
 		if err := errors.Join(err, source.Close()); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func hasLaterJoin(log *history.GroupLog, user int) bool {
 
 // leakLog hands records, the deposits, and any joins after set-up to the stolen states of r.
 func (v *verifier) leakLog(
-	ctx context.Context, r *revocation, id deviceengine.GroupID, records []*korvelv1.Record, log *history.GroupLog,
+	ctx context.Context, r *revocation, id engine.GroupID, records []*korvelv1.Record, log *history.GroupLog,
 ) error {
 	key, deposits := observe.GetGroupKey(id[:]), v.depositLog.listDeposits(id)
 	var joins []*korvelv1.GetJoinResponse

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/sim/workload"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )

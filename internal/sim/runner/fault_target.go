@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"korvel.example/korvel/internal/localcluster"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/workload"
 )
 

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/localcluster"
 	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/workload"
 )
 

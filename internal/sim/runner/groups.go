@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/plan"
 )
 
@@ -195,7 +195,7 @@ func (b *groupBuilder) makeStep(ctx context.Context, step *setupStep) (err error
 		if err != nil {
 			break
 		}
-		change := deviceengine.Change{UpdateLeaf: commit.HasPath}
+		change := engine.Change{UpdateLeaf: commit.HasPath}
 		for _, user := range commit.AddedUsers {
 			change.Add = append(change.Add, b.keyPackages[user])
 		}

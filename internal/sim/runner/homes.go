@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/gateway/affinity"
-	"korvel.example/korvel/internal/gateway/session"
+	"korvel.example/korvel/internal/service/gateway/affinity"
+	"korvel.example/korvel/internal/service/gateway/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 

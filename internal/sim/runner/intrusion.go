@@ -10,13 +10,13 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/admin"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/protocol/undo"
+	"korvel.example/korvel/internal/service/admin"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/stolen"
 	"korvel.example/korvel/internal/sim/workload"
-	"korvel.example/korvel/internal/undo"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
@@ -33,11 +33,11 @@ const (
 type intrusion struct {
 	*theft
 	// These three users are outside the plan. The accomplice adds invitee.
-	accomplice, invitee, removed *deviceengine.Device
+	accomplice, invitee, removed *engine.Device
 	// members holds a local colleague in each group that the accomplice joins.
-	members      map[deviceengine.GroupID]*simulatedDevice
+	members      map[engine.GroupID]*simulatedDevice
 	extraGroup   int
-	extraGroupID deviceengine.GroupID
+	extraGroupID engine.GroupID
 	startTime    time.Time
 }
 
@@ -48,14 +48,14 @@ func (t *theft) prepareIntrusion(ctx context.Context) (err error) {
 	}
 	i := &intrusion{theft: t, extraGroup: firstIntrusionGroup + t.User}
 	t.intrusion, i.extraGroupID = i, t.worker.buildGroupID(i.extraGroup)
-	devices := [intrusionUserCount]**deviceengine.Device{&i.accomplice, &i.invitee, &i.removed}
+	devices := [intrusionUserCount]**engine.Device{&i.accomplice, &i.invitee, &i.removed}
 	for offset, device := range devices {
 		if *device, err = t.enrolUnplannedUser(ctx, len(t.worker.plan.Users)+len(devices)*t.User+offset); err != nil {
 			return err
 		}
 	}
 	colleague := t.getColleagueDevice()
-	i.members = map[deviceengine.GroupID]*simulatedDevice{i.extraGroupID: colleague}
+	i.members = map[engine.GroupID]*simulatedDevice{i.extraGroupID: colleague}
 	for _, group := range t.Groups {
 		owner := t.worker.getOwner(group)
 		if owner != nil && owner.isOnline && len(i.members) <= max(1, len(t.Groups)/groupsPerIntrusion) {
@@ -73,13 +73,13 @@ func (t *theft) prepareIntrusion(ctx context.Context) (err error) {
 }
 
 // enrolUnplannedUser returns a device in the revoked user's organization that records no history.
-func (t *theft) enrolUnplannedUser(ctx context.Context, user int) (*deviceengine.Device, error) {
+func (t *theft) enrolUnplannedUser(ctx context.Context, user int) (*engine.Device, error) {
 	w := t.worker
 	name, organization := w.formatUserName(user), w.plan.GetOrganization(t.User).FormatName()
-	return deviceengine.Enrol(ctx, deviceengine.Config{
+	return engine.Enrol(ctx, engine.Config{
 		User: name, Name: "desktop", Client: w.setupClients[user%len(w.setupClients)], Store: store.NewMemory(),
 		Shared: w.shared, Logger: w.logger.With("user", user), KeyPackageCount: 1, SelfUpdateInterval: -1,
-		HandleEvent: func(deviceengine.Event) {},
+		HandleEvent: func(engine.Event) {},
 		SignIn: func(ctx context.Context, nonce string) (string, error) {
 			return w.buildSignIn(organization, name)(ctx, nonce)
 		},
@@ -124,7 +124,7 @@ func (i *intrusion) undoChanges(ctx context.Context) error {
 		return err
 	}
 	changes = slices.DeleteFunc(changes, func(change *korvelv1.MembershipChange) bool {
-		return i.emptiedGroups != nil && slices.Contains(i.emptiedGroups.ids, deviceengine.GroupID(change.GroupId))
+		return i.emptiedGroups != nil && slices.Contains(i.emptiedGroups.ids, engine.GroupID(change.GroupId))
 	})
 	err = errors.Join(i.checkChanges(changes), i.addMissingUsers(ctx, changes))
 	for group, member := range i.members {
@@ -181,8 +181,8 @@ func (i *intrusion) addMissingUsers(ctx context.Context, changes []*korvelv1.Mem
 // addWithNewKeyPackage waits for the KeyPackage that a sibling uploads after its refresh.
 func (i *intrusion) addWithNewKeyPackage(ctx context.Context, adder *simulatedDevice, user string) error {
 	for {
-		err := adder.repeatAddition(func() (deviceengine.Position, error) { return adder.AddMembers(ctx, i.extraGroupID, user) })
-		if !errors.Is(err, deviceengine.ErrNoKeyPackage) || !sleepFor(ctx, maxPollInterval) {
+		err := adder.repeatAddition(func() (engine.Position, error) { return adder.AddMembers(ctx, i.extraGroupID, user) })
+		if !errors.Is(err, engine.ErrNoKeyPackage) || !sleepFor(ctx, maxPollInterval) {
 			return err
 		}
 	}
@@ -190,9 +190,9 @@ func (i *intrusion) addWithNewKeyPackage(ctx context.Context, adder *simulatedDe
 
 // checkExclusion requires that the accomplice cannot commit, and that its secrets decrypt no new message.
 func (i *intrusion) checkExclusion(
-	ctx context.Context, secrets *deviceengine.Secrets, group deviceengine.GroupID, member *simulatedDevice,
+	ctx context.Context, secrets *engine.Secrets, group engine.GroupID, member *simulatedDevice,
 ) error {
-	if _, err := i.accomplice.RemoveMembers(ctx, group, member.User()); !errors.Is(err, deviceengine.ErrNotMember) {
+	if _, err := i.accomplice.RemoveMembers(ctx, group, member.User()); !errors.Is(err, engine.ErrNotMember) {
 		return errors.Join(fmt.Errorf("group %s did not refuse the accomplice as a non-member", group), err)
 	}
 	sequence, err := member.sendMessage(ctx, repeatingSender{member}, group, observe.BuildPlaintext(probeBytes, 0))

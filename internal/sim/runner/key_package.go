@@ -10,7 +10,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -27,7 +27,7 @@ const (
 type staleAdd struct {
 	adder      *simulatedDevice
 	group      int
-	keyPackage *deviceengine.KeyPackage
+	keyPackage *engine.KeyPackage
 	delay      time.Duration
 }
 
@@ -89,9 +89,9 @@ func (t *theft) runStaleAdd(ctx, pending context.Context, index int) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.worker.Workload.Duration.Duration+operationTimeout)
 	defer cancel()
-	group, change := t.worker.buildGroupID(add.group), deviceengine.Change{Add: []*deviceengine.KeyPackage{add.keyPackage}}
-	err := add.adder.repeatAddition(func() (deviceengine.Position, error) { return add.adder.Commit(ctx, group, change) })
-	if !errors.Is(err, deviceengine.ErrKeyPackageRejected) {
+	group, change := t.worker.buildGroupID(add.group), engine.Change{Add: []*engine.KeyPackage{add.keyPackage}}
+	err := add.adder.repeatAddition(func() (engine.Position, error) { return add.adder.Commit(ctx, group, change) })
+	if !errors.Is(err, engine.ErrKeyPackageRejected) {
 		t.reportError("stale add", err)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"korvel.example/korvel/internal/account"
+	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
 	"korvel.example/korvel/internal/sim/workload"

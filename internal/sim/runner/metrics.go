@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/report"
@@ -88,7 +88,7 @@ func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Durat
 	defer m.mutex.Unlock()
 	m.summary.ScheduleLag.Add(lag)
 	switch {
-	case errors.Is(err, deviceengine.ErrNotMember), errors.Is(err, deviceengine.ErrAlreadyMember):
+	case errors.Is(err, engine.ErrNotMember), errors.Is(err, engine.ErrAlreadyMember):
 		m.summary.Counters[report.CounterSuperseded]++
 	case err != nil:
 		m.summary.Failures[m.plan.DescribeOperation(operation)+": "+describeCause(err)]++

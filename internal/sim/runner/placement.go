@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 )

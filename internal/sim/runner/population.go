@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"slices"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/population"
 	"korvel.example/korvel/internal/sim/report"
 )
@@ -22,11 +22,11 @@ const (
 
 // selectShare does not wait for the cluster.
 func (w *worker) selectShare(context.Context) error {
-	w.keyPackages = make([]*deviceengine.KeyPackage, len(w.plan.Users))
+	w.keyPackages = make([]*engine.KeyPackage, len(w.plan.Users))
 	w.allocateDevices()
 	w.selectGroups()
 	w.countPopulation()
-	w.shared = deviceengine.NewShared(cacheEntriesPerUser*min(w.Workload.Population.OrganizationSize, len(w.plan.Users)) + cacheEntriesPerCore*runtime.GOMAXPROCS(0))
+	w.shared = engine.NewShared(cacheEntriesPerUser*min(w.Workload.Population.OrganizationSize, len(w.plan.Users)) + cacheEntriesPerCore*runtime.GOMAXPROCS(0))
 	w.dialSetupClients()
 	return checkFileLimit(w.countConnections(len(w.listOnlineDevices())))
 }
@@ -129,9 +129,9 @@ func (w *worker) countPopulation() {
 // devices, only the returning ones and the first are kept: that acts when a group has no online member.
 func (w *worker) enrolUser(ctx context.Context, user int) error {
 	first := w.getFirstDevice(user)
-	var enrolled *deviceengine.Device
+	var enrolled *engine.Device
 	err := w.retryCall(ctx, func() (err error) {
-		enrolled, err = deviceengine.Enrol(ctx, first.buildConfig())
+		enrolled, err = engine.Enrol(ctx, first.buildConfig())
 		return err
 	})
 	if err != nil {
@@ -155,12 +155,12 @@ func (w *worker) enrolUser(ctx context.Context, user int) error {
 	return nil
 }
 
-func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDevice, config deviceengine.Config) error {
-	link, err := deviceengine.BeginLink(ctx, config)
+func (d *simulatedDevice) linkDevice(ctx context.Context, approver *simulatedDevice, config engine.Config) error {
+	link, err := engine.BeginLink(ctx, config)
 	if err != nil {
 		return fmt.Errorf("begin link of device %d: %w", d.index, err)
 	}
-	var linked *deviceengine.Device
+	var linked *engine.Device
 	if _, err = approver.ApproveLink(ctx, link.Code()); err == nil {
 		linked, err = link.Wait(ctx)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/observe"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -25,14 +25,14 @@ type follower struct {
 	*simulatedDevice
 	// readCursors is observe.ReadCursors for the device, but may omit groups in which it has every record.
 	// It causes no request to the service.
-	readCursors func(context.Context, []deviceengine.GroupID) (observe.Cursors, error)
+	readCursors func(context.Context, []engine.GroupID) (observe.Cursors, error)
 	// cursors holds the groups in which the device may lack a record.
 	cursors observe.Cursors
 }
 
 // logTail describes the records of a group after the lowest cursor of the local followers.
 type logTail struct {
-	id                   deviceengine.GroupID
+	id                   engine.GroupID
 	reader               int
 	cursor, lastSequence uint64
 }
@@ -42,7 +42,7 @@ type groupFilter func(d *simulatedDevice, group uint64) bool
 
 func (w *worker) listFollowers(isSelected groupFilter) (followers []*follower) {
 	for _, d := range w.listOnlineDevices() {
-		readCursors := func(_ context.Context, groups []deviceengine.GroupID) (observe.Cursors, error) {
+		readCursors := func(_ context.Context, groups []engine.GroupID) (observe.Cursors, error) {
 			if len(groups) == 0 {
 				groups = d.listGroups(func(group uint64) bool { return isSelected(d, group) })
 			}
@@ -74,7 +74,7 @@ func (v *verifier) waitForPushes(ctx context.Context, isSelected groupFilter) er
 	if err != nil {
 		return err
 	}
-	tails := map[deviceengine.GroupID]*logTail{}
+	tails := map[engine.GroupID]*logTail{}
 	for _, f := range followers {
 		for id, cursor := range f.cursors {
 			if tails[id] == nil || cursor < tails[id].cursor {
@@ -105,7 +105,7 @@ func (v *verifier) readTail(ctx context.Context, tail *logTail) error {
 	return err
 }
 
-func waitForFollowers(ctx context.Context, followers []*follower, tails map[deviceengine.GroupID]*logTail) error {
+func waitForFollowers(ctx context.Context, followers []*follower, tails map[engine.GroupID]*logTail) error {
 	followers = slices.Clone(followers)
 	for deadline := time.Now().Add(stallTimeout); ; sleepFor(ctx, cursorPollInterval) {
 		isLastPoll := time.Now().After(deadline)
@@ -135,8 +135,8 @@ func waitForFollowers(ctx context.Context, followers []*follower, tails map[devi
 }
 
 // pollCursors drops the groups that are complete, and reads the cursors of the others again.
-func (f *follower) pollCursors(ctx context.Context, tails map[deviceengine.GroupID]*logTail) (hasAdvanced bool, err error) {
-	maps.DeleteFunc(f.cursors, func(id deviceengine.GroupID, cursor uint64) bool { return cursor >= tails[id].lastSequence })
+func (f *follower) pollCursors(ctx context.Context, tails map[engine.GroupID]*logTail) (hasAdvanced bool, err error) {
+	maps.DeleteFunc(f.cursors, func(id engine.GroupID, cursor uint64) bool { return cursor >= tails[id].lastSequence })
 	if len(f.cursors) == 0 {
 		return false, nil
 	}

@@ -5,25 +5,25 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/bubble"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/observe"
+	"korvel.example/korvel/internal/test/bubble"
 )
 
 func TestOnlyAFollowerThatStopsAdvancingIsStalled(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
 		const lastSequence = 10
-		var group deviceengine.GroupID
+		var group engine.GroupID
 		start := time.Now()
 		// The cursor advances once in two thirds of stallTimeout, up to maxCursor.
 		newFollower := func(maxCursor uint64) *follower {
-			readCursors := func(context.Context, []deviceengine.GroupID) (observe.Cursors, error) {
+			readCursors := func(context.Context, []engine.GroupID) (observe.Cursors, error) {
 				return observe.Cursors{group: min(uint64(time.Since(start)/(stallTimeout*2/3)), maxCursor)}, nil
 			}
 			return &follower{simulatedDevice: &simulatedDevice{}, readCursors: readCursors, cursors: observe.Cursors{group: 0}}
 		}
 		slow, stalled := newFollower(lastSequence), newFollower(lastSequence-1)
-		tails := map[deviceengine.GroupID]*logTail{group: {lastSequence: lastSequence}}
+		tails := map[engine.GroupID]*logTail{group: {lastSequence: lastSequence}}
 		if err := waitForFollowers(t.Context(), []*follower{slow, stalled}, tails); err != nil {
 			t.Fatal(err)
 		}

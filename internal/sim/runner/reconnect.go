@@ -5,7 +5,7 @@ import (
 	"errors"
 	"strconv"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/report"
 )
 
@@ -26,7 +26,7 @@ func (d *simulatedDevice) repeatIfDisconnected(call func() error) error {
 	for {
 		previousCount := d.reconnectCount.Load()
 		err := call()
-		if !errors.Is(err, deviceengine.ErrOffline) || d.waitForReconnect() == previousCount {
+		if !errors.Is(err, engine.ErrOffline) || d.waitForReconnect() == previousCount {
 			return err
 		}
 		d.worker.metrics.addToCounter(report.CounterInterrupted, 1)
@@ -45,8 +45,8 @@ func (d *simulatedDevice) waitForReconnect() uint32 {
 type repeatingSender struct{ device *simulatedDevice }
 
 func (s repeatingSender) Send(
-	ctx context.Context, group deviceengine.GroupID, plaintext []byte,
-) (position deviceengine.Position, err error) {
+	ctx context.Context, group engine.GroupID, plaintext []byte,
+) (position engine.Position, err error) {
 	key := strconv.FormatUint(s.device.sendCount.Add(1), 10)
 	err = s.device.repeatIfDisconnected(func() (err error) {
 		position, err = s.device.SendWithKey(ctx, group, plaintext, key)
@@ -56,12 +56,12 @@ func (s repeatingSender) Send(
 }
 
 // repeatAddition is repeatIfDisconnected for a call that adds users whom no other device adds.
-func (d *simulatedDevice) repeatAddition(addUsers func() (deviceengine.Position, error)) error {
+func (d *simulatedDevice) repeatAddition(addUsers func() (engine.Position, error)) error {
 	attemptCount := 0
 	return d.repeatIfDisconnected(func() error {
 		attemptCount++
 		_, err := addUsers()
-		if attemptCount > 1 && errors.Is(err, deviceengine.ErrAlreadyMember) {
+		if attemptCount > 1 && errors.Is(err, engine.ErrAlreadyMember) {
 			return nil
 		}
 		return err

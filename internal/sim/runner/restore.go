@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/restore"
+	"korvel.example/korvel/internal/cluster/restore"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/workload"
 )
@@ -123,7 +123,7 @@ func (t *theft) repeatCopyAfterRestore(ctx context.Context) error {
 }
 
 // removeMember records an acknowledged removal, which must outlast a restore (P9).
-func (d *simulatedDevice) removeMember(ctx context.Context, group deviceengine.GroupID, user int) error {
+func (d *simulatedDevice) removeMember(ctx context.Context, group engine.GroupID, user int) error {
 	position, err := d.RemoveMembers(ctx, group, d.worker.formatUserName(user))
 	d.recordMemberChange(group, position, user, true)
 	if err == nil && d.worker.hasRestore() {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/check"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/plan"
@@ -38,7 +38,7 @@ type revocation struct {
 	mutex    sync.Mutex
 	controls controlProbes
 	// creationCounts holds the revocation count with which a stolen device created each group.
-	creationCounts map[deviceengine.GroupID]uint64
+	creationCounts map[engine.GroupID]uint64
 }
 
 // progressTrigger is an action that runs once, when fraction of the groups are finished.
@@ -50,7 +50,7 @@ type progressTrigger struct {
 func (w *worker) newRevocation(planned *plan.Revocation) *revocation {
 	r := &revocation{
 		Revocation: planned, worker: w, firstDevice: w.getFirstDevice(planned.User), siblingsStarted: make(chan struct{}),
-		controls: controlProbes{map[uint64]uint64{}, map[uint64]uint64{}}, creationCounts: map[deviceengine.GroupID]uint64{},
+		controls: controlProbes{map[uint64]uint64{}, map[uint64]uint64{}}, creationCounts: map[engine.GroupID]uint64{},
 	}
 	devices := w.devices[r.firstDevice.index:]
 	for _, d := range devices[:r.StolenDeviceCount] {

@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/profile"
-	"korvel.example/korvel/internal/resourceusage"
-	"korvel.example/korvel/internal/shard"
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/operator/profile"
+	"korvel.example/korvel/internal/platform/resourceusage"
 	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/population"
 	"korvel.example/korvel/internal/sim/probe"
@@ -94,7 +94,7 @@ type worker struct {
 	// nodeClients[i] stays on nodeAddresses[i]. The others fail over.
 	setupClients, nodeClients, sharedClients []*transport.Client
 	receivedBytes                            atomic.Int64
-	shared                                   *deviceengine.Shared
+	shared                                   *engine.Shared
 	barrier                                  *barrier
 	latencyProbe                             *probe.Process // nil except in the last worker
 
@@ -107,9 +107,9 @@ type worker struct {
 	builder     atomic.Pointer[groupBuilder] // nil except while groups are built
 	devices     []*simulatedDevice           // by plan index; nil for another worker's
 	derived     *population.Population       // nil without DerivesPopulation
-	devicesByID sync.Map                     // deviceengine.ID to *simulatedDevice
+	devicesByID sync.Map                     // engine.ID to *simulatedDevice
 	// keyPackages holds the last-resort KeyPackages with which set-up adds users, by user.
-	keyPackages []*deviceengine.KeyPackage
+	keyPackages []*engine.KeyPackage
 	revocations []*revocation
 	// malformedCommits is the set of each malformedCommit that a device has reported.
 	malformedCommits sync.Map

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 
 	"korvel.example/korvel/device/store"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 )
 
@@ -26,7 +26,7 @@ type populationHeader struct {
 	// Parameters holds everything that a run must share with the one that saved the population.
 	Parameters  string
 	DeviceCount int
-	KeyPackages map[int]*deviceengine.KeyPackage
+	KeyPackages map[int]*engine.KeyPackage
 }
 
 type savedDevice struct {
@@ -58,7 +58,7 @@ func (w *worker) savePopulation(context.Context) (err error) {
 	output := bufio.NewWriter(file)
 	defer func() { err = errors.Join(err, output.Flush(), file.Close()) }()
 	devices, encoder := w.listDevices(func(d *simulatedDevice) bool { return d.Device != nil }), gob.NewEncoder(output)
-	header := populationHeader{w.describePopulation(), len(devices), map[int]*deviceengine.KeyPackage{}}
+	header := populationHeader{w.describePopulation(), len(devices), map[int]*engine.KeyPackage{}}
 	for user, keyPackage := range w.keyPackages {
 		if keyPackage != nil {
 			header.KeyPackages[user] = keyPackage
@@ -125,7 +125,7 @@ func (w *worker) loadDevice(decoder *gob.Decoder, trees map[string]*mls.Tree) er
 		return fmt.Errorf("device %d does not belong to worker %d", saved.Index, w.WorkerIndex)
 	}
 	d := w.devices[saved.Index]
-	restored, err := deviceengine.RestoreCheckpoint(d.buildConfig(), saved.Checkpoint, func(config *mls.Config, hash []byte) (_ *mls.Tree, err error) {
+	restored, err := engine.RestoreCheckpoint(d.buildConfig(), saved.Checkpoint, func(config *mls.Config, hash []byte) (_ *mls.Tree, err error) {
 		if trees[string(hash)] == nil {
 			trees[string(hash)], err = mls.LoadTree(config, saved.NewTrees[string(hash)])
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
 )
@@ -52,8 +52,8 @@ func (w *worker) isAudited(group uint64) bool {
 }
 
 // listGroups returns the groups of d that satisfy isSelected.
-func (d *simulatedDevice) listGroups(isSelected func(group uint64) bool) []deviceengine.GroupID {
-	return slices.DeleteFunc(d.ListGroups(), func(id deviceengine.GroupID) bool {
+func (d *simulatedDevice) listGroups(isSelected func(group uint64) bool) []engine.GroupID {
+	return slices.DeleteFunc(d.ListGroups(), func(id engine.GroupID) bool {
 		return !isSelected(observe.GetGroupKey(id[:]))
 	})
 }

@@ -3,7 +3,7 @@ package runner
 import (
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/workload"
@@ -33,7 +33,7 @@ func TestVerificationSkipsOnlyGroupsThatCannotLackARecord(t *testing.T) {
 			t.Fatalf("group %d counts as complete before its last message", group)
 		}
 		sequence++
-		d.RecordEvent(observe.Event{Kind: deviceengine.EventMessage, Group: group, Sequence: sequence})
+		d.RecordEvent(observe.Event{Kind: engine.EventMessage, Group: group, Sequence: sequence})
 	}
 	untouchedCounts := map[bool]int{}
 	for _, group := range organization.Groups {

@@ -14,8 +14,8 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/priority"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/platform/priority"
 	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/workload"
 )
@@ -78,7 +78,7 @@ func (r *revocation) linkDevices(ctx context.Context) error {
 	return nil
 }
 
-func (r *revocation) createStore(s *siblingDevice) (deviceengine.Config, error) {
+func (r *revocation) createStore(s *siblingDevice) (engine.Config, error) {
 	s.config = sibling.Config{
 		Profile: r.worker.profile, User: r.getUserName(),
 		StorePath: filepath.Join(r.worker.Directory, fmt.Sprintf("device%d.db", s.index)), StoreKey: make([]byte, store.KeyBytes),
@@ -92,7 +92,7 @@ func (r *revocation) createStore(s *siblingDevice) (deviceengine.Config, error) 
 	return s.openStore()
 }
 
-func (s *siblingDevice) openStore() (config deviceengine.Config, err error) {
+func (s *siblingDevice) openStore() (config engine.Config, err error) {
 	config = s.buildConfig()
 	s.store, err = store.OpenSQLite(s.config.StorePath, s.config.StoreKey)
 	s.client = s.worker.dialClient(s.worker.profile.Addresses, s.index)
@@ -150,7 +150,7 @@ func (r *revocation) commitAndRestore(ctx context.Context, s *siblingDevice) err
 	}
 	config, err := s.openStore()
 	if err == nil {
-		s.Device, err = deviceengine.Open(config)
+		s.Device, err = engine.Open(config)
 	}
 	for index := len(r.Groups) - 1; index >= 0 && err == nil; index -= restoredGroupStride {
 		err = s.syncAndUpdate(ctx, r.Groups[index])

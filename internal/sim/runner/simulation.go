@@ -5,12 +5,12 @@ import (
 	"net"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/localcluster"
-	"korvel.example/korvel/internal/signin"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/service/signin"
 	"korvel.example/korvel/internal/sim/history"
+	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/sibling"
-	"korvel.example/korvel/internal/simnet"
+	"korvel.example/korvel/internal/sim/simnet"
 )
 
 // Simulation runs the cluster and all devices in the worker's process, in virtual time. Such a run has no
@@ -33,7 +33,7 @@ func (w *worker) dialNode(ctx context.Context, address string) (net.Conn, error)
 }
 
 // buildSignIn takes an empty organization for the default one.
-func (w *worker) buildSignIn(organization, user string) deviceengine.SignInFunc {
+func (w *worker) buildSignIn(organization, user string) engine.SignInFunc {
 	if w.Simulation != nil {
 		return w.cluster.BuildSignIn(organization, user)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 	"korvel.example/korvel/internal/sim/stolen"
@@ -106,7 +106,7 @@ func (t *theft) copyStolenState() (err error) {
 	return err
 }
 
-func (r *revocation) recordCreation(id deviceengine.GroupID, revocationCount uint64) {
+func (r *revocation) recordCreation(id engine.GroupID, revocationCount uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.creationCounts[id] = revocationCount

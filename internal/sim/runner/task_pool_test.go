@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"korvel.example/korvel/internal/bubble"
+	"korvel.example/korvel/internal/test/bubble"
 )
 
 func TestTaskPoolIsBoundedAndReusesGoroutines(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"korvel.example/korvel/internal/backoff"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/platform/backoff"
 )
 
 const (
@@ -76,10 +76,10 @@ func (w *worker) runWithProgress(name string, describeProgress func() string, ru
 // sign-in. ErrAlreadyMember on a repetition means that an earlier attempt took effect.
 func (w *worker) retryCall(ctx context.Context, call func() error) error {
 	err := call()
-	for attemptCount := 1; err != nil && ctx.Err() == nil && attemptCount < maxSetupAttempts && !errors.Is(err, deviceengine.ErrAlreadyMember); attemptCount++ {
+	for attemptCount := 1; err != nil && ctx.Err() == nil && attemptCount < maxSetupAttempts && !errors.Is(err, engine.ErrAlreadyMember); attemptCount++ {
 		w.printProgress("attempt %d of %d failed: %v", attemptCount, maxSetupAttempts, err)
 		sleepFor(ctx, time.Duration(attemptCount)*setupRetryDelay)
-		if err = call(); errors.Is(err, deviceengine.ErrAlreadyMember) {
+		if err = call(); errors.Is(err, engine.ErrAlreadyMember) {
 			return nil
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/stolen"
 	"korvel.example/korvel/internal/sim/workload"
@@ -20,7 +20,7 @@ type theft struct {
 	sessions    *stolenSessions
 	stolenState *stolen.Device
 	// initialSecrets is the device's state at the end of set-up.
-	initialSecrets *deviceengine.Secrets
+	initialSecrets *engine.Secrets
 	staleAdds      []staleAdd
 	// intrusion is nil unless the device changes members.
 	intrusion *intrusion

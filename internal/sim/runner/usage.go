@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"korvel.example/korvel/internal/resourceusage"
+	"korvel.example/korvel/internal/platform/resourceusage"
 	"korvel.example/korvel/internal/sim/report"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/audit"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
@@ -23,13 +23,13 @@ import (
 type verifier struct {
 	*worker
 	mutex    sync.Mutex
-	groups   map[deviceengine.GroupID]*auditedGroup
+	groups   map[engine.GroupID]*auditedGroup
 	sessions map[int]*transport.Session // by user
 }
 
 // auditedGroup is a group whose log this worker reads.
 type auditedGroup struct {
-	id deviceengine.GroupID
+	id engine.GroupID
 	// reader is the user whose session reads the log. With isOwned, this worker also records the log.
 	reader  int
 	isOwned bool
@@ -40,7 +40,7 @@ type auditedGroup struct {
 }
 
 func (w *worker) verifyRun(ctx context.Context) error {
-	v := &verifier{worker: w, groups: map[deviceengine.GroupID]*auditedGroup{}, sessions: map[int]*transport.Session{}}
+	v := &verifier{worker: w, groups: map[engine.GroupID]*auditedGroup{}, sessions: map[int]*transport.Session{}}
 	v.addOwnedGroups()
 	online := w.listOnlineDevices()
 	err := runPhases(ctx,
@@ -146,7 +146,7 @@ func (v *verifier) addOwnedGroups() {
 	}
 }
 
-func (v *verifier) addRevokedMember(id deviceengine.GroupID, r *revocation) {
+func (v *verifier) addRevokedMember(id engine.GroupID, r *revocation) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	g := v.groups[id]
@@ -197,7 +197,7 @@ func drainDevice(ctx context.Context, d *simulatedDevice) error {
 
 // resyncDevices finishes postponed resyncs. Each takes an epoch, so those of one group run in sequence.
 func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) error {
-	devicesByGroup := map[deviceengine.GroupID][]*simulatedDevice{}
+	devicesByGroup := map[engine.GroupID][]*simulatedDevice{}
 	for _, d := range devices {
 		for _, group := range d.ListGroups() {
 			if observe.NeedsResync(d.Device, group) {
@@ -205,7 +205,7 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 			}
 		}
 	}
-	return runStep(ctx, w, "resync groups", tasksPerCore, slices.Collect(maps.Keys(devicesByGroup)), func(ctx context.Context, group deviceengine.GroupID) error {
+	return runStep(ctx, w, "resync groups", tasksPerCore, slices.Collect(maps.Keys(devicesByGroup)), func(ctx context.Context, group engine.GroupID) error {
 		for _, d := range devicesByGroup[group] {
 			w.reportError(fmt.Sprintf("resync device %d", d.index), observe.FinishResync(ctx, d.Device, group))
 		}
@@ -217,7 +217,7 @@ func (w *worker) resyncDevices(ctx context.Context, devices []*simulatedDevice) 
 // have locked a sibling out after its own revocation was done. In any other group, a sibling must
 // converge by itself.
 func resyncSiblings(ctx context.Context, r *revocation) error {
-	var groups []deviceengine.GroupID
+	var groups []engine.GroupID
 	for key := range r.worker.malformedCommits.Range {
 		if commit := key.(malformedCommit); commit.sender != r.getUserName() {
 			groups = append(groups, r.worker.buildGroupID(commit.group))

@@ -7,14 +7,14 @@ import (
 	"net"
 	"net/rpc"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/observe"
 )
 
 // Surroundings is what a sibling uses outside its store.
 type Surroundings struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	SignIn      deviceengine.SignInFunc
+	SignIn      engine.SignInFunc
 	Logger      *slog.Logger
 	// CloseSockets also makes DialContext fail. Only StartInProcess needs it.
 	CloseSockets func()

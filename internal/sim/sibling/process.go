@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/piperpc"
-	"korvel.example/korvel/internal/priority"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/platform/piperpc"
+	"korvel.example/korvel/internal/platform/priority"
 	"korvel.example/korvel/internal/sim/history"
 	"korvel.example/korvel/internal/sim/observe"
 )
@@ -120,7 +120,7 @@ func callService[T any](ctx context.Context, p *Process, method string, argument
 }
 
 // RevokeDevice reports a stolen device, and returns once the revocation is recorded.
-func (p *Process) RevokeDevice(ctx context.Context, id deviceengine.ID) error {
+func (p *Process) RevokeDevice(ctx context.Context, id engine.ID) error {
 	_, err := callService[bool](ctx, p, "RevokeDevice", id)
 	return err
 }
@@ -131,18 +131,18 @@ func (p *Process) WaitUntilUsable(ctx context.Context, revocationCount uint64) (
 }
 
 // ResyncGroups catches up and performs the resyncs of groups that the device has postponed.
-func (p *Process) ResyncGroups(ctx context.Context, groups []deviceengine.GroupID) error {
+func (p *Process) ResyncGroups(ctx context.Context, groups []engine.GroupID) error {
 	_, err := callService[bool](ctx, p, "ResyncGroups", groups)
 	return err
 }
 
-// Send is deviceengine.Device.Send.
-func (p *Process) Send(ctx context.Context, group deviceengine.GroupID, plaintext []byte) (deviceengine.Position, error) {
-	return callService[deviceengine.Position](ctx, p, "SendMessage", SendArguments{group, plaintext})
+// Send is engine.Device.Send.
+func (p *Process) Send(ctx context.Context, group engine.GroupID, plaintext []byte) (engine.Position, error) {
+	return callService[engine.Position](ctx, p, "SendMessage", SendArguments{group, plaintext})
 }
 
 // ReadCursors is observe.ReadCursors.
-func (p *Process) ReadCursors(ctx context.Context, groups []deviceengine.GroupID) (observe.Cursors, error) {
+func (p *Process) ReadCursors(ctx context.Context, groups []engine.GroupID) (observe.Cursors, error) {
 	return callService[observe.Cursors](ctx, p, "ReadCursors", groups)
 }
 

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/internal/backoff"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/sim/observe"
 )
 
@@ -33,7 +33,7 @@ type delayedInbox struct {
 	delay *atomic.Int64
 }
 
-func (i delayedInbox) Acknowledge(events ...deviceengine.Event) error {
+func (i delayedInbox) Acknowledge(events ...engine.Event) error {
 	err := i.Inbox.Acknowledge(events...)
 	_ = backoff.Sleep(i.ctx, time.Duration(i.delay.Load()))
 	return err

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -33,9 +33,9 @@ type Config struct {
 	// GroupPercent, if not zero, replaces the percentage of the groups to which a per-group action applies.
 	GroupPercent int
 	// Secrets is the copy of the device's state. The Device takes ownership of it.
-	Secrets *deviceengine.Secrets
+	Secrets *engine.Secrets
 	// OlderSecrets, if set, is an earlier copy. Its keys count as held although the device has deleted them.
-	OlderSecrets *deviceengine.Secrets
+	OlderSecrets *engine.Secrets
 	// SearchTrialCount is the number of trials after which no further search of all generations starts.
 	// The search of deposits has the same limit.
 	SearchTrialCount int64
@@ -50,7 +50,7 @@ type Config struct {
 	ObserveCommit func(actionName string, commit []byte)
 	// ObserveCreation, if set, receives each new group, before it is sent, with the revocation count
 	// of its leaf. It is called concurrently.
-	ObserveCreation func(id deviceengine.GroupID, revocationCount uint64)
+	ObserveCreation func(id engine.GroupID, revocationCount uint64)
 }
 
 // Device holds every secret that the stolen device ever had. ReadGroupLog may
@@ -68,7 +68,7 @@ type Device struct {
 	innerStates []*virtualclient.Transition
 
 	groupsMutex sync.Mutex
-	groups      map[deviceengine.GroupID]*heldGroup
+	groups      map[engine.GroupID]*heldGroup
 
 	// replacementSearches maps the reference of a Replacement to a function that returns the result of its search.
 	replacementSearches sync.Map
@@ -81,7 +81,7 @@ type Device struct {
 
 // heldGroup is what the device holds of one outer group.
 type heldGroup struct {
-	id deviceengine.GroupID
+	id engine.GroupID
 	// current is the state at log position sequence.
 	current  *mls.Group
 	sequence uint64
@@ -98,7 +98,7 @@ type heldGroup struct {
 
 // Load returns a device that holds config.Secrets.
 func Load(config Config) (*Device, error) {
-	d := &Device{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), groups: map[deviceengine.GroupID]*heldGroup{}}
+	d := &Device{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), groups: map[engine.GroupID]*heldGroup{}}
 	if err := d.AddState(config.Secrets); err != nil {
 		return nil, err
 	}
@@ -113,10 +113,10 @@ func Load(config Config) (*Device, error) {
 }
 
 // GetSecrets returns Config.Secrets.
-func (d *Device) GetSecrets() *deviceengine.Secrets { return d.config.Secrets }
+func (d *Device) GetSecrets() *engine.Secrets { return d.config.Secrets }
 
 // AddState adds another copy of the same device, whose keys then count as held.
-func (d *Device) AddState(secrets *deviceengine.Secrets) error {
+func (d *Device) AddState(secrets *engine.Secrets) error {
 	if secrets == nil || secrets.Inner == nil || secrets.Keyring == nil || secrets.Keyring.Current() == nil {
 		return errors.New("stolen: secrets have no inner group or derivation epoch")
 	}
@@ -129,12 +129,12 @@ func (d *Device) AddState(secrets *deviceengine.Secrets) error {
 	return nil
 }
 
-func (d *Device) addAccountState(secrets *deviceengine.Secrets) {
+func (d *Device) addAccountState(secrets *engine.Secrets) {
 	d.keyrings = append(d.keyrings, secrets.Keyring)
 	d.innerStates = append(d.innerStates, &virtualclient.Transition{Inner: secrets.Inner})
 }
 
-func (d *Device) getGroup(id deviceengine.GroupID) *heldGroup {
+func (d *Device) getGroup(id engine.GroupID) *heldGroup {
 	d.groupsMutex.Lock()
 	defer d.groupsMutex.Unlock()
 	if d.groups[id] == nil {
@@ -151,7 +151,7 @@ func (g *heldGroup) addAcceptedState(state *mls.Group, sequence uint64) {
 }
 
 // addOlderState falls back to state where a malformed commit has made the SDK drop the group's secrets.
-func (g *heldGroup) addOlderState(state deviceengine.GroupSecrets) {
+func (g *heldGroup) addOlderState(state engine.GroupSecrets) {
 	switch {
 	case state.Group == nil:
 	case g.current == nil:

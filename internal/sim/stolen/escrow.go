@@ -1,15 +1,15 @@
 package stolen
 
 import (
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/protocol/escrow"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // ReadDeposits gives the device the message keys that senders deposited for a group's evicted users. It
 // tries its device key on every wrapped key, while Config.SearchTrialCount lasts. Call it before
 // ReadGroupLog, which counts each message of an opened epoch as decrypted.
-func (d *Device) ReadDeposits(id deviceengine.GroupID, deposits []*korvelv1.DepositEscrowRequest) {
+func (d *Device) ReadDeposits(id engine.GroupID, deposits []*korvelv1.DepositEscrowRequest) {
 	group := d.getGroup(id)
 	for _, deposit := range deposits {
 		if d.depositTrialCount.Load() > d.config.SearchTrialCount {

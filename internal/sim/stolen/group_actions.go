@@ -6,7 +6,7 @@ import (
 	"errors"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/wire"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -180,7 +180,7 @@ func (d *Device) findPublicGroup(ctx context.Context, group *heldGroup) (*mls.Pu
 // createGroup creates a group with the GroupContext extensions of template.
 func (r *actionRun) createGroup(ctx context.Context, template *heldGroup) error {
 	const creationSequence = 1
-	id := deviceengine.NewGroupID()
+	id := engine.NewGroupID()
 	created, err := r.keyrings[0].CreateGroup(r.takeGeneration(ctx, virtualclient.OperationKeyPackage), id[:], template.current.Context().Extensions)
 	if err != nil {
 		return err
@@ -206,7 +206,7 @@ func (r *actionRun) createGroup(ctx context.Context, template *heldGroup) error 
 	return nil
 }
 
-func (d *Device) observeCreation(id deviceengine.GroupID, epochID []byte) error {
+func (d *Device) observeCreation(id engine.GroupID, epochID []byte) error {
 	issued, err := credential.Parse(d.keyrings[0].FindEpoch(epochID).Credential())
 	if err == nil && d.config.ObserveCreation != nil {
 		d.config.ObserveCreation(id, issued.RevocationCount)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"korvel.example/korvel/internal/deviceengine"
-	"korvel.example/korvel/internal/escrow"
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -19,7 +19,7 @@ func (f *fixture) loadLaterCopy(state *mls.Group) {
 	followed := mustSucceed(older.Inner.ProcessCommit(mustSucceed(f.phoneInner.Commit(virtualclient.InnerChange{})).Commit))
 	later := *older
 	later.Inner, later.Keyring = followed.Inner, virtualclient.NewKeyring(older.Config)
-	later.Groups = map[deviceengine.GroupID]deviceengine.GroupSecrets{f.groupID: {Group: state}}
+	later.Groups = map[engine.GroupID]engine.GroupSecrets{f.groupID: {Group: state}}
 	certifyEpoch(later.Keyring, followed.Epoch, 0)
 	f.stolen = mustSucceed(Load(Config{Secrets: &later, OlderSecrets: older}))
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/credential"
-	"korvel.example/korvel/internal/deviceengine"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -34,7 +34,7 @@ type fixture struct {
 	stolen     *Device
 	phoneInner *virtualclient.InnerGroup
 	phone      *virtualclient.Keyring
-	groupID    deviceengine.GroupID
+	groupID    engine.GroupID
 	// shared and peer are the two members' states at the time of the copy.
 	shared, peer *mls.Group
 	accountLog   []*korvelv1.AccountRecord
@@ -68,7 +68,7 @@ func newFixture() *fixture {
 	request := mustSucceed(virtualclient.CreateJoinRequest(generateKey()))
 	added := mustSucceed(mustSucceed(virtualclient.CreateInnerGroup([]byte("inner"), laptopKey)).Inner.Commit(virtualclient.InnerChange{Add: request.KeyPackage}))
 	joined, _ := mustSucceedPair(request.Join(added.Welcome))
-	f := &fixture{phoneInner: joined.Inner, phone: virtualclient.NewKeyring(config), groupID: deviceengine.NewGroupID()}
+	f := &fixture{phoneInner: joined.Inner, phone: virtualclient.NewKeyring(config), groupID: engine.NewGroupID()}
 	certifyEpoch(laptop, added.Epoch, 0)
 	certifyEpoch(f.phone, joined.Epoch, 0)
 
@@ -77,9 +77,9 @@ func newFixture() *fixture {
 	invitation := mustSucceed(mustSucceed(mls.CreateGroup(config, mls.CreateOptions{Suite: suite, GroupID: f.groupID[:], Leaf: peerLeaf})).Commit(
 		mls.CommitOptions{Proposals: []*mls.Proposal{mls.NewAddProposal(batch.KeyPackages[0])}, Welcome: mls.GroupInfoOptions{IncludeTree: true}}))
 	f.peer, f.shared = invitation.Group, mustSucceed(mustSucceed(laptop.OpenWelcome(invitation.Welcome)).Join(nil)).Group
-	f.stolen = mustSucceed(Load(Config{Caller: f, SiblingKeys: [][]byte{request.KeyPackage.Leaf.SignatureKey}, Secrets: &deviceengine.Secrets{
+	f.stolen = mustSucceed(Load(Config{Caller: f, SiblingKeys: [][]byte{request.KeyPackage.Leaf.SignatureKey}, Secrets: &engine.Secrets{
 		User: "kofi", DeviceKey: laptopKey, Inner: added.Inner, Keyring: laptop, Config: config,
-		Groups: map[deviceengine.GroupID]deviceengine.GroupSecrets{f.groupID: {Group: f.shared}},
+		Groups: map[engine.GroupID]engine.GroupSecrets{f.groupID: {Group: f.shared}},
 	}}))
 	return f
 }

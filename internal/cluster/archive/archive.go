@@ -1,0 +1,57 @@
+// Package archive keeps each shard's history outside the cluster, so that the nodes' disks can be judged by evidence
+// that they do not hold (I8, P9).
+//
+// A shard has one [Chain] of numbered, immutable chunks. A writer creates the successor of the head that it has read,
+// and only if that number is absent, so the chain never forks. There are two kinds of writer:
+//
+//   - A leader appends new ledger entries and the last committed Raft entry, through a [Writer].
+//   - A replica whose peers cannot verify its disk appends a start chunk. That has a term above all earlier ones and
+//     the verification epochs, so it deposes every leader and supersedes the former copies of that replica.
+//
+// Package rafthost enforces the rules. Package model checks them, and journal/archive-chunks.md explains them.
+package archive
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
+	"korvel.example/korvel/internal/cluster/shard"
+)
+
+// Archive is safe for concurrent use.
+type Archive struct {
+	store     *objectstore.Store
+	isProbed  atomic.Bool
+	probeSlot chan struct{}
+}
+
+// New does no I/O.
+func New(store *objectstore.Store) *Archive {
+	return &Archive{store: store, probeSlot: make(chan struct{}, 1)}
+}
+
+// OpenChain does no I/O. Clusters have separate chains, so a trial restore adds no entry to those of production.
+func (a *Archive) OpenChain(clusterID uint64, id shard.ID) Chain {
+	return Chain{a, fmt.Sprintf("%016x/%s/", clusterID, id)}
+}
+
+// probeStore precedes each write, and does I/O until it has succeeded once.
+func (a *Archive) probeStore(ctx context.Context) error {
+	if a.isProbed.Load() {
+		return nil
+	}
+	select {
+	case a.probeSlot <- struct{}{}:
+		defer func() { <-a.probeSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if a.isProbed.Load() {
+		return nil
+	}
+	err := a.store.Probe(ctx)
+	a.isProbed.Store(err == nil)
+	return err
+}

@@ -1,0 +1,201 @@
+// Package objectstore keeps immutable, encrypted objects in an S3 bucket, a directory or memory.
+//
+// A [Backend] makes one attempt at each operation. A [Store] adds what all backends share: encryption, timeouts,
+// retries, and the resolution of a write whose outcome is unknown. Call [Store.Probe] before relying on
+// [Store.Create] to choose between writers.
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"korvel.example/korvel/internal/platform/backoff"
+)
+
+const (
+	// MaxObjectBytes bounds the plaintext of an object.
+	MaxObjectBytes = 256 << 20
+	// MaxListedKeys bounds the limit of [Store.List]. It is the size of one page in S3.
+	MaxListedKeys = 1000
+	// ProbeKey is the object that [Store.Probe] writes.
+	ProbeKey = "probe"
+
+	maxKeyBytes  = 255
+	attemptCount = 4
+	// defaultTimeout bounds the first attempt. Each later attempt has twice the timeout of the one before.
+	defaultTimeout = 2 * time.Second
+	// minUploadBytesPerSecond extends the timeout of a write by its size.
+	minUploadBytesPerSecond = 1 << 20
+	firstRetryDelay         = 20 * time.Millisecond
+)
+
+var (
+	// ErrNotFound means that the bucket or directory exists and lacks the key.
+	ErrNotFound = errors.New("the object does not exist")
+	// ErrExists means that the key has other content.
+	ErrExists = errors.New("the object exists with other content")
+	// ErrCorrupted means that the stored bytes fail authentication.
+	ErrCorrupted = errors.New("the object is truncated, corrupted, renamed or encrypted with another secret")
+	// ErrFull means that the backend has refused a write for lack of space or quota.
+	ErrFull = errors.New("the archive is full")
+	// ErrUnconditional is the result of [Store.Probe] for a backend that overwrites objects.
+	ErrUnconditional = errors.New("the object store ignores conditional writes (If-None-Match: *), " +
+		"so two writers could overwrite each other; use a store that supports them")
+
+	// keyPattern is valid in S3 and in every file system. No segment starts with a dot.
+	keyPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*(/[a-z0-9][a-z0-9._-]*)*$`)
+)
+
+// Backend stores bytes with strong consistency. Its methods are safe for concurrent use, and return when ctx ends.
+type Backend interface {
+	// PutIfAbsent durably stores all of data or nothing. It returns ErrExists if key exists.
+	// After any other error, the outcome is unknown.
+	PutIfAbsent(ctx context.Context, key string, data []byte) error
+	// Get returns ErrNotFound if key does not exist.
+	Get(ctx context.Context, key string) ([]byte, error)
+	// List returns, in byte order, the first limit keys that start with prefix and are greater than after.
+	List(ctx context.Context, prefix, after string, limit int) ([]string, error)
+}
+
+// Store is safe for concurrent use. Without a reply, a call fails after 30 s, plus the allowance for a write's size.
+//
+// A key consists of segments of lower-case letters, digits, '.', '_' and '-', joined by '/'. One key must not be the
+// parent directory of another. Keys and sizes are not encrypted.
+type Store struct {
+	backend Backend
+	cipher  objectCipher
+	timeout time.Duration
+}
+
+// New returns a Store that encrypts with a key derived from secret, which has at least 32 bytes. It does no I/O.
+func New(backend Backend, secret []byte) (*Store, error) {
+	cipher, err := newObjectCipher(secret)
+	if err != nil {
+		return nil, err
+	}
+	return &Store{backend: backend, cipher: cipher, timeout: defaultTimeout}, nil
+}
+
+// Create returns nil if key durably has the content data, whether this call or another has written it. A writer
+// that must know that it was the first therefore includes a nonce. It returns ErrExists if key has other content,
+// together with ErrCorrupted if that is unreadable. After any other error the object may exist, or appear later:
+// repeat the call with the same data to learn the outcome.
+func (s *Store) Create(ctx context.Context, key string, data []byte) error {
+	if err := validateKey(key); err != nil {
+		return err
+	} else if len(data) > MaxObjectBytes {
+		return fmt.Errorf("archive: object %s has %d bytes, and the limit is %d", key, len(data), MaxObjectBytes)
+	}
+	sealed := s.cipher.sealObject(key, data)
+	uploadDuration := time.Duration(len(sealed)) * time.Second / minUploadBytesPerSecond
+	return s.retryOperation(ctx, "create "+key, func(timeout time.Duration) error {
+		timeout += uploadDuration
+		putCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		putErr := s.backend.PutIfAbsent(putCtx, key, sealed)
+		if putErr == nil {
+			return nil
+		}
+		// The reply may be lost, and some servers close the connection of a race's loser instead of answering.
+		stored, err := s.readObject(ctx, key, timeout)
+		switch {
+		case err == nil && bytes.Equal(stored, data):
+			return nil
+		case err == nil:
+			return ErrExists
+		case errors.Is(err, ErrCorrupted):
+			return fmt.Errorf("%w: %w", ErrExists, err)
+		case errors.Is(putErr, ErrExists):
+			return errors.New("the key exists, but its content is unknown: " + err.Error()) // Not a final error.
+		}
+		return putErr
+	})
+}
+
+// Get returns the content of key, ErrNotFound, ErrCorrupted, or the error of an unavailable backend.
+func (s *Store) Get(ctx context.Context, key string) (data []byte, err error) {
+	if err := validateKey(key); err != nil {
+		return nil, err
+	}
+	err = s.retryOperation(ctx, "get "+key, func(timeout time.Duration) (err error) {
+		data, err = s.readObject(ctx, key, timeout)
+		return err
+	})
+	return data, err
+}
+
+// List returns, in byte order, the first limit keys that start with prefix and are greater than after.
+// Fewer than limit keys mean that no more exist. prefix is empty or ends with '/'.
+func (s *Store) List(ctx context.Context, prefix, after string, limit int) (keys []string, err error) {
+	if parent, hasSlash := strings.CutSuffix(prefix, "/"); prefix != "" && (!hasSlash || validateKey(parent) != nil) {
+		return nil, fmt.Errorf("archive: prefix %q must be empty, or a key followed by a slash", prefix)
+	} else if limit < 1 || limit > MaxListedKeys {
+		return nil, fmt.Errorf("archive: limit %d is not between 1 and %d", limit, MaxListedKeys)
+	}
+	err = s.retryOperation(ctx, "list "+prefix, func(timeout time.Duration) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		keys, err = s.backend.List(ctx, prefix, after, limit)
+		return err
+	})
+	return keys, err
+}
+
+// Probe checks that the credentials allow all three operations, and returns ErrUnconditional if the backend
+// overwrites an object. It writes only ProbeKey, and any number of nodes may call it at once.
+func (s *Store) Probe(ctx context.Context) error {
+	err := s.Create(ctx, ProbeKey, []byte(rand.Text()))
+	if err == nil {
+		err = s.Create(ctx, ProbeKey, []byte(rand.Text()))
+	}
+	if err == nil {
+		return fmt.Errorf("archive: %w", ErrUnconditional)
+	} else if !errors.Is(err, ErrExists) {
+		return err
+	}
+	keys, err := s.List(ctx, "", ProbeKey[:len(ProbeKey)-1], MaxListedKeys)
+	if err == nil && !slices.Contains(keys, ProbeKey) {
+		return fmt.Errorf("archive: the listing lacks the object %s, so the store is not strongly consistent", ProbeKey)
+	}
+	return err
+}
+
+func (s *Store) readObject(ctx context.Context, key string, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sealed, err := s.backend.Get(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return s.cipher.openObject(key, sealed)
+}
+
+// retryOperation calls attempt until its result is final, attemptCount attempts have failed, or ctx ends.
+func (s *Store) retryOperation(ctx context.Context, name string, attempt func(timeout time.Duration) error) error {
+	for index := 0; ; index++ {
+		err := attempt(s.timeout << index)
+		if err == nil {
+			return nil
+		} else if isFinal(err) || index == attemptCount-1 || backoff.Sleep(ctx, firstRetryDelay<<index) != nil {
+			return fmt.Errorf("archive: %s: %w", name, err)
+		}
+	}
+}
+
+func isFinal(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrCorrupted) || errors.Is(err, ErrFull)
+}
+
+func validateKey(key string) error {
+	if len(key) > maxKeyBytes || !keyPattern.MatchString(key) {
+		return fmt.Errorf("archive: key %.300q must have at most %d bytes and match %s", key, maxKeyBytes, keyPattern)
+	}
+	return nil
+}

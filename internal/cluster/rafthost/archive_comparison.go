@@ -1,0 +1,133 @@
+package rafthost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"korvel.example/korvel/internal/cluster/archive"
+)
+
+// Where too few voters are intact to vouch for a disk, the archive does: the best log must contain its head.
+// A start number makes each term unique, so the order of Raft elections decides that. See journal/archive-chunks.md.
+
+// errArchiveMismatch keeps a shard without a leader, and its disks and chain unchanged, until AcceptRollbacks.
+var errArchiveMismatch = errors.New("until the nodes start on the right volumes and archive, or the operator runs korvel backup resume")
+
+func (r *replica) openChain() archive.Chain { return r.host.config.OpenChain(r.id) }
+
+func getCommittedEntry(head archive.Chunk) EntryID {
+	return EntryID{head.GetCommittedTerm(), head.GetCommittedIndex()}
+}
+
+func getArchivedEpochs(head archive.Chunk) verificationEpochs {
+	epochs := verificationEpochs{}
+	for id, epoch := range head.GetEpochs() {
+		epochs[ReplicaID(id)] = epoch
+	}
+	return epochs
+}
+
+// needsArchive reports whether the intact voters are no quorum. Half of them would not suffice: the quorum of the
+// preceding membership, which may have committed the last entries, need not include any of those.
+func (p peerPoll) needsArchive() bool {
+	return slices.ContainsFunc(p.voterSets, func(voters []ReplicaID) bool {
+		return 2*countMembers(voters, p.intact) <= len(voters)
+	})
+}
+
+// compareWithArchive returns an errArchiveMismatch if the logs or the archive have been rolled back. bestTail must be
+// from after the read of head, and archivedTerm from before it.
+func compareWithArchive(head archive.Chunk, bestTail EntryID, archivedTerm uint64) error {
+	if successorID := head.GetSuccessorClusterId(); successorID != 0 {
+		return fmt.Errorf("fenced (its data precedes the restore of cluster %016x) %w", successorID, errArchiveMismatch)
+	} else if committed := getCommittedEntry(head); committed.Compare(bestTail) > 0 {
+		return fmt.Errorf("fenced (its data is older than the archive, which has entry %d of term %d) %w",
+			committed.Index, committed.Term, errArchiveMismatch)
+	} else if head.GetTerm() < archivedTerm {
+		return fmt.Errorf("fenced (the archive is older than its data, and lacks term %d) %w", archivedTerm, errArchiveMismatch)
+	}
+	return nil
+}
+
+// appendStartChunk ends a verification that needs the archive. It raises poll to the chunk's term and epochs.
+func (r *replica) appendStartChunk(ctx context.Context, head archive.Chunk, poll *peerPoll) error {
+	epochs := map[uint64]uint64{}
+	for id, epoch := range poll.epochs {
+		epochs[uint64(id)] = epoch
+	}
+	start, err := r.openChain().AppendStartChunk(ctx, head, max(poll.maxTerm, poll.archivedTerm), epochs)
+	if err == nil {
+		poll.maxTerm, poll.archivedTerm, poll.epochs = start.Term, start.Term, getArchivedEpochs(start)
+	}
+	return err
+}
+
+// AcceptRollbacks lets the replicas that contradict the archive be verified. Their shards are then fenced by their
+// leaders, and package restore can resume them.
+func (h *Host) AcceptRollbacks() error {
+	return h.runOnLoop(func() error {
+		for _, r := range h.getReplicas() {
+			r.acceptsRollback = r.acceptsRollback || r.contradictsArchive()
+		}
+		return nil
+	})
+}
+
+func (r *replica) contradictsArchive() bool {
+	return r.record.Trust == TrustUnverified && errors.Is(r.archiveFailure, errArchiveMismatch)
+}
+
+// acceptArchiveHead stores what head proves. A later term deposes a leader.
+func (r *replica) acceptArchiveHead(head archive.Chunk) {
+	if r.isStopped || r.isRestoring {
+		return
+	}
+	r.learnEpochs(getArchivedEpochs(head), head.GetTerm())
+	r.stepDownIfDeposed()
+}
+
+func (r *replica) stepDownIfDeposed() {
+	if l := r.leadership.Load(); l != nil && r.record.ArchivedTerm > l.term {
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.record.ArchivedTerm)})
+	}
+}
+
+// checkArchiveIfDue makes a follower read each new term from the archive. A node with wrong credentials or a directory
+// that is not shared is then reported before it leads or reboots.
+func (r *replica) checkArchiveIfDue() {
+	r.stepDownIfDeposed()
+	isDue := r.record.ArchivedTerm > r.checkedArchivedTerm
+	if r.archiveFailure != nil {
+		isDue = r.host.loop.tickCount%archiveRefreshTicks == 0
+	}
+	if isDue && !r.isCheckingArchive {
+		r.isCheckingArchive = true
+		r.readArchiveHead(func(*archive.Chunk) { r.isCheckingArchive = false })
+	}
+}
+
+// readArchiveHead calls done on the event loop. It passes nil if the read fails, or lacks a term that the replica knows.
+func (r *replica) readArchiveHead(done func(head *archive.Chunk)) {
+	h, archivedTerm := r.host, r.record.ArchivedTerm
+	h.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(h.ctx, pollTimeout)
+		defer cancel()
+		head, err := r.openChain().ReadHead(ctx)
+		if err == nil && head.GetTerm() < archivedTerm {
+			err = fmt.Errorf("the archive lacks term %d, which a leader has written; all data nodes need the same archive", archivedTerm)
+		}
+		h.events.push(func() {
+			if r.archiveFailure = err; err != nil {
+				done(nil)
+				return
+			}
+			r.checkedArchivedTerm = head.GetTerm()
+			r.acceptArchiveHead(head)
+			done(&head)
+		})
+	})
+}

@@ -1,4 +1,0 @@
-package deviceengine
-
-// IsIndexed reports whether the device has read an entry for the group in the account's index.
-func (d *Device) IsIndexed(id GroupID) bool { return d.findGroup(id).getView().Membership != nil }

@@ -1,6 +1,0 @@
-package deviceengine
-
-// HasUnreportedEpoch reports whether the device has yet to send a ReportVerifiedEpochsRequest for the group.
-func (d *Device) HasUnreportedEpoch(id GroupID) bool {
-	return d.findGroup(id).getView().UnreportedEpoch != 0
-}

@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// commitHistory authenticates past epochs of which the device has no state. The holder of the issuer key can
+// forge a valid tree, but no commits that lead from it to a given GroupContext: the transcript hash
+// covers each commit's signature, and that covers the previous GroupContext.
+type commitHistory struct {
+	group *group
+	// end is the GroupContext of a state of this device.
+	end *mls.GroupContext
+	// depositEpoch is that of GetCommitHistoryRequest.
+	depositEpoch uint64
+}
+
+// commitVisitor takes a commit and the GroupContext of the epoch that it ended.
+type commitVisitor func(previous *mls.GroupContext, summary *mls.CommitSummary)
+
+// replayCommits visits the commits from firstEpoch up to h.end. They are authentic only if it returns nil.
+// public is the state of firstEpoch, or nil to download that.
+func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, public *mls.PublicGroup, visit commitVisitor) error {
+	g := h.group
+	for epoch := firstEpoch; epoch < h.end.Epoch; epoch = public.Epoch() {
+		body := &korvelv1.Request_GetCommitHistory{GetCommitHistory: &korvelv1.GetCommitHistoryRequest{
+			FirstEpoch: epoch, EndEpoch: h.end.Epoch, DepositEpoch: h.depositEpoch, IncludeTree: public == nil,
+		}}
+		response, err := g.call(ctx, &korvelv1.Request{Body: body})
+		page := response.GetCommitHistory()
+		if err == nil && public == nil {
+			public, err = g.buildPublicGroup(ctx, page.GetTree().GetGroupInfo(), page.GetTree().GetTree())
+		}
+		if err != nil {
+			return err
+		} else if public.Epoch() != epoch || len(page.GetCommits()) == 0 {
+			return fmt.Errorf("%w: the history has no commit of epoch %d", errUnusableJoin, epoch)
+		}
+		for _, commit := range page.Commits {
+			err := g.device.config.Shared.limiter.run(ctx, func() error {
+				next, summary, err := processPublicCommit(public, commit, nil)
+				if err == nil {
+					visit(public.Context(), summary)
+				}
+				public = next
+				return markUnusable(err)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if public != nil && !bytes.Equal(public.Context().Marshal(), h.end.Marshal()) {
+		return fmt.Errorf("%w: the commits from epoch %d do not lead to the device's epoch %d",
+			errUnusableJoin, firstEpoch, h.end.Epoch)
+	}
+	return nil
+}
+
+// processPublicCommit applies the commit in record, which may also refer to proposals.
+func processPublicCommit(public *mls.PublicGroup, record *korvelv1.Record, proposals [][]byte) (
+	*mls.PublicGroup, *mls.CommitSummary, error,
+) {
+	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, proposals, record.Proposals))
+	if err != nil {
+		return nil, nil, err
+	}
+	return public.ProcessCommit(messages[0], messages[1:])
+}

@@ -1,0 +1,199 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/storepb"
+)
+
+// A damaged row costs only what it held, and a loss of records is a gap (P7). Only store.ErrCorrupt means damage:
+// another failure may be temporary, and deletes nothing. See journal/bug-damaged-row.md.
+
+// intactRows is a Store whose scans omit damaged rows.
+type intactRows struct {
+	store.Store
+	damagedKeys []string
+}
+
+// Scan implements store.Store.
+func (r *intactRows) Scan(prefix string, visit func(key string, value []byte) error) error {
+	var lastKey string
+	err := r.Store.Scan(prefix, func(key string, value []byte) error {
+		lastKey = key
+		return visit(key, value)
+	})
+	if !errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	return store.ScanKeys(r.Store, prefix, func(key string) error {
+		if key <= lastKey {
+			return nil
+		}
+		value, err := r.Get(key)
+		if value == nil {
+			return err
+		}
+		return visit(key, value)
+	})
+}
+
+// Get implements store.Store. A damaged row is absent.
+func (r *intactRows) Get(key string) ([]byte, error) {
+	value, err := r.Store.Get(key)
+	if errors.Is(err, store.ErrCorrupt) {
+		r.damagedKeys = append(r.damagedKeys, key)
+		return nil, nil
+	}
+	return value, err
+}
+
+// readAccountRow returns the account's row or, if that is damaged, its copy. The next save replaces both.
+func readAccountRow(source store.Store) ([]byte, error) {
+	value, err := source.Get(accountKey)
+	if errors.Is(err, store.ErrCorrupt) {
+		if copied, copyErr := source.Get(accountCopyKey); copyErr == nil && copied != nil {
+			return copied, nil
+		}
+	}
+	return value, err
+}
+
+// loadRows reads what Open needs beside the account's row, and replaces the damaged rows among those.
+func (d *Device) loadRows(source store.Store) error {
+	rows := &intactRows{Store: source}
+	err := cmp.Or(d.account.load(rows), d.loadGroups(rows), d.history.load(rows))
+	invalidKeys, inboxErr := d.inbox.load(source)
+	damagedKeys := append(rows.damagedKeys, invalidKeys...)
+	if err = cmp.Or(err, inboxErr); err != nil || len(damagedKeys) == 0 {
+		return err
+	}
+	var deletions []store.Change
+	hasDamagedProgress := false
+	for _, key := range damagedKeys {
+		d.config.Logger.Warn("a row of the store is damaged", "key", key)
+		switch {
+		case strings.HasPrefix(key, progressPrefix):
+			hasDamagedProgress = true
+			if id, err := ParseGroupID(strings.TrimPrefix(key, progressPrefix)); err == nil && d.hasStateRow(id) {
+				continue // restoreProgress overwrites it.
+			}
+		case strings.HasPrefix(key, membershipPrefix): // The next sync reads the whole index.
+			d.account.stored.MembershipVersion = 0
+		case strings.HasPrefix(key, keyringPrefix): // The resync starts a derivation epoch, and siblings send the others.
+			d.account.stored.InnerIsLost = true
+		case strings.HasPrefix(key, inboxPrefix):
+			d.publish(nil, []Event{{Kind: EventGap}})
+		}
+		deletions = append(deletions, store.Change{Key: key})
+	}
+	if hasDamagedProgress {
+		if err := store.ScanKeys(source, statePrefix, d.restoreProgress); err != nil {
+			return err
+		}
+	}
+	d.account.save(deletions)
+	return nil
+}
+
+func (d *Device) hasStateRow(id GroupID) bool {
+	value, err := d.writer.Find(statePrefix + id.String())
+	return value != nil || err != nil
+}
+
+// restoreProgress gives the group of stateKey the copy of its progress in that row, unless it has a progress.
+func (d *Device) restoreProgress(stateKey string) error {
+	id, err := ParseGroupID(strings.TrimPrefix(stateKey, statePrefix))
+	if err != nil || !d.getOrAddGroup(id).getView().IsNew() {
+		return nil
+	}
+	g, stored := d.findGroup(id), &storepb.GroupState{}
+	g.handleEvent(groupstate.Loaded{})
+	value, err := d.writer.FindIntact(stateKey)
+	if err := cmp.Or(err, stored.UnmarshalVT(value)); err != nil {
+		return err
+	} else if stored.Progress != nil {
+		g.adoptStoredProgress(stored.Progress)
+		d.writer.Enqueue([]store.Change{encodeProgress(id, g.getView().Progress)})
+		return nil
+	}
+	// Release 0.3.0 wrote no copy. Without the cursor, the gap starts at the first record.
+	if err := g.loadState(); err != nil && !errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	return g.update(func(t *transaction) error {
+		if t.mls != nil {
+			t.Epoch = t.mls.Epoch() // The device must not follow an earlier join again.
+		}
+		return t.discardStoredState()
+	})
+}
+
+// ensureLoaded loads the secrets of an active group. If they are damaged, the group resyncs. The caller holds
+// secrets.mutex.
+func (g *group) ensureLoaded() (err error) {
+	if g.getView().IsActive() && g.secrets.mls == nil {
+		err = cmp.Or(g.loadState(), g.loadReportedEvictions())
+	}
+	if errors.Is(err, store.ErrCorrupt) || g.hasDamagedTree() {
+		err = g.discardDamagedState()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: loading group %s: %w", ErrStorage, g.id, err)
+	}
+	return nil
+}
+
+// hasDamagedTree reports that a chunk, which loads on demand, was damaged. The caller holds secrets.mutex.
+func (g *group) hasDamagedTree() bool {
+	return g.secrets.tree != nil && g.secrets.tree.reader.isDamaged.Load()
+}
+
+// discardDamagedState makes the group resync. The caller holds secrets.mutex.
+func (g *group) discardDamagedState() error {
+	g.device.config.Logger.Warn("the stored state of a group is damaged", "group", g.id)
+	t := &transaction{group: g, Progress: g.getView().Progress}
+	err := t.discardStoredState()
+	if err == nil {
+		err = t.commit()
+	}
+	// schedule may need the secrets.
+	g.device.scheduleTask(&task{}, func(context.Context) error { g.schedule(); return nil })
+	return err
+}
+
+// discardStoredState is loseSecrets for a state that may not describe the rows of its tree.
+func (t *transaction) discardStoredState() error {
+	for _, prefix := range []string{chunkPrefix, deltaPrefix} {
+		err := t.group.device.writer.ScanKeys(prefix+t.group.id.String(), func(key string) error {
+			t.removalChanges = append(t.removalChanges, store.Change{Key: key})
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrStorage, err)
+		}
+	}
+	t.loseSecrets(0)
+	return nil
+}
+
+// copyEscrowSeed puts the escrow key into the account's row too. No other party may hold it, and without it the device
+// could link no sibling after damage to the row of its derivation epoch. The caller holds the mutex.
+func (a *account) copyEscrowSeed() {
+	for _, epoch := range a.device.keyring.Epochs() {
+		if !bytes.Equal(epoch.SigningPublicKey(), a.credential.GetEscrowKey()) {
+			continue
+		}
+		if seed := epoch.ExportSigningKey().Private[:ed25519.SeedSize]; !bytes.Contains(a.stored.RetiredSigningSeeds, seed) {
+			a.stored.RetiredSigningSeeds = slices.Concat(a.stored.RetiredSigningSeeds, seed)
+		}
+	}
+}

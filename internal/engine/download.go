@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// maxDownloadedRecords bounds the records that one request asks for.
+const maxDownloadedRecords = 1024
+
+// download is the records of one group in (cursor, target] that the device lacks.
+type download struct {
+	group          *group
+	cursor, target uint64
+}
+
+// scheduleDownloads starts the device's only background task that asks for missed records.
+func (d *Device) scheduleDownloads() {
+	d.scheduleTask(&d.downloadTask, func(ctx context.Context) error {
+		waitForTurn := func(ctx context.Context) error {
+			if err := d.capacityChanged.waitUntil(ctx, d.hasQueueCapacity); err != nil {
+				return err
+			}
+			return d.waitForBackgroundTurn(ctx)
+		}
+		// More groups fall behind meanwhile, and then share the requests.
+		if err := waitForTurn(ctx); err != nil {
+			return err
+		}
+		return d.downloadMissedRecords(ctx, waitForTurn)
+	})
+}
+
+// downloadMissedRecords has the node push the records up to the heads that are known now. The node serves
+// them from its cache, after its responses. Each request follows waitForTurn, and only one is in flight.
+// A group whose records the node does not push is left to fetch them.
+func (d *Device) downloadMissedRecords(ctx context.Context, waitForTurn func(context.Context) error) (err error) {
+	var pending []download
+	for _, g := range d.getGroups() {
+		if view := g.getView(); view.NeedsRecords() {
+			pending = append(pending, download{group: g, target: view.Head})
+		}
+	}
+	for len(pending) > 0 && err == nil {
+		if err = waitForTurn(ctx); err == nil {
+			pending, err = d.downloadBatch(ctx, pending)
+		}
+	}
+	return err
+}
+
+// downloadBatch sends one request for the first of pending, and returns those that may need another.
+func (d *Device) downloadBatch(ctx context.Context, pending []download) ([]download, error) {
+	if err := d.downloadMutex.lock(ctx); err != nil {
+		return nil, err
+	}
+	defer d.downloadMutex.unlock()
+	batch, pending := selectBatch(pending)
+	if len(batch) == 0 {
+		return nil, nil
+	}
+	request := &korvelv1.SubscribeRequest{MaxRecordBytes: maxBackgroundBytes}
+	for _, entry := range batch {
+		request.Groups = append(request.Groups, &korvelv1.GroupCursor{GroupId: entry.group.id[:], Sequence: entry.cursor})
+	}
+	if _, err := d.callSubscribe(ctx, request); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(batch, func(entry download) bool { return entry.group.getReceivedSequence() > entry.cursor }) {
+		return append(pending, batch...), nil
+	}
+	for _, entry := range batch {
+		entry.group.startFetching(entry.cursor + 1)
+	}
+	return pending, nil
+}
+
+// selectBatch sets the cursors of the batch, and omits the downloads that need no request.
+func selectBatch(pending []download) (batch, remaining []download) {
+	for recordCount := uint64(0); len(pending) > 0 && recordCount < maxDownloadedRecords; pending = pending[1:] {
+		g, target := pending[0].group, pending[0].target
+		if commits := g.device.config.Shared.commits.Load(); commits != nil && g.takeSharedCommits(commits) {
+			g.schedule()
+		}
+		switch cursor, view := g.getReceivedSequence(), g.getView(); {
+		case cursor >= target || view.NeedsFetch():
+		case view.Head-view.Sequence > maxPushedRecords:
+			g.startFetching(view.Head)
+		case g.isQueueHalfFull(): // Applying the queue schedules the group again.
+		default:
+			batch = append(batch, download{g, cursor, target})
+			recordCount += view.Head - cursor
+		}
+	}
+	return batch, pending
+}
+
+// startFetching makes followLog fetch the records up to sequence.
+func (g *group) startFetching(sequence uint64) {
+	g.handleEvent(groupstate.PushMissed{Sequence: sequence})
+	g.schedule()
+}
+
+// getReceivedSequence returns the sequence up to which g needs nothing from the service.
+func (g *group) getReceivedSequence() uint64 {
+	if view := g.getView(); !view.IsActive() {
+		return view.Head
+	}
+	return g.getQueuedSequence()
+}

@@ -1,0 +1,365 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/storepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// Enrol creates the account of config.User with this as its first device. When it returns, other
+// users can add the user to groups. After a failure or crash, call it again with the same store.
+func Enrol(ctx context.Context, config Config) (*Device, error) {
+	return foundInnerGroup(ctx, config, false)
+}
+
+// Recover is Enrol for a user who has lost every device. It revokes them all, and resyncs each of
+// the user's groups. It returns once it has joined them all. Earlier messages are reported as gaps.
+func Recover(ctx context.Context, config Config) (*Device, error) {
+	return foundInnerGroup(ctx, config, true)
+}
+
+func foundInnerGroup(ctx context.Context, config Config, isRecovery bool) (*Device, error) {
+	d, err := openIncompleteEnrolment(config)
+	if err != nil {
+		return nil, err
+	} else if d != nil {
+		return d.completeEnrolment(ctx)
+	}
+	d, err = connectUnenrolled(ctx, config, isRecovery)
+	if err != nil {
+		return nil, err
+	}
+	err = d.submitEnrolment(ctx, isRecovery)
+	if errors.Is(err, ErrApprovalRequired) {
+		if err = d.waitForApproval(ctx, err); err == nil {
+			err = d.submitEnrolment(ctx, isRecovery) // The first token may be too old by now.
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d.completeEnrolment(ctx)
+}
+
+// openIncompleteEnrolment returns the connected device of an attempt that failed after it had created the account, or nil.
+func openIncompleteEnrolment(config Config) (*Device, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	stored, err := readAccount(config.Store)
+	if err != nil || !stored.GetIsEnrolmentIncomplete() || !isStoreOfUser(stored, config.User) {
+		return nil, err
+	}
+	d, err := loadDevice(config, config.Store)
+	if err == nil {
+		d.Connect()
+	}
+	return d, err
+}
+
+// HoldsRecoveredDevice reports whether Recover has created the device in source, for user.
+func HoldsRecoveredDevice(source store.Store, user string) bool {
+	stored, err := readAccount(source)
+	return err == nil && isStoreOfUser(stored, user) && stored.RecoveryCount > 0
+}
+
+func isStoreOfUser(stored *storepb.Account, user string) bool {
+	return user != "" && (stored.GetUser() == user || stored.GetRequestedUser() == user)
+}
+
+// completeEnrolment returns d once the user can be invited and d can read every new message, or closes it.
+func (d *Device) completeEnrolment(ctx context.Context) (*Device, error) {
+	err := d.fillPool(ctx)
+	if err == nil {
+		err = d.rejoinEvictingGroups(ctx)
+	}
+	if err == nil {
+		err = d.waitForSeal(ctx)
+	}
+	if err == nil {
+		err = d.replaceStaleLeaves(ctx)
+	}
+	if err == nil {
+		err = d.account.update(func() error {
+			d.account.stored.IsEnrolmentIncomplete = false
+			return nil
+		})
+	}
+	if err == nil { // Close would wait for this write too.
+		err = d.writer.Flush(context.WithoutCancel(ctx))
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// rejoinEvictingGroups ends the user's evictions, because a recovered device cannot open their deposits.
+func (d *Device) rejoinEvictingGroups(ctx context.Context) error {
+	if d.account.revocationCount.Load() == 0 || d.config.Hooks.DisableRefresh {
+		return nil
+	} else if err := d.account.sync(ctx); err != nil {
+		return err
+	}
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
+		return g.getView().Membership.GetState() != korvelv1.Membership_EVICTED
+	})
+	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		return groups[index].skipRefusal(d.SyncGroup(ctx, groups[index].id))
+	})
+}
+
+// replaceStaleLeaves waits for the resync of each group. A seal does not prevent an eviction, whose deposits would be
+// for the keys of the revoked devices (P7). A group that cannot be joined does not fail the recovery.
+func (d *Device) replaceStaleLeaves(ctx context.Context) error {
+	if d.account.revocationCount.Load() == 0 || d.config.Hooks.DisableRefresh {
+		return nil
+	}
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
+		return g.getView().Membership.GetState() == korvelv1.Membership_REMOVED
+	})
+	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		err := d.SyncGroup(ctx, groups[index].id)
+		if err != nil && (ctx.Err() != nil || isTransient(err) || isAnyError(err, ErrRevoked, ErrDeactivated, ErrQuotaExceeded)) {
+			return fmt.Errorf("the account is recovered, but the device has not joined group %s; "+
+				"keep the store, and either repeat the recovery or open the device: %w", groups[index].id, err)
+		}
+		return nil
+	})
+}
+
+// waitForSeal returns once no group accepts a message that only the revoked devices can decrypt (P8).
+func (d *Device) waitForSeal(ctx context.Context) error {
+	a := d.account
+	if a.revocationCount.Load() == 0 {
+		return nil
+	}
+	pollTicker := time.NewTicker(statusPollInterval)
+	defer pollTicker.Stop()
+	for err := a.sync(ctx); ; {
+		changed := a.changed.getChannel()
+		if err != nil {
+			return fmt.Errorf("the account is recovered, but not all of its groups are known to be sealed; "+
+				"keep the store, and either repeat the recovery or open the device: %w", err)
+		} else if readLocked(a, a.isLatestRevocationSealed) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-pollTicker.C:
+			err = a.sync(ctx)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+}
+
+// isLatestRevocationSealed ignores earlier statuses, which the seal includes and the service may not update.
+func (a *account) isLatestRevocationSealed() bool {
+	var latest *korvelv1.RevocationStatus
+	for _, status := range a.revocations {
+		if status.RevocationCount >= latest.GetRevocationCount() {
+			latest = status
+		}
+	}
+	return latest == nil || latest.Sealed || latest.Done
+}
+
+// connectUnenrolled returns a connected device with a new key, or with that of an interrupted attempt. A recovery
+// does not reuse the key of a link request, which the account lists already.
+func connectUnenrolled(ctx context.Context, config Config, isRecovery bool) (*Device, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	} else if config.User == "" {
+		return nil, fmt.Errorf("%w: Config.User is empty", ErrInvalidArgument)
+	}
+	stored, err := readAccount(config.Store)
+	if err != nil {
+		return nil, err
+	} else if len(stored.GetInnerGroup()) > 0 {
+		return nil, fmt.Errorf("%w: the store holds a device of user %q", ErrAlreadyEnrolled, stored.User)
+	} else if !isStoreOfUser(stored, config.User) || isRecovery && len(stored.JoinRequest) > 0 {
+		stored = &storepb.Account{
+			FormatVersion: storeFormatVersion, User: config.User, DeviceKeySeed: generateRandomBytes(ed25519.SeedSize),
+		}
+	}
+	stored.DeviceName = config.Name
+	d := newDevice(config, stored)
+	d.Connect()
+	if err := d.waitForService(ctx); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// waitForService returns once the device has the service's time and public keys.
+func (d *Device) waitForService(ctx context.Context) error {
+	c := d.connection.Load()
+	hello, err := c.session.WaitForHello(ctx)
+	if err != nil {
+		return translateError(err)
+	}
+	if err := waitForChannel(ctx, c.timeKnown); err != nil {
+		return err
+	}
+	return d.account.applyHello(hello)
+}
+
+func generateRandomBytes(count int) []byte {
+	output := make([]byte, count)
+	rand.Read(output)
+	return output
+}
+
+// callWithSignIn sends the request that build makes from a fresh token for action on subject. It
+// signs in again if the account's revocation count is not the known one.
+func (d *Device) callWithSignIn(
+	ctx context.Context, action korvelv1.SignIn_Action, subject ID, build func(*korvelv1.SignIn) *korvelv1.Request,
+) (response *korvelv1.Response, err error) {
+	err = d.useSignIn(ctx, action, subject[:], func(signIn *korvelv1.SignIn) (err error) {
+		for isSwitched := false; ; isSwitched = true {
+			if err = d.writer.Flush(ctx); err == nil {
+				response, err = d.account.call(ctx, build(signIn))
+			}
+			refusal, _ := errors.AsType[*korvelv1.Error](err)
+			if refusal.GetCode() != korvelv1.Error_PERMISSION_DENIED || refusal.User == "" || isSwitched {
+				return err
+			} else if err := d.switchUser(ctx, refusal.User); err != nil {
+				return err
+			}
+		}
+	})
+	return response, err
+}
+
+// switchUser reconnects an unenrolled device with the ID of the account that Config.User means.
+func (d *Device) switchUser(ctx context.Context, user string) error {
+	d.Disconnect()
+	err := d.account.update(func() error {
+		stored := d.account.stored
+		stored.RequestedUser = cmp.Or(stored.RequestedUser, stored.User)
+		stored.User, d.config.User = user, user
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	d.Connect()
+	return d.waitForService(ctx)
+}
+
+func (d *Device) useSignIn(
+	ctx context.Context, action korvelv1.SignIn_Action, subject []byte, use func(*korvelv1.SignIn) error,
+) (err error) {
+	if d.config.SignIn == nil {
+		return fmt.Errorf("%w: Config.SignIn is nil", ErrInvalidArgument)
+	}
+	for revocationCount := d.account.revocationCount.Load(); ; {
+		signIn := &korvelv1.SignIn{RevocationCount: revocationCount, Salt: generateRandomBytes(16)}
+		signIn.IdToken, err = d.config.SignIn(ctx, korvelv1.ComputeSignInNonce(action, subject, revocationCount, signIn.Salt))
+		if err != nil {
+			return fmt.Errorf("signing in: %w", err)
+		}
+		err = use(signIn)
+		refusal, _ := errors.AsType[*korvelv1.Error](err)
+		if refusal.GetCode() != korvelv1.Error_STALE_SIGN_IN || refusal.RevocationCount <= revocationCount {
+			return err
+		}
+		revocationCount = refusal.RevocationCount
+	}
+}
+
+func (d *Device) submitEnrolment(ctx context.Context, isRecovery bool) error {
+	creation, err := d.account.prepareCreation()
+	if err != nil {
+		return err
+	}
+	tree, err := creation.Inner.Group().Tree().Marshal()
+	if err != nil {
+		return err
+	}
+	action := korvelv1.SignIn_ENROL
+	if isRecovery {
+		action = korvelv1.SignIn_RECOVER
+	}
+	response, err := d.callWithSignIn(ctx, action, d.ID(), func(signIn *korvelv1.SignIn) *korvelv1.Request {
+		return &korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{
+			SignIn: signIn, DeviceName: d.config.Name, GroupInfo: creation.GroupInfo.Marshal(), Tree: tree,
+			Credential: buildCredentialRequest(creation.Epoch, creation.Epoch.SigningPublicKey()), Recover: isRecovery,
+		}}}
+	})
+	if hasCode(err, korvelv1.Error_ALREADY_EXISTS) {
+		return fmt.Errorf("%w: %w", ErrAlreadyEnrolled, err)
+	} else if hasCode(err, korvelv1.Error_NOT_FOUND) {
+		return fmt.Errorf("%w: %w", ErrNotEnrolled, err)
+	} else if err != nil {
+		return err
+	}
+	records := response.GetAccount().GetRecords()
+	if len(records) == 0 {
+		return fmt.Errorf("%w: no INNER_CREATION record", errInvalidResponse)
+	}
+	record := records[len(records)-1]
+	return d.activate(creation, record, record.Sequence)
+}
+
+// prepareCreation returns a new inner group, or the one that an interrupted attempt may have sent.
+func (a *account) prepareCreation() (creation *virtualclient.Transition, err error) {
+	err = a.update(func() (err error) {
+		if len(a.stored.PendingTransition) > 0 {
+			creation, err = virtualclient.ParseTransition(a.stored.PendingTransition)
+			return err
+		}
+		if creation, err = virtualclient.CreateInnerGroup(generateRandomBytes(korvelv1.GroupIDBytes), a.device.key); err != nil {
+			return err
+		}
+		if err := signCredentialRequest(creation, buildCredentialRequest(creation.Epoch, creation.Epoch.SigningPublicKey())); err != nil {
+			return err
+		}
+		a.stored.PendingTransition, err = creation.Marshal()
+		return err
+	})
+	return creation, err
+}
+
+// activate enters the device's first inner epoch, which record started, and follows the account's
+// log after sequence.
+func (d *Device) activate(transition *virtualclient.Transition, record *korvelv1.AccountRecord, sequence uint64) error {
+	a := d.account
+	if len(record.GetCredential()) == 0 {
+		return fmt.Errorf("%w: account record %d has no credential", errInvalidResponse, record.GetSequence())
+	}
+	c, err := d.getConnection()
+	if err != nil {
+		return err
+	}
+	err = a.update(func() error {
+		if err := a.adoptTransition(transition, record); err != nil {
+			return err
+		}
+		a.stored.Sequence, a.stored.RevocationCount, a.stored.JoinRequest = sequence, a.credential.RevocationCount, nil
+		if record.Kind == korvelv1.AccountRecord_INNER_CREATION {
+			a.stored.RecoveryCount, a.stored.IsEnrolmentIncomplete = a.credential.RevocationCount, true
+		} else {
+			a.stored.LinkCredentialEpoch = a.credential.Epoch
+			a.detectForkedWelcome(record)
+			a.stored.NeedsEscrowKey = a.lacksEscrowKey()
+		}
+		d.markEnrolled()
+		return nil
+	})
+	if err == nil {
+		c.session.Reauthenticate()
+	}
+	return err
+}

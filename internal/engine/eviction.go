@@ -1,0 +1,335 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/internal/protocol/escrow"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+var errNoMessageKey = errors.New("device: no message key applies to the record")
+
+// exportedKeyReader reads the messages that a group accepted while the device had no state, above all while
+// the user was evicted (P7). It follows the group's public state, and is given each epoch's message keys.
+type exportedKeyReader struct {
+	group *group
+	// epochs holds the epochs in which a message can still follow.
+	epochs map[uint64]*exportedEpoch
+	// sentMessages are not delivered.
+	sentMessages []*storepb.SentMessage
+	// isResumed means that the ratchets have not seen the messages up to the cursor.
+	isResumed bool
+	// mayLackProposals means that the cursor was within the epoch that the next commit ends.
+	mayLackProposals bool
+	// history ends at the join that follows the records. It is nil if the message keys are the device's own.
+	history *commitHistory
+	// contexts holds the encoded GroupContext of each epoch that the device was in or that history has authenticated.
+	contexts map[uint64]string
+}
+
+func newExportedKeyReader(g *group) *exportedKeyReader {
+	return &exportedKeyReader{group: g, epochs: map[uint64]*exportedEpoch{}, contexts: map[uint64]string{}}
+}
+
+type exportedEpoch struct {
+	// public is nil until a record needs it or it follows from the previous epoch.
+	public *mls.PublicGroup
+	// proposals are those of the service.
+	proposals [][]byte
+	// isRequested is set once the deposit has been asked for. messageKeys holds it until its first use.
+	isRequested bool
+	messageKeys []byte
+	// messages stays nil if the epoch has no usable deposit.
+	messages    *mls.MessageReader
+	skipBudgets skipBudgets
+	// hasDeposit means that the service has released one, usable or not.
+	hasDeposit bool
+	// senderDeposits holds, by user, the results of downloadSenderDeposits.
+	senderDeposits   map[string][]*exportedEpoch
+	decryptedDigests map[string]bool
+}
+
+// readEvictedPeriod advances the cursor from the commit that evicted the user to just before joined.
+// The caller holds logMutex. After an error or a restart, the next call continues at the cursor.
+func (g *group) readEvictedPeriod(ctx context.Context, joined *joinedState) error {
+	if joined.evictionSequence == 0 {
+		return nil
+	}
+	if a := g.device.account; readLocked(a, a.lacksEscrowKey) { // A sibling's transfer may supply it.
+		if err := a.syncEpochs(ctx); err != nil {
+			return err
+		}
+	}
+	history, contexts := &commitHistory{g, joined.Group.Context(), joined.Group.Epoch()}, map[uint64]string{}
+	readAfter := func(cursor uint64) error {
+		r := newExportedKeyReader(g)
+		r.history, r.contexts, r.isResumed = history, contexts, cursor > joined.evictionSequence
+		r.mayLackProposals = r.isResumed
+		return r.readWithDeposits(ctx, cursor, joined.sequence)
+	}
+	err := readAfter(max(g.getView().Sequence, joined.evictionSequence))
+	if errors.Is(err, mls.ErrGenerationLimit) { // The delivered messages must advance the ratchets again.
+		return readAfter(joined.evictionSequence)
+	}
+	return err
+}
+
+// fetchPages yields the records between request.AfterSequence and endSequence, both exclusive. An error is last.
+func (g *group) fetchPages(
+	ctx context.Context, request *korvelv1.FetchRequest, endSequence uint64,
+) iter.Seq2[[]*korvelv1.Record, error] {
+	isBeyondEnd := func(record *korvelv1.Record) bool { return record.Sequence >= endSequence }
+	return func(yield func([]*korvelv1.Record, error) bool) {
+		for cursor := request.AfterSequence; cursor+1 < endSequence; {
+			page := request.CloneVT()
+			page.AfterSequence = cursor
+			page.MaxBytes = uint32(min((endSequence-cursor)*estimatedRecordBytes, foregroundFetchBytes))
+			response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: page}})
+			if err = cmp.Or(err, g.device.writer.WaitForCapacity(ctx)); err != nil {
+				yield(nil, err)
+				return
+			}
+			records := response.GetFetch().GetRecords()
+			if head := response.GetFetch().GetHeadSequence(); head+1 < endSequence && len(records) == 0 {
+				yield(nil, fmt.Errorf("%w: the user's log ends at sequence %d, before %d", errLostJoin, head, endSequence))
+				return
+			} else if len(records) == 0 || records[0].Sequence <= cursor {
+				return
+			}
+			cursor = records[len(records)-1].Sequence
+			if !yield(slices.DeleteFunc(records, isBeyondEnd), nil) {
+				return
+			}
+		}
+	}
+}
+
+func (r *exportedKeyReader) readWithDeposits(ctx context.Context, afterSequence, endSequence uint64) error {
+	for records, err := range r.group.fetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: afterSequence}, endSequence) {
+		if err := cmp.Or(err, r.downloadDeposits(ctx, records)); err != nil {
+			return err
+		}
+		for _, record := range records {
+			if err := r.applyRecord(ctx, record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *exportedKeyReader) getEpoch(number uint64) *exportedEpoch {
+	if r.epochs[number] == nil {
+		r.epochs[number] = &exportedEpoch{senderDeposits: map[string][]*exportedEpoch{}, decryptedDigests: map[string]bool{}}
+	}
+	return r.epochs[number]
+}
+
+func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Record) error {
+	g, epoch := r.group, r.getEpoch(record.Epoch)
+	if record.Kind == korvelv1.Record_MESSAGE && epoch.messageKeys != nil {
+		if err := r.openEpoch(ctx, record.Epoch, epoch); err != nil && !isPermanentlyMissing(err) {
+			return err
+		}
+		epoch.messageKeys = nil
+	} else if record.Kind == korvelv1.Record_COMMIT {
+		if err := r.prepareCommit(ctx, record.Epoch, epoch); err != nil && !isPermanentlyMissing(err) {
+			return err
+		}
+	}
+	err := g.device.config.Shared.limiter.run(ctx, func() error {
+		plaintext, readErr := epoch.decryptWithAnyDeposit(record)
+		if isTransient(readErr) || r.isResumed && errors.Is(readErr, mls.ErrGenerationLimit) {
+			return readErr
+		} else if readErr != nil && epoch.lacksSenderDeposits(record) {
+			return errNoMessageKey
+		}
+		return g.update(func(t *transaction) error {
+			if record.Sequence <= t.Sequence {
+				return nil
+			}
+			t.reportGap(record.Sequence - 1)
+			switch record.Kind {
+			case korvelv1.Record_MESSAGE:
+				if readErr != nil {
+					t.reportGap(record.Sequence)
+				} else if !r.isSentMessage(record) {
+					t.addEvent(EventMessage, record, plaintext)
+				}
+			case korvelv1.Record_COMMIT:
+				if epoch.public != nil {
+					r.getEpoch(record.Epoch + 1).public = t.followPublicCommit(epoch.public, record, epoch.proposals)
+				}
+				if r.getEpoch(record.Epoch+1).public == nil {
+					t.reportGap(record.Sequence)
+				}
+				delete(r.epochs, record.Epoch-korvelv1.MessageEpochWindow)
+			case korvelv1.Record_RESTORE:
+				t.restore = parseRestore(record)
+			default:
+				epoch.proposals = append(epoch.proposals, record.Body)
+			}
+			t.Sequence = record.Sequence
+			return nil
+		})
+	})
+	if !errors.Is(err, errNoMessageKey) {
+		return err
+	}
+	err = r.downloadSenderDeposits(ctx, record, epoch)
+	if err != nil {
+		return err
+	}
+	return r.applyRecord(ctx, record)
+}
+
+// isPermanentlyMissing excludes ErrNotMember, which means that a restore has lost the rejoin. The next one
+// gives the user access again.
+func isPermanentlyMissing(err error) bool { return isUnusable(err) && !errors.Is(err, ErrNotMember) }
+
+// downloadDeposits requests the deposits that records need all at once. With a round trip for each epoch,
+// a busy group would advance faster than a phone reads it.
+func (r *exportedKeyReader) downloadDeposits(ctx context.Context, records []*korvelv1.Record) error {
+	var numbers []uint64
+	for _, record := range records {
+		if epoch := r.getEpoch(record.Epoch); record.Kind == korvelv1.Record_MESSAGE && !epoch.isRequested {
+			epoch.isRequested, numbers = true, append(numbers, record.Epoch)
+		}
+	}
+	signingKeys := readLocked(r.group.device.account, r.group.device.account.listSigningKeys)
+	return runParallel(ctx, len(numbers), maxParallelCalls, func(ctx context.Context, index int) error {
+		return r.downloadMessageKeys(ctx, &korvelv1.GetEscrowRequest{Epoch: numbers[index]}, signingKeys, r.epochs[numbers[index]])
+	})
+}
+
+// downloadMessageKeys leaves epoch.messageKeys nil if the deposit is missing or undecryptable.
+func (r *exportedKeyReader) downloadMessageKeys(
+	ctx context.Context, request *korvelv1.GetEscrowRequest, signingKeys []mls.KeyPair, epoch *exportedEpoch,
+) error {
+	g, number := r.group, request.Epoch
+	deposit, err := g.downloadDeposit(ctx, request)
+	if err != nil && !isPermanentlyMissing(err) {
+		return err
+	}
+	epoch.hasDeposit = err == nil
+	innerLayer, outerErr := escrow.DecryptDeposit(g.id[:], number, g.device.key, deposit)
+	if err = cmp.Or(err, outerErr); err == nil {
+		epoch.messageKeys, err = escrow.DecryptForUser(g.id[:], number, signingKeys, deposit.UserKey, innerLayer)
+	}
+	if err != nil && (epoch.hasDeposit || request.Sender == "") {
+		g.device.config.Logger.Warn("deposit is unusable", "group", g.id, "epoch", number, "error", err)
+	}
+	return nil
+}
+
+// downloadDeposit waits for as long as the service expects a member to make the deposit.
+func (g *group) downloadDeposit(ctx context.Context, request *korvelv1.GetEscrowRequest) (*korvelv1.GetEscrowResponse, error) {
+	body := &korvelv1.Request_GetEscrow{GetEscrow: request}
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := g.call(ctx, &korvelv1.Request{Body: body})
+		if !hasCode(err, korvelv1.Error_ESCROW_REQUIRED) {
+			return response.GetEscrow(), err
+		}
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *exportedKeyReader) openEpoch(ctx context.Context, number uint64, epoch *exportedEpoch) (err error) {
+	if err := r.obtainPublicState(ctx, number, epoch); err != nil {
+		return err
+	}
+	epoch.messages, err = epoch.public.NewMessageReader(epoch.messageKeys)
+	return markUnusable(err)
+}
+
+// prepareCommit obtains what the device needs to report the changes of the commit that ends epoch.
+func (r *exportedKeyReader) prepareCommit(ctx context.Context, number uint64, epoch *exportedEpoch) error {
+	if r.mayLackProposals {
+		r.mayLackProposals = false
+		request := &korvelv1.GetCommitHistoryRequest{FirstEpoch: number, EndEpoch: number + 1}
+		response, err := r.group.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetCommitHistory{GetCommitHistory: request}})
+		if err != nil {
+			return err
+		}
+		for _, commit := range response.GetCommitHistory().GetCommits() {
+			epoch.proposals = commit.Proposals
+		}
+	}
+	return r.obtainPublicState(ctx, number, epoch)
+}
+
+// obtainPublicState leaves epoch.public authenticated or nil.
+func (r *exportedKeyReader) obtainPublicState(ctx context.Context, number uint64, epoch *exportedEpoch) (err error) {
+	if epoch.public == nil {
+		epoch.public, err = r.group.downloadEpoch(ctx, number)
+	}
+	if err == nil {
+		err = r.authenticateEpoch(ctx, epoch.public)
+	}
+	if err != nil {
+		epoch.public = nil
+	}
+	return err
+}
+
+// authenticateEpoch refuses a state that the user's join does not descend from. Anybody can make a deposit, so
+// a forged tree would suffice to forge a message.
+func (r *exportedKeyReader) authenticateEpoch(ctx context.Context, public *mls.PublicGroup) error {
+	if r.contexts[public.Epoch()] == string(public.Context().Marshal()) {
+		return nil
+	} else if r.history == nil {
+		return fmt.Errorf("%w: the GroupContext of epoch %d is not the one that the device had", errUnusableJoin, public.Epoch())
+	}
+	contexts := map[uint64]string{}
+	err := r.history.replayCommits(ctx, public.Epoch(), public, func(previous *mls.GroupContext, _ *mls.CommitSummary) {
+		contexts[previous.Epoch] = string(previous.Marshal())
+	})
+	if err == nil {
+		maps.Copy(r.contexts, contexts)
+	}
+	return err
+}
+
+// downloadEpoch returns the validated public state of a past epoch.
+func (g *group) downloadEpoch(ctx context.Context, epoch uint64) (*mls.PublicGroup, error) {
+	request := &korvelv1.GetTreeRequest{Epoch: epoch}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetTree{GetTree: request}})
+	if err != nil {
+		return nil, err
+	}
+	public, err := g.buildPublicGroup(ctx, response.GetTree().GetGroupInfo(), response.GetTree().GetTree())
+	if err == nil && public.Epoch() != epoch {
+		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, expected %d", errInvalidResponse, public.Epoch(), epoch)
+	}
+	return public, err
+}
+
+func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) {
+	if record.Kind != korvelv1.Record_MESSAGE || e.messages == nil {
+		return nil, errNoMessageKey
+	}
+	message, err := mls.ParseMessage(record.Body)
+	if err != nil {
+		return nil, err
+	}
+	var decrypted *mls.Decrypted
+	e.skipBudgets.spendTokens(record, func(tokenCount *uint32) {
+		checkSender := func(sender *mls.LeafNode) error { return checkSubmitter(record, sender) }
+		decrypted, err = e.messages.DecryptWithBudget(message, checkSender, tokenCount)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return decrypted.Plaintext, nil
+}

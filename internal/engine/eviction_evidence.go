@@ -1,0 +1,189 @@
+package engine
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/protocol/escrow"
+	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// evictionVerifier verifies the recipients of one deposit. For an eviction that the device did not see, it uses
+// another member's attestation, or else the commits since the eviction.
+type evictionVerifier struct {
+	group *group
+	// epoch is that of the deposit.
+	epoch uint64
+	// evidence is downloaded on first use.
+	evidence *korvelv1.GetEvictionsResponse
+	// state is the device's latest one. verified holds in its epoch.
+	state    *mls.Group
+	verified escrow.Evictions
+}
+
+// verifyUsers returns the evictions of those users who may get the message keys of v.epoch.
+func (v *evictionVerifier) verifyUsers(ctx context.Context, users []string) (selected escrow.Evictions, err error) {
+	var unverifiedUsers []string
+	var joinSequence uint64
+	err = v.group.updateActive(func(t *transaction) (err error) {
+		v.state, v.verified, joinSequence = t.mls, escrow.Evictions{}, t.JoinSequence
+		selected, unverifiedUsers, err = t.selectEvictions(v.epoch, users, nil)
+		return err
+	})
+	if err != nil || len(unverifiedUsers) == 0 {
+		return selected, err
+	} else if err := v.downloadEvidence(ctx); err != nil {
+		return nil, err
+	}
+	for _, verify := range []func(context.Context, []string) error{v.verifyByAttestation, v.verifyByHistory} {
+		if err := verify(ctx, unverifiedUsers); err != nil && !isUnusable(err) {
+			return nil, err
+		}
+		unverifiedUsers = slices.DeleteFunc(unverifiedUsers, func(user string) bool {
+			if v.verified.FindSigningKey(user, v.epoch) != nil {
+				selected[user] = v.verified[user]
+			}
+			return selected[user] != nil
+		})
+	}
+	if len(unverifiedUsers) > 0 {
+		v.group.device.config.Logger.Warn("the service lists users whose eviction cannot be verified",
+			"group", v.group.id, "epoch", v.epoch, "user_count", len(unverifiedUsers), "first_user", unverifiedUsers[0])
+	}
+	return selected, v.storeVerified(users, joinSequence)
+}
+
+func (v *evictionVerifier) downloadEvidence(ctx context.Context) error {
+	if v.evidence != nil {
+		return nil
+	}
+	body := &korvelv1.Request_GetEvictions{GetEvictions: &korvelv1.GetEvictionsRequest{Epoch: v.epoch}}
+	response, err := v.group.call(ctx, &korvelv1.Request{Body: body})
+	v.evidence = response.GetEvictions()
+	return err
+}
+
+// verifyByAttestation trusts only a signer with a leaf in v.epoch, who could as well disclose its message keys.
+func (v *evictionVerifier) verifyByAttestation(ctx context.Context, users []string) error {
+	var statement *escrowpb.Statement
+	err := v.group.updateActive(func(t *transaction) (err error) {
+		statement, err = escrow.VerifyAttestation(v.evidence.GetAttestation(), v.group.id[:], func(user string) []byte {
+			// After a storage error, the history is used instead.
+			index, _, _ := t.mls.Tree().FindLeaf([]byte(user))
+			if leaf, _ := t.mls.FindLeafInEpoch(index, v.epoch); leaf != nil {
+				return leaf.SignatureKey
+			}
+			return nil
+		})
+		return markUnusable(err)
+	})
+	if err != nil {
+		return err
+	}
+	attested, evictions := escrow.IndexEvictions(statement.Evictions), escrow.Evictions{}
+	for _, user := range users {
+		if key := attested.FindSigningKey(user, v.epoch); key != nil {
+			evictions[user] = &escrowpb.Eviction{User: user, SigningKey: key, FallbackKey: attested[user].FallbackKey, FirstEpoch: v.epoch}
+		}
+	}
+	if len(evictions) == 0 {
+		return nil
+	}
+	return v.advanceEvictions(ctx, evictions, statement.Epoch)
+}
+
+func (v *evictionVerifier) verifyByHistory(ctx context.Context, users []string) error {
+	firstEpoch := v.epoch + 1
+	for _, user := range users {
+		if epoch := v.evidence.GetFirstEpochs()[user]; epoch != 0 {
+			firstEpoch = min(firstEpoch, epoch)
+		}
+	}
+	if firstEpoch > v.epoch {
+		return nil
+	}
+	return v.advanceEvictions(ctx, escrow.Evictions{}, firstEpoch-1)
+}
+
+// advanceEvictions applies the commits since epoch to evictions, and adds the result to v.verified.
+func (v *evictionVerifier) advanceEvictions(ctx context.Context, evictions escrow.Evictions, epoch uint64) error {
+	history := commitHistory{v.group, v.state.Context(), v.epoch}
+	err := history.replayCommits(ctx, epoch, nil, func(previous *mls.GroupContext, summary *mls.CommitSummary) {
+		evictions.ApplyCommit(summary, previous.Epoch+1)
+	})
+	if err == nil {
+		maps.Copy(v.verified, evictions)
+	}
+	return err
+}
+
+// storeVerified saves the next deposit this work, unless a commit may have ended an eviction meanwhile.
+func (v *evictionVerifier) storeVerified(users []string, joinSequence uint64) error {
+	return v.group.updateActive(func(t *transaction) (err error) {
+		if t.JoinSequence != joinSequence { // After a restore, the signer's leaf may be that of another history.
+			return errNotActive
+		} else if t.group.escrow.lastChangeEpoch <= v.state.Epoch() {
+			_, _, err = t.selectEvictions(v.epoch, users, v.verified)
+		}
+		return err
+	})
+}
+
+// attestEvictions is the background work after an own commit in a group with evicted users. It spares members
+// who join later the replay of commits, which may have expired by then.
+func (g *group) attestEvictions(ctx context.Context) error {
+	err := g.device.runDeferred(ctx, func(ctx context.Context) error {
+		view := g.getView()
+		if view.Epoch != g.escrow.lastOwnEpoch.Load() { // The later committer attests.
+			return nil
+		}
+		return g.submitAttestation(ctx, view.Epoch)
+	})
+	if isUnusable(err) || isAnyError(err, errNotActive, mls.ErrWrongEpoch, ErrQuotaExceeded) {
+		return nil
+	}
+	return err
+}
+
+func (g *group) submitAttestation(ctx context.Context, epoch uint64) error {
+	verifier := &evictionVerifier{group: g, epoch: epoch}
+	if err := verifier.downloadEvidence(ctx); err != nil {
+		return err
+	}
+	evictions, err := verifier.verifyUsers(ctx, slices.Collect(maps.Keys(verifier.evidence.GetFirstEpochs())))
+	if err != nil || len(evictions) == 0 {
+		return err
+	}
+	statement := &escrowpb.Statement{GroupId: g.id[:], Epoch: epoch, Signer: g.device.User(), Evictions: evictions.List()}
+	for _, eviction := range statement.Evictions {
+		eviction.IsReported, eviction.LastDepositEpoch = false, 0
+	}
+	request := &korvelv1.DepositEscrowRequest{Epoch: epoch}
+	err = g.compute(ctx, func(t *transaction) (err error) {
+		request.Attestation, err = escrow.SignAttestation(statement, t.mls.ExportSecrets().SignatureKey)
+		return err
+	})
+	if err == nil {
+		_, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_DepositEscrow{DepositEscrow: request}})
+	}
+	return err
+}
+
+// scheduleAttestation starts attestEvictions once, when view has reached the epoch that needs it.
+func (g *group) scheduleAttestation(view groupstate.State) {
+	e := &g.escrow
+	if view.IsActive() && view.Epoch == e.lastOwnEpoch.Load() && e.needsAttestation.CompareAndSwap(true, false) {
+		g.device.scheduleTask(&e.attestationTask, g.attestEvictions)
+	}
+}
+
+// requestAttestation follows an accepted commit of this device, which started epoch.
+func (g *group) requestAttestation(epoch uint64) {
+	g.escrow.lastOwnEpoch.Store(epoch)
+	g.escrow.needsAttestation.Store(true)
+	g.scheduleAttestation(g.getView())
+}

@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+const (
+	// Reservations double between these sizes, because siblings store every skipped generation.
+	minReservationSize      = 4
+	maxReservationDoublings = 6
+	// keyringSaveDelay batches the deletions of consumed secrets from the store.
+	keyringSaveDelay = 200 * time.Millisecond
+)
+
+// generation is one operation generation, with the counters of its epoch's credential.
+type generation struct {
+	virtualclient.Generation
+	credentialEpoch, revocationCount uint64
+}
+
+// useGeneration calls use with a new generation, and again if that turns out to be outdated.
+func (a *account) useGeneration(ctx context.Context, operationType virtualclient.OperationType, use func(generation) error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		next, err := a.takeGeneration(ctx, operationType)
+		if err != nil {
+			return err
+		}
+		err = use(next)
+		isOutdated := isAnyError(err, errAccountBehind, credential.ErrInvalidSuccessor, virtualclient.ErrGenerationConsumed) ||
+			hasCode(err, korvelv1.Error_STALE_CREDENTIAL)
+		// With ErrInvalidKeyPackage, the invalid successor is another user's.
+		if !isOutdated || errors.Is(err, mls.ErrInvalidKeyPackage) {
+			return err
+		}
+		if err := errors.Join(a.sync(ctx), backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))); err != nil {
+			return err
+		}
+	}
+}
+
+// takeGeneration returns a generation that no device with this key has used or will use (I7).
+func (a *account) takeGeneration(ctx context.Context, operationType virtualclient.OperationType) (generation, error) {
+	d := a.device
+	for {
+		next, remainingCount := a.takeReservedGeneration(operationType)
+		if next.EpochID == nil {
+			if err := a.reserveGenerations(ctx, operationType, 1); err != nil {
+				return generation{}, err
+			}
+			continue
+		}
+		if operationType == virtualclient.OperationLeafNode && remainingCount < max(1, a.estimateRetryCount()) {
+			d.scheduleTask(&a.reserveTask, a.reserveForRetries)
+		}
+		d.observe(Observation{
+			Kind: ObservedGeneration, EpochID: next.EpochID, OperationType: uint8(operationType), Generation: next.Number,
+		})
+		return next, nil
+	}
+}
+
+// estimateRetryCount returns how many generations to keep for the retries of running refreshes, so
+// that none waits a round trip while it holds a group's commit lease.
+func (a *account) estimateRetryCount() uint32 {
+	return a.countRemainingRefreshes() / 4
+}
+
+func (a *account) countRemainingRefreshes() uint32 {
+	return uint32(queryScheduler(&a.device.refresher, (*refresh.Scheduler).CountRemainingAttempts))
+}
+
+// reserveForRetries also keeps one generation for an ordinary commit, since a whole group waits for its turn.
+func (a *account) reserveForRetries(ctx context.Context) error {
+	return a.reserveGenerations(ctx, virtualclient.OperationLeafNode, max(1, a.estimateRetryCount()))
+}
+
+// takeReservedGeneration returns the zero generation if none is usable.
+func (a *account) takeReservedGeneration(operationType virtualclient.OperationType) (next generation, remainingCount uint32) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	first, count := a.findRanges(operationType)
+	if count == 0 {
+		return generation{}, 0
+	}
+	next = generation{
+		virtualclient.Generation{EpochID: first.EpochId, Number: first.First}, a.credential.Epoch, a.credential.RevocationCount,
+	}
+	first.First, first.Count = first.First+1, first.Count-1
+	return next, count - 1
+}
+
+// findRanges returns the first usable range of operationType, and the size of all such ranges.
+func (a *account) findRanges(operationType virtualclient.OperationType) (first *korvelv1.GenerationRange, count uint32) {
+	if !a.hasCurrentCredential() || a.stored.InnerIsLost {
+		return nil, 0
+	}
+	for _, reserved := range slices.Backward(a.ranges) {
+		if reserved.Count > 0 && reserved.OperationType == uint32(operationType) &&
+			bytes.Equal(reserved.EpochId, a.credential.EpochID) {
+			first, count = reserved, count+reserved.Count
+		}
+	}
+	return first, count
+}
+
+func (a *account) addRanges(ranges ...*korvelv1.GenerationRange) {
+	for _, added := range ranges {
+		a.ranges = append(slices.DeleteFunc(a.ranges, func(reserved *korvelv1.GenerationRange) bool {
+			return reserved.Count == 0 || !bytes.Equal(reserved.EpochId, added.EpochId)
+		}), added.CloneVT())
+	}
+}
+
+// reserveGenerations makes one attempt to have minCount generations reserved.
+func (a *account) reserveGenerations(ctx context.Context, operationType virtualclient.OperationType, minCount uint32) error {
+	if err := a.operationMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.operationMutex.unlock()
+	if err := a.ensureCredential(ctx); err != nil {
+		return err
+	}
+	request := a.buildReservation(operationType, minCount)
+	if request == nil {
+		return nil
+	}
+	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReserveGenerations{ReserveGenerations: request}})
+	switch reserved := response.GetGenerationRange(); {
+	case hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL):
+		return a.sync(ctx)
+	case hasCode(err, korvelv1.Error_GENERATIONS_EXHAUSTED):
+		_, err = a.attemptInnerCommit(ctx, virtualclient.InnerChange{})
+	case err == nil && reserved.GetCount() == 0:
+		return fmt.Errorf("%w: empty GenerationRange", errInvalidResponse)
+	case err == nil:
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.addRanges(reserved)
+	}
+	return err
+}
+
+// buildReservation returns nil if minCount generations are already reserved.
+func (a *account) buildReservation(operationType virtualclient.OperationType, minCount uint32) *korvelv1.ReserveGenerationsRequest {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_, availableCount := a.findRanges(operationType)
+	if availableCount >= minCount {
+		return nil
+	}
+	count := minCount + minReservationSize<<min(a.reservationCount, maxReservationDoublings)
+	if operationType == virtualclient.OperationLeafNode && availableCount == 0 {
+		count += a.countRemainingRefreshes() + a.estimateRetryCount()
+	}
+	a.reservationCount++
+	return &korvelv1.ReserveGenerationsRequest{
+		EpochId: a.credential.EpochID, OperationType: uint32(operationType), Count: count, EscrowKey: a.credential.GetEscrowKey(),
+		EscrowKeyEndorsement: a.device.endorseEscrowKey(a.credential.GetEscrowKey()),
+	}
+}
+
+// consumeIfRefused consumes operation if err says that its request was not and will not be applied.
+func (d *Device) consumeIfRefused(operation *virtualclient.Operation, err error) {
+	if hasCode(err, korvelv1.Error_STALE_CREDENTIAL, korvelv1.Error_KEY_PACKAGE_REJECTED, korvelv1.Error_ALREADY_EXISTS,
+		korvelv1.Error_INVALID_ARGUMENT, korvelv1.Error_TOO_LARGE) {
+		d.consumeOperation(operation)
+	}
+}
+
+// consumeOperation deletes the secret of operation from memory at once, and from the store soon.
+// After a rollback of the inner group it first waits for the end of rollbackSecretRetention.
+func (d *Device) consumeOperation(operation *virtualclient.Operation) {
+	if operation == nil {
+		return
+	} else if delay := time.Until(time.UnixMilli(d.account.retentionEndUnixMs.Load())); delay > 0 {
+		time.AfterFunc(delay, func() { d.consumeOperation(operation) })
+		return
+	}
+	d.keyring.Consume(operation)
+	if d.writer != nil {
+		d.scheduleTask(&d.keyringTask, func(ctx context.Context) error {
+			defer d.saveKeyring()
+			return backoff.Sleep(ctx, keyringSaveDelay)
+		})
+	}
+}

@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// group is one outer group. It feeds a groupstate.State and carries out its actions. While idle it has no goroutine
+// and no timer.
+//
+// Locks are acquired in this order. The first five may be held across network calls, and their waiters can cancel.
+//
+//  1. sendWindow.turn, sendWindow.unsealMutex or senderDeposits.mutex
+//  2. sendWindow.commitTurn
+//  3. rebuildMutex
+//  4. sendWindow.resyncMutex
+//  5. logMutex
+//  6. secrets.mutex
+//  7. mutex
+type group struct {
+	device *Device
+	id     GroupID
+	// callCount and isPermanent are guarded by Device.groupsMutex.
+	callCount   int32
+	isPermanent bool
+
+	// rebuildMutex lets one call at a time replace the other members' leaves.
+	rebuildMutex contextMutex
+	rebuildTask  task
+	// logMutex lets concurrent calls share one download: a join while the group is inactive, or else a fetch.
+	logMutex contextMutex
+	// startedJoins numbers the attempts to join. completedJoin is guarded by logMutex.
+	startedJoins  atomic.Uint32
+	completedJoin uint32
+	// pushedSequence is that of the latest pushed record that may be another user's message.
+	pushedSequence atomic.Uint64
+	secrets        secretSlot
+	escrow         escrowState
+	// isRejoinRefused reports that the group or the account was full at a rejoin since the latest link began.
+	isRejoinRefused atomic.Bool
+
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	view  groupstate.State
+	queue recordQueue
+	// pushedCommits is nil unless the group is lost.
+	pushedCommits []*korvelv1.Record
+	// sendWindow is nil while no send or commit is running.
+	sendWindow *sendWindow
+	// seenRemovals replaces the rows of rememberRemoval on a device without a store.
+	seenRemovals map[string]uint64
+}
+
+// getView returns a snapshot of the group's state machine.
+func (g *group) getView() groupstate.State {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.view
+}
+
+// handleEvent returns the state after event. It does not block.
+func (g *group) handleEvent(event groupstate.Event) (view groupstate.State) {
+	g.mutex.Lock()
+	actions := g.view.HandleEvent(event)
+	g.queue.trim(g.device, &g.view.Progress)
+	if !g.view.IsLost() {
+		g.pushedCommits = nil
+	}
+	view = g.view
+	g.mutex.Unlock()
+	g.performActions(actions, &view)
+	return view
+}
+
+// schedule starts the background work that the group needs. It does not block.
+func (g *group) schedule() {
+	d, c := g.device, g.device.connection.Load()
+	event := groupstate.Polled{
+		NowMs:    d.clock.readTime().UnixMilli(),
+		IsOnline: c != nil && c.ctx.Err() == nil, IsPassive: d.config.Hooks.DisableRefresh,
+	}
+	g.mutex.Lock()
+	event.Queue = g.queue.describe(g.view.Sequence)
+	actions := g.view.HandleEvent(event)
+	view := g.view
+	g.mutex.Unlock()
+	g.performActions(actions, &view)
+	g.scheduleAttestation(view)
+	g.scheduleEvictionCheck(view)
+	g.scheduleRebuild(view)
+	if !event.IsPassive {
+		d.refresher.reportGroup(g, view)
+	}
+}
+
+func (g *group) performActions(actions groupstate.Actions, view *groupstate.State) {
+	d := g.device
+	for ; actions != 0; actions &= actions - 1 {
+		switch action := actions & -actions; action {
+		case groupstate.Follow:
+			g.spawnWork(action, g.followLog)
+		case groupstate.Maintain:
+			g.spawnWork(action, g.runMaintenance)
+		case groupstate.Repair:
+			g.spawnWork(action, g.repairGroup)
+		case groupstate.Report:
+			g.spawnWork(action, g.reportVerifiedEpochs)
+		case groupstate.ApplyHandshakes:
+			d.config.Shared.limiter.submit(priorityHandshakes, func() { g.applySubmittedQueue(action) })
+		case groupstate.ApplyMessages:
+			d.config.Shared.limiter.submit(priorityMessages, func() { g.applySubmittedQueue(action) })
+		case groupstate.Download:
+			d.scheduleDownloads()
+		case groupstate.WakeFetch:
+			if !d.hasQueueCapacity() {
+				d.capacityChanged.broadcast()
+			}
+		case groupstate.WakeRepairWaiters:
+			d.repairChanged.broadcast()
+		case groupstate.SetTimer:
+			dueTime, _ := view.GetMaintenanceTime()
+			time.AfterFunc(time.UnixMilli(dueTime).Sub(d.clock.readTime())+time.Millisecond, func() {
+				g.handleEvent(groupstate.TimerFired{})
+				g.schedule()
+			})
+		}
+	}
+}
+
+// spawnWork runs step in a goroutine of the current connection until it succeeds.
+func (g *group) spawnWork(work groupstate.Actions, step func(context.Context) error) {
+	d, c := g.device, g.device.connection.Load()
+	isStarted := c != nil && c.spawn(func() {
+		d.retry(c.ctx, step)
+		g.handleEvent(groupstate.WorkEnded{Work: work})
+	})
+	if isStarted {
+		return
+	}
+	g.handleEvent(groupstate.WorkAborted{Work: work})
+	if d.connection.Load() != c { // The abort may have dropped a request of the newer connection.
+		g.handleEvent(groupstate.WorkRequested{Work: work})
+	}
+}
+
+// call sends request for this group.
+func (g *group) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	request.GroupId = g.id[:]
+	if request.GetFetch() != nil || request.GetGetJoin() != nil || request.GetGetTree() != nil {
+		var finishCall func()
+		ctx, finishCall = g.device.refresher.blockedReads.observeCall(ctx, g.id)
+		defer finishCall()
+	}
+	return g.device.call(ctx, request)
+}

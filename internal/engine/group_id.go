@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// GroupID identifies a group.
+type GroupID [korvelv1.GroupIDBytes]byte
+
+// NewGroupID returns a random GroupID.
+func NewGroupID() (id GroupID) {
+	rand.Read(id[:])
+	return id
+}
+
+// ParseGroupID decodes the result of GroupID.String.
+func ParseGroupID(text string) (GroupID, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != korvelv1.GroupIDBytes {
+		return GroupID{}, fmt.Errorf("%w: group ID %q is not %d hexadecimal digits",
+			ErrInvalidArgument, text, 2*korvelv1.GroupIDBytes)
+	}
+	return GroupID(decoded), nil
+}
+
+// String returns id in hexadecimal.
+func (id GroupID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id GroupID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *GroupID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseGroupID(string(text))
+	return err
+}

@@ -1,0 +1,232 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/storepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	maxIdempotencyKeyBytes = 255
+	idempotencyKeyLifetime = 7 * 24 * time.Hour
+	sendLogCleanupInterval = 24 * time.Hour
+	// startTimeLifetime is the longest wait of a message in a gateway.
+	startTimeLifetime = time.Minute
+)
+
+// SendWithKey is Send, but the calls with one group and key log one message.
+func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, key string) (Position, error) {
+	if len(key) == 0 || len(key) > maxIdempotencyKeyBytes {
+		return Position{}, fmt.Errorf("%w: idempotency key has %d bytes, expected 1 to %d",
+			ErrInvalidArgument, len(key), maxIdempotencyKeyBytes)
+	}
+	call := keyedCall{id, key}
+	startTime := d.sendLog.findStartTime(ctx, call)
+	position, err := d.sendMessage(transport.WithStartTime(ctx, startTime), id, plaintext, &idempotentSend{device: d, key: key})
+	if err != nil {
+		d.sendLog.keepStartTime(call, startTime)
+	}
+	return position, err
+}
+
+// keyedCall identifies the calls of SendWithKey that log one message.
+type keyedCall struct {
+	group GroupID
+	key   string
+}
+
+// keepStartTime lets a repetition of call, which has failed, keep its position in a congested gateway's queue.
+func (l *sendLog) keepStartTime(call keyedCall, startTime time.Time) {
+	_, wasKept := l.startTimes.LoadOrStore(call, startTime)
+	if !wasKept {
+		time.AfterFunc(startTimeLifetime, func() { l.startTimes.Delete(call) })
+	}
+}
+
+// findStartTime returns the argument of transport.WithStartTime for call.
+func (l *sendLog) findStartTime(ctx context.Context, call keyedCall) time.Time {
+	kept, isKept := l.startTimes.Load(call)
+	if !isKept {
+		return time.Now()
+	}
+	age := time.Since(kept.(time.Time))
+	// A gateway drops a waiting request before its deadline, by a part of its age. That must leave it time to wait.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < age {
+		age = min(age, max(time.Until(deadline), 0)*traffic.ExpiryMarginDivisor/2)
+	}
+	return time.Now().Add(-age)
+}
+
+// sendLog holds a storepb.IdempotentSend for each idempotency key.
+type sendLog struct {
+	// lockedKeys maps the store keys in use to channels that are closed on release.
+	lockedKeys sync.Map
+	// startTimes maps each keyedCall that has recently failed to the time.Time of its first call.
+	startTimes  sync.Map
+	cleanupTask task
+	writerOnce  sync.Once
+	writer      *persist.Writer
+}
+
+// getSendLogWriter returns the device's writer, or one in memory if the device has no store.
+func (d *Device) getSendLogWriter() *persist.Writer {
+	d.sendLog.writerOnce.Do(func() { d.sendLog.writer = cmp.Or(d.writer, persist.NewWriter(store.NewMemory(), d.stop)) })
+	return d.sendLog.writer
+}
+
+// idempotentSend is a locked entry of the sendLog.
+type idempotentSend struct {
+	device        *Device
+	key, storeKey string
+	stored        storepb.IdempotentSend
+	// tracker is that of resumeSend.
+	tracker *outcomeTracker
+}
+
+// useEntry loads the entry at s.storeKey, if there is one, and calls use with that key locked.
+func (s *idempotentSend) useEntry(ctx context.Context, use func() error) error {
+	released := make(chan struct{})
+	for {
+		holder, isLocked := s.device.sendLog.lockedKeys.LoadOrStore(s.storeKey, released)
+		if !isLocked {
+			break
+		} else if err := waitForChannel(ctx, holder.(chan struct{})); err != nil {
+			return err
+		}
+	}
+	defer close(released)
+	defer s.device.sendLog.lockedKeys.Delete(s.storeKey)
+	value, err := s.device.getSendLogWriter().Find(s.storeKey)
+	if err != nil {
+		return err
+	} else if err := s.stored.UnmarshalVT(value); err != nil {
+		return fmt.Errorf("%w: decoding key %q: %w", ErrStorage, s.storeKey, err)
+	}
+	return use()
+}
+
+func (s *idempotentSend) saveEntry() {
+	s.stored.ExpiryUnixMs = s.device.clock.readRetentionTime().Add(idempotencyKeyLifetime).UnixMilli()
+	s.device.getSendLogWriter().Enqueue([]store.Change{encodeChange(s.storeKey, &s.stored)})
+}
+
+// saveRequest queues request for the store. It must be durable before it is submitted.
+func (s *idempotentSend) saveRequest(request *korvelv1.SendRequest, epoch uint64) {
+	s.stored.Request, s.stored.Epoch = encodeChange("", request).Value, epoch
+	if s.tracker.hasUnknownOutcome.Load() {
+		s.stored.EarlierSequence = s.tracker.sequence
+	}
+	s.saveEntry()
+}
+
+// sendOnce is sendUntilAccepted, unless an earlier call with the same key has logged the message.
+func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err error) {
+	d, s := m.group.device, m.idempotency
+	defer d.scheduleTask(&d.sendLog.cleanupTask, d.cleanSendLog)
+	s.storeKey = fmt.Sprintf("%s%s/%x", sentPrefix, m.group.id, sha256.Sum256([]byte("korvel idempotency key "+s.key)))
+	mac := hmac.New(sha256.New, []byte(s.key))
+	mac.Write(m.plaintext)
+	err = s.useEntry(ctx, func() (err error) {
+		if s.stored.PlaintextMac != nil && !hmac.Equal(s.stored.PlaintextMac, mac.Sum(nil)) {
+			return fmt.Errorf("%w: idempotency key %q was used with another plaintext", ErrInvalidArgument, s.key)
+		}
+		s.stored.PlaintextMac = mac.Sum(nil)
+		position, err = m.resumeSend(ctx)
+		if err == nil {
+			s.stored.Request, s.stored.Sequence, s.stored.EarlierSequence = nil, position.Sequence, 0
+			s.saveEntry()
+		}
+		return err
+	})
+	return position, err
+}
+
+// resumeSend submits the stored request again, which the service recognises if it has logged it. The
+// message is encrypted again only after a refusal, so at most one of its requests can be accepted.
+func (m *outgoingMessage) resumeSend(ctx context.Context) (_ Position, err error) {
+	stored := &m.idempotency.stored
+	ctx, tracker := m.group.trackOutcome(ctx, m.group.getView().Sequence)
+	m.idempotency.tracker = tracker
+	defer func() { err = tracker.qualifyError(ctx, err) }()
+	if stored.Sequence != 0 {
+		isLost, err := m.group.checkLostRecord(ctx, stored.Sequence)
+		if err != nil {
+			return Position{}, err
+		} else if !isLost {
+			return Position{Sequence: stored.Sequence, Epoch: stored.Epoch}, nil
+		}
+		tracker.addEarlierTransmission(stored.Sequence)
+		stored.Sequence = 0
+	}
+	if len(stored.Request) > 0 {
+		request := &korvelv1.SendRequest{}
+		if err := request.UnmarshalVT(stored.Request); err != nil {
+			return Position{}, fmt.Errorf("%w: decoding the request in key %q: %w", ErrStorage, m.idempotency.storeKey, err)
+		}
+		tracker.addEarlierTransmission(cmp.Or(stored.EarlierSequence, request.AfterSequence))
+		position, err := m.group.submitMessage(ctx, request, stored.Epoch)
+		if err == nil {
+			return position, nil
+		} else if !isOutdatedMessage(err) {
+			return Position{}, markOutcomeUnknown(err)
+		}
+	}
+	return m.sendUntilAccepted(ctx)
+}
+
+// checkLostRecord reports whether a restore of the service has lost the record at sequence (P9).
+func (g *group) checkLostRecord(ctx context.Context, sequence uint64) (isLost bool, err error) {
+	request := &korvelv1.FetchRequest{AfterSequence: sequence - 1, MaxBytes: 1}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	fetched := response.GetFetch()
+	if records := fetched.GetRecords(); err != nil || len(records) > 0 && records[0].Sequence == sequence {
+		return false, err
+	}
+	// The restore may have lost the user's join too. The user then cannot read the RESTORE record, and the head is
+	// that of an earlier membership until the next join. Without a restore, the record has expired.
+	return fetched.GetHeadSequence() < sequence || isLaterIncarnation(fetched.GetHeadSequence(), sequence), nil
+}
+
+// cleanSendLog is the background work that deletes expired entries.
+func (d *Device) cleanSendLog(ctx context.Context) error {
+	return d.deleteExpiredSends(ctx, d.clock.readRetentionTime())
+}
+
+// deleteExpiredSends scans the sendLog at most once in each sendLogCleanupInterval.
+func (d *Device) deleteExpiredSends(ctx context.Context, now time.Time) error {
+	writer, interval := d.getSendLogWriter(), strconv.AppendInt(nil, now.Truncate(sendLogCleanupInterval).Unix(), 10)
+	if cleaned, err := writer.FindIntact(sentCleanupKey); err != nil || bytes.Equal(cleaned, interval) {
+		return err
+	}
+	err := writer.ScanKeys(sentPrefix, func(key string) error {
+		s := &idempotentSend{device: d, storeKey: key}
+		err := s.useEntry(ctx, func() error {
+			if s.stored.ExpiryUnixMs < now.UnixMilli() {
+				writer.Enqueue([]store.Change{{Key: key}})
+			}
+			return ctx.Err()
+		})
+		if errors.Is(err, store.ErrCorrupt) { // The entry stays, so that its key cannot log a second message.
+			return nil
+		}
+		return err
+	})
+	if err == nil {
+		writer.Enqueue([]store.Change{{Key: sentCleanupKey, Value: interval}})
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package engine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+
+	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// ImportedAccount is a device's share of an account that was built offline.
+type ImportedAccount struct {
+	DeviceKey  ed25519.PrivateKey
+	Hello      *korvelv1.Hello
+	Creation   *virtualclient.Transition
+	Credential []byte
+	// Uploads holds the bodies of the records that follow the creation in the account's log.
+	Uploads           [][]byte
+	UsedOperations    []*virtualclient.Operation
+	MembershipVersion uint64
+}
+
+// Import returns a disconnected device of source. Before Connect, the caller passes ImportGroup each
+// membership that the device is to follow.
+func Import(config Config, source ImportedAccount) (*Device, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	d := newDevice(config, &storepb.Account{
+		FormatVersion: storeFormatVersion, User: config.User, DeviceName: config.Name, DeviceKeySeed: source.DeviceKey.Seed(),
+		Sequence: uint64(1 + len(source.Uploads)), MembershipVersion: source.MembershipVersion,
+	})
+	if err := d.account.applyHello(source.Hello); err != nil {
+		return nil, err
+	}
+	return d, d.account.update(func() error {
+		record := &korvelv1.AccountRecord{Credential: source.Credential}
+		if err := d.account.adoptTransition(source.Creation, record); err != nil {
+			return err
+		}
+		for _, upload := range source.Uploads {
+			if err := d.keyring.ProcessKeyPackageUpload(upload); err != nil {
+				return err
+			}
+		}
+		for _, operation := range source.UsedOperations {
+			d.keyring.Consume(operation)
+		}
+		d.account.stored.CatchUpKeyEndEpoch = source.Creation.Inner.Group().Epoch() + 1 // The first key follows the next inner commit.
+		d.markEnrolled()
+		return nil
+	})
+}
+
+// ImportGroup adopts the state that buildState returns as that of membership, which must not change afterwards.
+func (d *Device) ImportGroup(
+	ctx context.Context, membership *korvelv1.Membership, buildState func(*mls.Config) *mls.Group,
+) error {
+	state := buildState(d.mlsConfig)
+	ownLeaf, err := state.OwnLeaf()
+	if err != nil {
+		return err
+	}
+	change := accountChange{account: d.account}
+	change.applyMembership(membership)
+	if d.writer != nil {
+		d.writer.Enqueue(change.changes)
+	}
+	err = change.changedGroups[0].update(func(t *transaction) error {
+		t.Join(membership.Sequence, 0, 0) // With epoch 0, the state counts as verified since the creation.
+		t.enterEpoch(state, ownLeaf, nil)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return d.writer.WaitForCapacity(ctx)
+}
+
+// VerifyImportedGroup downloads a group's GroupInfo and tree, validates them as a joiner does, and checks
+// that they describe the device's epoch.
+func (d *Device) VerifyImportedGroup(ctx context.Context, id GroupID) error {
+	g := d.acquireGroup(id)
+	defer g.release()
+	body := &korvelv1.Request_GetGroupInfo{GetGroupInfo: &korvelv1.GetGroupInfoRequest{}}
+	response, err := g.call(ctx, &korvelv1.Request{Body: body})
+	if err != nil {
+		return err
+	}
+	published := response.GetGroupInfo()
+	if _, err := g.buildPublicGroup(ctx, published.GetGroupInfo(), published.GetTree()); err != nil {
+		return err
+	}
+	info, err := mls.ParseGroupInfo(published.GroupInfo)
+	if err != nil {
+		return err
+	}
+	return g.updateActive(func(t *transaction) error {
+		if published.HeadSequence != t.Sequence {
+			return fmt.Errorf("%w: head_sequence is %d, expected %d", errInvalidResponse, published.HeadSequence, t.Sequence)
+		}
+		return t.mls.Public().VerifyGroupInfo(info)
+	})
+}

@@ -1,0 +1,208 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// missedEpochsTimeout is how long, after an inner resync, records of unknown derivation epochs wait
+// for a sibling to send those epochs. Afterwards their groups resync and report a gap.
+const missedEpochsTimeout = 5 * time.Second
+
+const (
+	// maxEpochTransferBytes leaves 1 KiB of the limit of an inner message for its encryption.
+	maxEpochTransferBytes = 8<<20 - 1<<10
+	// maxUrgentTransferBytes bounds a transfer that shares the priority of a revocation.
+	maxUrgentTransferBytes = 256 << 10
+)
+
+// skipInnerCommit passes an inner commit that the device cannot process.
+func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
+	a.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", cause)
+	a.stored.InnerIsLost = true
+	a.noteMissedEpoch(record.Sequence)
+}
+
+// sendOwedEpochs sends the derivation epochs to a sibling, or a copy of this device, that resynced.
+func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
+	// The first transfer ends the resynced device's wait, so a sibling that has the escrow key should precede this device.
+	if readLocked(a, func() bool { return a.stored.OwesEpochs && a.lacksEscrowKey() }) {
+		err = backoff.Sleep(ctx, missedEpochsTimeout/2)
+		if err != nil {
+			return err
+		}
+	}
+	request := &korvelv1.InnerMessageRequest{}
+	a.mutex.Lock()
+	revocationCount := a.stored.RevocationCount
+	if a.stored.OwesEpochs && a.hasCurrentCredential() {
+		request.Message, err = a.sealOwedEpochs()
+	}
+	a.mutex.Unlock()
+	if request.Message != nil {
+		call := a.call
+		if len(request.Message) > maxUrgentTransferBytes {
+			call = a.device.call
+		}
+		callCtx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
+		defer cancel(nil)
+		_, err = call(callCtx, &korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: request}})
+	}
+	if err != nil {
+		return err
+	}
+	return a.sync(ctx)
+}
+
+// sealOwedEpochs returns a transfer that the service accepts, or nil. A stolen sibling's uploads can fill the keyring, and
+// the recipient can fetch their seeds itself. The caller holds the mutex.
+func (a *account) sealOwedEpochs() ([]byte, error) {
+	transfer := a.buildEpochTransfer()
+	if transfer.CountBytes() > maxEpochTransferBytes {
+		transfer.DeleteKeyPackages()
+	}
+	if byteCount := transfer.CountBytes(); byteCount > maxEpochTransferBytes {
+		a.device.config.Logger.Warn("the transfer for a resynced sibling is too large", "bytes", byteCount)
+		a.stored.OwesEpochs = false
+		return nil, nil
+	}
+	return a.inner.SealTransfer(transfer)
+}
+
+// resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.
+func (a *account) resyncInnerGroup(ctx context.Context) error {
+	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
+	if err != nil {
+		return err
+	}
+	info, err := mls.ParseGroupInfo(response.GetGroupInfo().GetGroupInfo())
+	if err != nil {
+		return err
+	}
+	// The revocations may have been in an expired part of the log.
+	devices, err := a.device.ListDevices(ctx)
+	if err != nil {
+		return err
+	}
+	tree, err := mls.ParseTree(virtualclient.InnerConfig(), &info.Context, response.GetGroupInfo().GetTree())
+	if err != nil {
+		return err
+	}
+	transition, err := readLocked(a, func() *virtualclient.InnerGroup { return a.inner }).Resync(info, tree, a.device.key)
+	if err != nil {
+		return err
+	}
+	var request *korvelv1.InnerCommitRequest
+	err = a.update(func() error {
+		known := a.inner.Group().Context()
+		groupID := known.GroupID
+		if len(a.stored.ExpectedInnerGroupId) > 0 {
+			groupID = a.stored.ExpectedInnerGroupId
+		}
+		if !bytes.Equal(groupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch && !a.mayRollBackInnerGroup() {
+			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse,
+				info.Context.Epoch, known.Epoch)
+		}
+		for _, device := range devices {
+			a.adoptEscrowKeyEndorsement(device)
+			mayHaveLeaf := device.RevocationCount > a.credential.RevocationCount || a.mayRollBackInnerGroup()
+			if device.State == korvelv1.Device_REVOKED && mayHaveLeaf {
+				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
+			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.getPublicKey()) {
+				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
+			}
+		}
+		a.stored.OwesEpochs, a.stored.MayLackPoolSeeds = false, true
+		if request, err = a.buildInnerCommitRequest(transition); err != nil {
+			return err
+		}
+		return a.addPending(transition)
+	})
+	if err != nil {
+		return err
+	}
+	isAccepted, err := a.submitInnerCommit(ctx, request)
+	if !isAccepted {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.epochsDeadline = time.Time{}
+	}
+	return err
+}
+
+// syncEpochs obtains every derivation epoch that the device can still get.
+func (a *account) syncEpochs(ctx context.Context) error {
+	if err := errors.Join(a.sync(ctx), a.waitForEpochs(ctx)); err != nil {
+		return err
+	}
+	needsResync := func() bool { return a.stored.InnerIsLost }
+	if readLocked(a, needsResync) && !a.device.config.Hooks.DisableRefresh {
+		if err := a.operationMutex.lock(ctx); err != nil {
+			return err
+		}
+		var err error
+		if readLocked(a, needsResync) {
+			err = a.ensureCredential(ctx)
+		}
+		a.operationMutex.unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return a.waitForEpochs(ctx)
+}
+
+// restartEpochsDeadline gives siblings time again if none has answered the latest inner resync. The caller holds the mutex.
+func (a *account) restartEpochsDeadline() {
+	if a.stored.LostPrivateKey == nil {
+		return
+	}
+	keys, _ := a.inner.Devices() // The inner tree is wholly in memory.
+	for _, key := range keys {
+		isRevoked := slices.ContainsFunc(a.stored.RevokedKeys, func(revoked []byte) bool { return bytes.Equal(revoked, key) })
+		if !isRevoked && !key.Equal(a.device.getPublicKey()) {
+			a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
+		}
+	}
+}
+
+func (a *account) applyDeferredTransfers() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.stored.DeferredTransfers) > 0 && !time.Now().Before(a.epochsDeadline) {
+		a.finishEpochTransfer()
+		a.save(nil)
+	}
+}
+
+// waitForEpochs obtains the epochs that the device has missed before its latest inner resync.
+func (a *account) waitForEpochs(ctx context.Context) error {
+	if err := a.fetchMissedEpochs(ctx); err != nil {
+		return err
+	}
+	return a.waitForTransfer(ctx)
+}
+
+// waitForTransfer waits for a sibling's transfer, if one is expected.
+func (a *account) waitForTransfer(ctx context.Context) error {
+	for {
+		changed := a.changed.getChannel()
+		select {
+		case <-changed:
+		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):
+			a.applyDeferredTransfers()
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

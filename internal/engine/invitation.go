@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// invitationTimeout ends an attempt for which the service has long since invited another member.
+const invitationTimeout = 5 * time.Second
+
+// acceptInvitation makes, in the background, the commit for which the service asks.
+// invitation may be nil.
+func (g *group) acceptInvitation(invitation *korvelv1.CommitInvitation) {
+	d := g.device
+	c := d.connection.Load()
+	if invitation == nil || c == nil || d.config.Hooks.DisableRefresh || d.config.DisableSharedRefresh {
+		return
+	}
+	ctx := c.ctx
+	if len(invitation.Replacements) > 0 {
+		// The scheduler bounds the use of the link, and resyncs instead of replaying a long backlog.
+		if queryScheduler(&d.refresher, func(s *refresh.Scheduler) bool { return s.IsResponsibleFor(g.id) }) {
+			d.refresher.handleEvent(refresh.InvitationReceived{ID: g.id, Replacements: invitation.Replacements})
+			return
+		}
+		ctx = withUrgency(ctx)
+	} else if d.config.SelfUpdateInterval < 0 && !invitation.IsConfirmation && !invitation.IsRepair { // It is a self-update, brought forward.
+		return
+	}
+	c.spawn(func() { g.answerInvitation(ctx, invitation) })
+}
+
+// answerInvitation only logs a failure, after which the service invites another member.
+func (g *group) answerInvitation(ctx context.Context, invitation *korvelv1.CommitInvitation) {
+	ctx, cancel := context.WithTimeout(ctx, invitationTimeout)
+	defer cancel()
+	if err := g.commitInvited(ctx, invitation); err != nil && !isAnyError(err, errStateChanged, errNotActive) {
+		g.device.config.Logger.Info("invited commit failed", "group", g.id, "epoch", invitation.Epoch, "error", err)
+	}
+}
+
+func (g *group) commitInvited(ctx context.Context, invitation *korvelv1.CommitInvitation) error {
+	if invitation.IsConfirmation {
+		return g.commitConfirmation(ctx, invitation.Epoch)
+	} else if invitation.IsRepair {
+		return g.repairAfterRevokedCommit(ctx)
+	}
+	defer g.schedule()
+	d, a := g.device, g.device.account
+	if !a.hasReservedGeneration(virtualclient.OperationLeafNode) {
+		d.config.Hooks.delayInvitedRequest(ctx, 0)
+	}
+	generation, err := a.takeGeneration(ctx, virtualclient.OperationLeafNode)
+	if err == nil {
+		err = g.catchUpForInvitation(ctx, invitation.Epoch)
+	}
+	if err != nil {
+		return err
+	}
+	var prepared *submission
+	err = g.compute(ctx, func(t *transaction) (err error) {
+		if err := t.applyQueuedRecords(0); err != nil || !t.IsActive() || t.Epoch != invitation.Epoch {
+			return errStateChanged
+		}
+		if len(invitation.Replacements) > 0 {
+			prepared, err = t.prepareReplacements(invitation.Replacements, generation)
+		} else {
+			prepared, err = t.prepareHandshake(commitPlan{}, nil, generation)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	prepared.request.GetCommit().Invited = true
+	d.config.Hooks.delayInvitedRequest(ctx, invitation.SizeVT()+prepared.request.SizeVT())
+	_, err = g.submit(ctx, prepared)
+	return err
+}
+
+// catchUpForInvitation applies the log up to epoch. An invitation can overtake the push of a commit.
+func (g *group) catchUpForInvitation(ctx context.Context, epoch uint64) error {
+	if g.getView().Epoch >= epoch {
+		return nil
+	} else if err := g.catchUp(ctx); err != nil || g.getView().Epoch >= epoch {
+		return err
+	}
+	g.device.config.Hooks.delayInvitedRequest(ctx, 0)
+	return g.sync(ctx)
+}
+
+func (a *account) hasReservedGeneration(operationType virtualclient.OperationType) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_, count := a.findRanges(operationType)
+	return count > 0
+}
+
+// verifyHeldProposals returns the valid Updates among records. The service cannot check a membership tag.
+func (t *transaction) verifyHeldProposals(records []*korvelv1.Record) (held [][]byte) {
+	for _, record := range records {
+		message, err := parseProposal(record.Body, mls.SenderMember, mls.ProposalUpdate)
+		if err == nil {
+			_, err = t.mls.VerifyProposal(message)
+		}
+		if err == nil {
+			held = append(held, record.Body)
+		}
+	}
+	return held
+}

@@ -1,0 +1,398 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/protocol/pendingchange"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// firstUpdateDelay is the minimum time from a leaf that has a KeyPackage's key to its update.
+const firstUpdateDelay = time.Minute
+
+// maxJoinAttempts bounds the trees that a stolen sibling's unusable joins make the device download.
+const maxJoinAttempts = 64
+
+// errUnusableJoin wraps the reason for which a join can never be followed.
+var errUnusableJoin = errors.New("device: the join cannot be followed")
+
+// errLostJoin reports a restore while the device was reading the records before a join.
+var errLostJoin = fmt.Errorf("%w: a restore has lost it", errUnusableJoin)
+
+// markUnusable wraps err, the failure to process join material, with errUnusableJoin if it is final.
+func markUnusable(err error) error {
+	if err == nil || isTransient(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errUnusableJoin, err)
+}
+
+// joinedState is the device's first state of a membership.
+type joinedState struct {
+	virtualclient.Joined
+	sequence uint64
+	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
+	previousMemberSequence uint64
+	externalKey            []byte
+	// earlierRecoveryKey, which may be nil, stays the recovery key if externalKey is wrong.
+	earlierRecoveryKey *storepb.RecoveryKey
+	// author made the join at unixMs. Neither is known for a state that a sibling transferred.
+	author string
+	unixMs int64
+	// evictionSequence is not zero if the join ends an eviction.
+	evictionSequence uint64
+	// unconfirmedEpoch is as in GetJoinResponse.
+	unconfirmedEpoch uint64
+	isWelcome        bool
+}
+
+// join follows the user's next recovery entry, Welcome, creation or external commit, if the group is not active.
+// If that is impossible it returns nil and leaves the group inactive. Calls share an attempt that starts after them.
+func (g *group) join(ctx context.Context) error {
+	if g.getView().IsActive() {
+		return nil
+	}
+	earlierJoins := g.startedJoins.Load()
+	if err := g.logMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer g.logMutex.unlock()
+	if g.completedJoin > earlierJoins {
+		return nil
+	}
+	number := g.startedJoins.Add(1)
+	err := g.attemptJoin(ctx)
+	if err == nil {
+		g.completedJoin = number
+	}
+	return err
+}
+
+func (g *group) attemptJoin(ctx context.Context) error {
+	if err := g.resumeImport(ctx); err != nil {
+		return err
+	}
+	view := g.getView()
+	if view.IsActive() {
+		return nil
+	}
+	defer g.schedule()
+	joined, err := g.findRecovery(ctx, view)
+	if joined == nil && err == nil {
+		joined, err = g.findEarliestJoin(ctx, view)
+	}
+	if err == nil {
+		err = g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence))
+	}
+	if err == nil {
+		err = g.readEvictedPeriod(ctx, joined)
+	}
+	if err == nil {
+		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
+	} else if !isUnusable(err) {
+		return err
+	}
+	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
+	err = g.update(func(t *transaction) error {
+		if latest := view.GetLatestJoin(); t.IsLost() {
+			t.recordMalformedWelcome(err)
+		} else if latest > t.Sequence {
+			// The cursor stays, so the next gap also covers the memberships before this join (P7).
+			t.loseSecrets(0)
+		}
+		return nil
+	})
+	g.handleEvent(groupstate.JoinFailed{Sequence: view.GetLatestJoin()})
+	return err
+}
+
+// isUnusable reports that join material is invalid, or that the service does not have it for this user.
+func isUnusable(err error) bool {
+	return errors.Is(err, errUnusableJoin) || hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
+}
+
+// findUsableJoin tries the joins that the device has missed in order, since it can read the most messages from the
+// earliest (P7). After maxJoinAttempts it tries the latest.
+func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
+	a, membership := g.device.account, view.Membership
+	if membership != nil && view.NeedsJoin() && membership.JoinSequence == view.GetLatestJoin() &&
+		membership.RevocationCount < readLocked(a, func() uint64 { return a.stored.RecoveryCount }) {
+		return nil, fmt.Errorf("%w: it precedes the account's recovery", errUnusableJoin)
+	}
+	minSequence := max(view.Sequence, view.UnusableJoin+1)
+	for attemptCount := 1; ; attemptCount++ {
+		join, err := g.downloadJoin(ctx, view, minSequence)
+		if err != nil {
+			return nil, err
+		}
+		joined, err := g.followJoin(ctx, view, join)
+		if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) ||
+			isUnusable(err) && readLocked(a, a.hasMissedSecrets) {
+			if err = g.device.account.syncSecrets(ctx); err == nil {
+				joined, err = g.followJoin(ctx, view, join)
+			}
+		}
+		if minSequence == 0 || join.GetSequence() >= join.GetLatestSequence() || !isUnusable(err) {
+			return joined, err
+		}
+		minSequence = join.GetSequence() + 1
+		if attemptCount == maxJoinAttempts {
+			minSequence = 0
+		}
+	}
+}
+
+func (g *group) downloadJoin(ctx context.Context, view groupstate.State, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
+	// The tree comes with the reply, which saves a round trip, only if it is likely to be used.
+	needsTree := g.device.mlsConfig.Cache == nil && view.NeedsJoin() && !view.IsStale(g.device.account.revocationCount.Load())
+	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree, MinSequence: minSequence}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
+	g.handleEvent(groupstate.JoinReported{Sequence: response.GetJoin().GetLatestSequence()})
+	return response.GetJoin(), err
+}
+
+func (g *group) followJoin(ctx context.Context, view groupstate.State, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+	epoch := join.GetTreeEpoch()
+	if join.GetKind() == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
+		epoch++
+	}
+	if !view.AcceptsJoin(join.GetSequence(), epoch) {
+		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", errUnusableJoin, epoch, view.Epoch)
+	}
+	if !view.IsNew() {
+		if err := g.device.account.verifyIncarnation(ctx, join.GetSequence()); err != nil {
+			return nil, err
+		}
+	}
+	follow := g.followSibling
+	if join.GetKind() == korvelv1.GetJoinResponse_WELCOME {
+		follow = g.followWelcome
+	}
+	joined, err := follow(ctx, join)
+	if err == nil {
+		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
+		joined.author, joined.unixMs = cmp.Or(joined.author, g.device.User()), join.UnixMs
+		joined.evictionSequence, joined.unconfirmedEpoch = join.EvictionSequence, join.UnconfirmedEpoch
+	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && isSecretDefect(err) {
+		err = &malformedWelcomeError{err, epoch}
+	}
+	return joined, err
+}
+
+func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+	message, err := parseWelcome(join.Message)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	welcome, err := g.device.keyring.OpenWelcome(message)
+	if err != nil {
+		return nil, markUnusable(err)
+	} else if len(join.ConfirmationTag) > 0 && !bytes.Equal(welcome.GroupInfo.ConfirmationTag, join.ConfirmationTag) {
+		// The tag is a MAC of the transcript hash, under a key of the epoch. Only a node of release 0.2.0 omits it.
+		return nil, fmt.Errorf("%w: %w: the Welcome's is not the commit's", errUnusableJoin, mls.ErrConfirmationTag)
+	}
+	tree, err := g.obtainTree(ctx, &welcome.GroupInfo.Context, join.Tree)
+	if err != nil {
+		return nil, err
+	}
+	joined, err := welcome.Join(tree)
+	if err != nil {
+		return nil, markUnusable(err)
+	} else if joined.Group.Epoch() != join.TreeEpoch {
+		return nil, fmt.Errorf("%w: Welcome has epoch %d, expected %d", errUnusableJoin, joined.Group.Epoch(), join.TreeEpoch)
+	}
+	signer, err := tree.Leaf(welcome.GroupInfo.Signer) // Join has verified its signature.
+	if err != nil {
+		return nil, err
+	}
+	inviter := pendingchange.FindInviter(
+		joined.Group.Public(), korvelv1.GetIncarnation(join.Sequence), welcome.GroupInfo.Extensions, welcome.KeyPackageRef())
+	return &joinedState{Joined: *joined, author: cmp.Or(inviter, readCredential(signer.Credential).User), isWelcome: true}, nil
+}
+
+func parseWelcome(data []byte) (*mls.Welcome, error) {
+	message, err := mls.ParseMessage(data)
+	if err != nil {
+		return nil, err
+	} else if message.Welcome == nil {
+		return nil, fmt.Errorf("%w: MLSMessage is not a Welcome", mls.ErrMalformed)
+	}
+	return message.Welcome, nil
+}
+
+// buildPublicGroup validates groupInfo and its tree, which it downloads if encodedTree is empty.
+func (g *group) buildPublicGroup(ctx context.Context, groupInfo, encodedTree []byte) (*mls.PublicGroup, error) {
+	info, err := mls.ParseGroupInfo(groupInfo)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	tree, err := g.obtainTree(ctx, &info.Context, encodedTree)
+	if err != nil {
+		return nil, err
+	}
+	public, err := mls.NewPublicGroup(g.device.mlsConfig, info, tree)
+	return public, markUnusable(err)
+}
+
+// followSibling derives the state after a creation or external commit by any device of the user.
+func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+	public, err := g.buildPublicGroup(ctx, join.GetGroupInfo(), join.GetTree())
+	if err != nil {
+		return nil, err
+	}
+	if join.Kind == korvelv1.GetJoinResponse_CREATION {
+		joined, err := g.device.keyring.JoinCreatedGroup(public)
+		if err != nil {
+			return nil, markUnusable(err)
+		}
+		return &joinedState{Joined: *joined}, nil
+	}
+	commit, err := mls.ParseMessage(join.Message)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	processed, err := g.device.keyring.JoinFromExternalCommit(public, commit)
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	return &joinedState{Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}}, nil
+}
+
+// checkContext refuses the context of another group.
+func (g *group) checkContext(groupContext *mls.GroupContext) error {
+	if !bytes.Equal(groupContext.GroupID, g.id[:]) {
+		return fmt.Errorf("%w: group_id is %x, expected %s", mls.ErrWrongGroup, groupContext.GroupID, g.id)
+	}
+	return nil
+}
+
+// obtainTree returns the validated tree of groupContext from the cache, encoded or the service.
+func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, encoded []byte) (tree *mls.Tree, err error) {
+	d := g.device
+	if err := g.checkContext(groupContext); err != nil {
+		return nil, markUnusable(err)
+	}
+	if cache := d.mlsConfig.Cache; cache != nil {
+		if tree = cache.FindTree(groupContext); tree != nil {
+			return tree, nil
+		}
+		// Thousands of devices that one commit added would otherwise all download the same tree.
+		mutex := &d.config.Shared.downloadMutexes[crc32.ChecksumIEEE(g.id[:])%downloadMutexCount]
+		if err := mutex.lock(ctx); err != nil {
+			return nil, err
+		}
+		defer mutex.unlock()
+		if tree = cache.FindTree(groupContext); tree != nil {
+			return tree, nil
+		}
+	}
+	if len(encoded) == 0 {
+		request := &korvelv1.GetTreeRequest{Epoch: groupContext.Epoch}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetTree{GetTree: request}})
+		if err != nil {
+			return nil, err
+		}
+		encoded = response.GetTree().GetTree()
+	}
+	err = d.config.Shared.limiter.run(ctx, func() (err error) {
+		tree, err = mls.ParseTree(d.mlsConfig, groupContext, encoded)
+		return markUnusable(err)
+	})
+	return tree, err
+}
+
+func (t *transaction) adoptJoin(joined *joinedState) error {
+	ownLeaf, err := joined.Group.OwnLeaf()
+	if err != nil {
+		return err
+	}
+	if t.IsLost() {
+		t.reportGap(joined.sequence - 1)
+	} else {
+		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
+	}
+	t.Join(joined.sequence, joined.Group.Epoch(), joined.unconfirmedEpoch)
+	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
+	if isWrongExternalKey(t.mls, joined.externalKey) {
+		t.recordWrongExternalKey(cmp.Or(joined.earlierRecoveryKey, newMissingRecoveryKey(t.Epoch)))
+	}
+	if joined.isWelcome { // Only another user can have made that commit (I3).
+		t.AddVerifiedEpoch(t.Epoch)
+	}
+	if joined.LastResort {
+		t.scheduleSelfUpdate(0, lastResortDelayPerMember)
+	}
+	t.addEvent(EventJoined, &korvelv1.Record{Sequence: t.Sequence, Epoch: t.Epoch, User: joined.author, UnixMs: joined.unixMs}, nil)
+	t.group.device.observe(Observation{
+		Kind: ObservedJoin, Group: t.group.id, Sequence: t.Sequence, Epoch: t.Epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
+	})
+	return nil
+}
+
+// CreateGroup creates a group whose only member is the user.
+func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {
+	id := NewGroupID()
+	return id, d.CreateGroupWithID(ctx, id)
+}
+
+// CreateGroupWithID is CreateGroup with an ID that the caller chose.
+func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
+	g := d.acquireGroup(id)
+	defer g.release()
+	err := g.submitCreation(ctx)
+	if hasCode(err, korvelv1.Error_ALREADY_EXISTS) {
+		return fmt.Errorf("%w: %w", ErrGroupExists, err)
+	} else if err != nil {
+		return err
+	} else if view := g.getView(); isLaterIncarnation(view.Sequence, view.CredentialEpoch) {
+		// A restore may have lost an earlier copy of the request, whose secrets a sibling has used and deleted.
+		return d.ResyncGroup(ctx, id)
+	}
+	return nil
+}
+
+func (g *group) submitCreation(ctx context.Context) error {
+	d, id := g.device, g.id
+	if err := g.logMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer g.logMutex.unlock()
+	if view := g.getView(); !view.IsNew() && !view.IsRemoved() { // A restore may have lost the group.
+		return fmt.Errorf("%w: %w: group %s", ErrGroupExists, ErrAlreadyMember, id)
+	}
+	defer g.schedule()
+	return d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
+		extensions := mls.Extensions{{Type: mls.ExtensionExternalSenders, Data: d.account.getExternalSenders()}}
+		created, err := d.keyring.CreateGroup(generation.Generation, id[:], extensions)
+		if err != nil {
+			return err
+		}
+		info, err := created.Group.SignGroupInfo(mls.GroupInfoOptions{})
+		if err != nil {
+			return err
+		}
+		request := &korvelv1.CreateGroupRequest{GroupInfo: info.Marshal()}
+		if request.Tree, err = created.Group.Tree().Marshal(); err != nil {
+			return err
+		}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CreateGroup{CreateGroup: request}})
+		if err != nil {
+			d.consumeIfRefused(created.Operation, err)
+			return err
+		}
+		joined := &joinedState{
+			Joined: *created, sequence: response.GetCommit().GetSequence(), author: d.User(), unixMs: d.clock.readTime().UnixMilli(),
+		}
+		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
+	})
+}

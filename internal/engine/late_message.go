@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/storepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A commit that desynchronizes the device does not close the epochs before it, and a member who has not seen it
+// still sends in those. The device keeps their unused message keys until its next join (P7).
+
+func (t *transaction) encodeLastEpochs() string {
+	last := &storepb.LastEpochs{
+		MessageKeys: map[uint64][]byte{}, GroupContexts: map[uint64][]byte{}, SentMessages: t.sentMessages,
+	}
+	for epoch := t.Epoch - min(t.Epoch, korvelv1.MessageEpochWindow); epoch <= t.Epoch; epoch++ {
+		if keys, err := t.mls.ExportMessageKeys(epoch); err == nil {
+			last.MessageKeys[epoch], last.GroupContexts[epoch] = keys, t.mls.FindContext(epoch).Marshal()
+		}
+	}
+	return string(encodeChange("", last).Value)
+}
+
+// readLateMessages delivers the messages of Progress.LastEpochs between the cursor and endSequence.
+func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error {
+	view, last := g.getView(), &storepb.LastEpochs{}
+	if view.LastEpochs == "" {
+		return nil
+	} else if err := last.UnmarshalVT([]byte(view.LastEpochs)); err != nil {
+		return fmt.Errorf("%w: decoding last_epochs of group %s: %w", ErrStorage, g.id, err)
+	}
+	r := newExportedKeyReader(g)
+	r.sentMessages = last.SentMessages
+	for epoch, keys := range last.MessageKeys {
+		r.getEpoch(epoch).messageKeys, r.contexts[epoch] = keys, string(last.GroupContexts[epoch])
+	}
+	request := &korvelv1.FetchRequest{AfterSequence: view.Sequence, OmitCommitBodies: true}
+	for records, err := range g.fetchPages(ctx, request, endSequence) {
+		if isUnusable(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, record := range records {
+			if record.Epoch >= view.Epoch+korvelv1.MessageEpochWindow || isLaterIncarnation(record.Sequence, view.Sequence) {
+				return nil
+			} else if record.Kind != korvelv1.Record_MESSAGE || last.MessageKeys[record.Epoch] == nil {
+				continue
+			}
+			if err := r.applyRecord(ctx, record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *exportedKeyReader) isSentMessage(record *korvelv1.Record) bool {
+	return record.User == r.group.device.User() && slices.ContainsFunc(r.sentMessages, func(sent *storepb.SentMessage) bool {
+		return sent.Epoch == record.Epoch && bytes.Equal(sent.Digest, computeMessageDigest(record.Body))
+	})
+}

@@ -1,0 +1,256 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+const linkPollDelay = 20 * time.Millisecond
+
+func computeLinkCode(user string, deviceKey []byte) string {
+	return korvelv1.FormatLinkCode(korvelv1.ComputeKeyFingerprint(user, deviceKey))
+}
+
+// Link is a new device that waits for a sibling's approval. Wait and Close must not overlap.
+type Link struct {
+	device     *Device
+	request    *virtualclient.JoinRequest
+	isComplete bool
+}
+
+// BeginLink registers this device with the account of config.User, to be approved by a sibling.
+func BeginLink(ctx context.Context, config Config) (*Link, error) {
+	d, err := connectUnenrolled(ctx, config, false)
+	if err != nil {
+		return nil, err
+	}
+	link := &Link{device: d}
+	if err := link.register(ctx); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return link, nil
+}
+
+func (l *Link) register(ctx context.Context) error {
+	d, a := l.device, l.device.account
+	err := a.update(func() (err error) {
+		if len(a.stored.JoinRequest) > 0 {
+			l.request, err = virtualclient.ParseJoinRequest(a.stored.JoinRequest)
+		} else if l.request, err = virtualclient.CreateJoinRequestAt(d.key, d.clock.readTime()); err == nil {
+			a.stored.JoinRequest = l.request.Marshal()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = d.callWithSignIn(ctx, korvelv1.SignIn_LINK, d.ID(), func(signIn *korvelv1.SignIn) *korvelv1.Request {
+		request := &korvelv1.RequestLinkRequest{
+			SignIn: signIn, DeviceName: d.config.Name, KeyPackage: l.request.KeyPackage.Marshal(), AcceptsEscrowKey: true,
+		}
+		return &korvelv1.Request{Body: &korvelv1.Request_RequestLink{RequestLink: request}}
+	})
+	return err
+}
+
+// Code returns the text, also suitable for a QR code, to pass to ApproveLink on a sibling. It is a
+// fingerprint of this device's key and is not secret.
+func (l *Link) Code() string {
+	return computeLinkCode(l.device.User(), l.device.getPublicKey())
+}
+
+// Close abandons the link. It does nothing after Wait has returned the Device.
+func (l *Link) Close() error {
+	if l.isComplete {
+		return nil
+	}
+	return l.device.Close()
+}
+
+// Wait returns the Device once a sibling has approved it and its groups are imported. On an error
+// the Link is closed; if the approval had arrived, Open resumes the device.
+func (l *Link) Wait(ctx context.Context) (*Device, error) {
+	request := &korvelv1.Request{Body: &korvelv1.Request_GetLink{GetLink: &korvelv1.GetLinkRequest{}}}
+	for !l.isComplete {
+		response, err := l.device.call(ctx, request)
+		if hasCode(err, korvelv1.Error_NOT_FOUND) {
+			err = backoff.Sleep(ctx, linkPollDelay)
+		} else if err == nil {
+			err = l.join(ctx, response.GetLink())
+			l.isComplete = err == nil
+		}
+		if err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+	}
+	return l.device, nil
+}
+
+func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) error {
+	d := l.device
+	welcome, err := parseWelcome(response.GetWelcome())
+	if err != nil {
+		return err
+	}
+	transition, transfer, err := l.request.Join(welcome)
+	if err != nil {
+		return err
+	}
+	sequence := response.GetRecord().GetSequence()
+	if transfer == nil {
+		transfer = &virtualclient.Transfer{}
+	} else if snapshotSequence, size := binary.Uvarint(transfer.ApplicationData); size > 0 {
+		sequence = min(sequence, snapshotSequence)
+		d.account.adoptLinkData(transfer.ApplicationData[size:], transfer)
+	}
+	d.addTransferredEpochs(transfer)
+	// Holding logMutex keeps a group from resyncing before its state is imported.
+	for _, transferred := range transfer.Groups {
+		if len(transferred.GroupID) != len(GroupID{}) || d.getOrAddGroup(GroupID(transferred.GroupID)).logMutex.tryLock() != nil {
+			return fmt.Errorf("%w: invalid or repeated group ID %x", virtualclient.ErrMalformed, transferred.GroupID)
+		}
+		d.findGroup(GroupID(transferred.GroupID)).saveTransferredState(transferred)
+	}
+	if err := d.activate(transition, response.GetRecord(), sequence); err != nil {
+		return err
+	}
+	err = runParallel(ctx, len(transfer.Groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		g := d.findGroup(GroupID(transfer.Groups[index].GroupID))
+		defer g.logMutex.unlock()
+		defer g.schedule()
+		return g.importState(ctx, transfer.Groups[index])
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.waitUntilResumed(ctx), d.account.announceFirstCatchUpKey(ctx), d.writer.Flush(ctx))
+}
+
+// detectForkedWelcome makes a new device resync if its inner epoch is not the one that the commit in record started.
+// The service refuses the device's first commit after any other difference. The caller holds the mutex.
+func (a *account) detectForkedWelcome(record *korvelv1.AccountRecord) {
+	message, err := mls.ParseMessage(record.Body)
+	if err != nil || message.Public == nil {
+		return
+	}
+	if joined := a.inner.Group().Context(); !bytes.Equal(joined.GroupID, message.Public.GroupID) || joined.Epoch != message.Public.Epoch+1 {
+		a.skipInnerCommit(record, fmt.Errorf("%w: it leads to epoch %d of group %x", mls.ErrInvalidWelcome, joined.Epoch, joined.GroupID))
+		a.stored.ExpectedInnerGroupId = message.Public.GroupID
+	}
+}
+
+// ApproveLink adds the device that shows code, and transfers the state of every group to it.
+func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
+	keyPackage, err := d.findLinkRequest(ctx, code)
+	if err == nil {
+		err = d.account.announceFirstCatchUpKey(ctx)
+	}
+	if err != nil {
+		return ID{}, err
+	}
+	d.account.approvalCount.Add(1)
+	defer d.account.approvalCount.Add(-1)
+	for err = errEvictable; errors.Is(err, errEvictable); {
+		err = d.transferGroups(ctx, keyPackage)
+	}
+	if err == nil {
+		err = d.endUnreportedEvictions(ctx)
+	}
+	if err == nil { // addDevice may have found its commit in a push, which does not wait for the ledger (P9).
+		err = d.prepareLink(ctx, keyPackage.Leaf.SignatureKey)
+	}
+	if err != nil {
+		return ID{}, err
+	}
+	// The new device could not send from a leaf of the old last-resort package without a commit.
+	return ID(keyPackage.Leaf.SignatureKey), d.fillPool(ctx)
+}
+
+func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage) error {
+	revocationCount := d.account.revocationCount.Load()
+	if err := d.prepareLink(ctx, keyPackage.Leaf.SignatureKey); err != nil {
+		return err
+	} else if err := d.endEvictions(ctx); err != nil {
+		return err
+	}
+	minEpochs, err := d.shrinkTransfer(ctx)
+	if err != nil {
+		return err
+	}
+	return d.account.addDevice(ctx, keyPackage, minEpochs, revocationCount)
+}
+
+// addDevice returns errEvictable once the account's count exceeds revocationCount.
+func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64, revocationCount uint64) error {
+	key := keyPackage.Leaf.SignatureKey
+	ctx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
+	defer cancel(nil)
+	if err := a.operationMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.operationMutex.unlock()
+	for attemptCount := 0; !readLocked(a, func() bool { return a.hasInnerLeaf(key) }); attemptCount++ {
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+			return err
+		}
+		if err := a.attemptLink(ctx, keyPackage, minEpochs, revocationCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findLinkRequest returns the inner KeyPackage whose own signature key matches code, so the service
+// cannot substitute a device.
+func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPackage, error) {
+	devices, err := d.ListDevices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	normalised := korvelv1.NormaliseCode(code)
+	for _, device := range devices {
+		keyPackage, err := mls.ParseKeyPackage(device.KeyPackage)
+		if err == nil && device.State == korvelv1.Device_LINKING &&
+			computeLinkCode(d.User(), keyPackage.Leaf.SignatureKey) == normalised {
+			return keyPackage, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %q", ErrUnknownLinkCode, code)
+}
+
+func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64, revocationCount uint64) error {
+	if err := a.ensureCredential(ctx); err != nil {
+		return err
+	} else if err := a.completeKeyring(ctx); err != nil {
+		return err
+	} else if err := a.device.writer.Flush(ctx); err != nil { // exportGroups reads from the store.
+		return err
+	}
+	a.mutex.Lock()
+	inner, transfer := a.inner, a.buildEpochTransfer()
+	transfer.ApplicationData = append(binary.AppendUvarint(nil, a.stored.Sequence), transfer.ApplicationData...)
+	a.mutex.Unlock()
+	if a.revocationCount.Load() > revocationCount || slices.ContainsFunc(a.device.getGroups(), (*group).isEvictable) {
+		return errEvictable
+	}
+	if _, err := a.device.exportGroups(ctx, transfer, minEpochs); err != nil {
+		return err
+	}
+	change := virtualclient.InnerChange{Add: keyPackage, Now: a.device.clock.readTime(), Transfer: transfer}
+	request, err := a.prepareInnerCommit(change)
+	// The transfer lacks the derivation epoch of an inner commit that arrived meanwhile.
+	if request != nil && err == nil && readLocked(a, func() bool { return a.inner == inner }) {
+		_, err = a.submitInnerCommit(ctx, request)
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A deposit is encrypted only to the devices that its group knows. So a link waits until the user is evicted from no
+// group, and no group has a reason to evict the user (P7). A repair needs no reason, but it reads the account's devices
+// after its proposal: either endEvictions finds that proposal, or the read follows prepareLink.
+
+// errEvictable reports that a revocation has followed prepareLink, or a restore endEvictions.
+var errEvictable = errors.New("device: a group may evict the user")
+
+// prepareLink makes the device with key a recipient in the repairs' later evictions, until the next revocation.
+// If that device is already linked, it instead waits until no restore can lose the link.
+func (d *Device) prepareLink(ctx context.Context, key []byte) error {
+	body := &korvelv1.Request_PrepareLink{PrepareLink: &korvelv1.PrepareLinkRequest{DeviceKey: key}}
+	_, err := d.call(ctx, &korvelv1.Request{Body: body})
+	return err
+}
+
+// withCancelOnRevocation returns a context that ends with errEvictable at the first revocation after initialCount, whose
+// refresh needs operationMutex and the uplink (P3).
+func (a *account) withCancelOnRevocation(parent context.Context, initialCount uint64) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		if a.changed.waitUntil(ctx, func() bool { return a.revocationCount.Load() > initialCount }) == nil {
+			cancel(errEvictable)
+		}
+	}()
+	return ctx, cancel
+}
+
+func (g *group) isEvictable() bool {
+	view := g.getView()
+	return view.IsStale(g.device.account.revocationCount.Load()) || view.MayBeSkippedByRebuild() ||
+		view.Membership.GetState() == korvelv1.Membership_EVICTED && !view.HasLeaf() && !g.isRejoinRefused.Load()
+}
+
+// endEvictions gives the user a current leaf in each evictable group, and reads every group up to its latest join.
+func (d *Device) endEvictions(ctx context.Context) error {
+	for _, g := range d.getGroups() {
+		g.isRejoinRefused.Store(false)
+	}
+	if err := d.endUnreportedEvictions(ctx); err != nil {
+		return err
+	}
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
+		view := g.getView()
+		precedesRejoin := !view.IsNew() && view.GetLatestJoin() > view.Sequence
+		return !g.isEvictable() && !precedesRejoin && !view.NeedsJoin()
+	})
+	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		return groups[index].skipRefusal(groups[index].preventEviction(ctx))
+	})
+}
+
+func (g *group) preventEviction(ctx context.Context) error {
+	d := g.device
+	isCurrent := func(view groupstate.State) bool { return !view.IsStale(d.account.revocationCount.Load()) }
+	err := d.SyncGroup(ctx, g.id)
+	switch view := g.getView(); {
+	case err != nil:
+		return err
+	case view.MayBeSkippedByRebuild():
+		return d.ResyncGroup(ctx, g.id)
+	case !isCurrent(view):
+		_, err = g.commit(ctx, commitPlan{isObsolete: isCurrent})
+	}
+	return err
+}
+
+// endUnreportedEvictions reads the account and the groups, and resyncs each group whose log has an eviction, or its
+// proposal, that the account's index lacks. A repair evicts a current leaf with the devices that it has read after
+// the proposal, so a call after a link finds every eviction that may omit the new device.
+func (d *Device) endUnreportedEvictions(ctx context.Context) error {
+	err := d.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	groups := d.getGroups()
+	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		isUnreported, err := groups[index].hasUnreportedRemoval()
+		if isUnreported {
+			err = d.ResyncGroup(ctx, groups[index].id)
+		}
+		if err == nil { // The new device cannot tell a removal that a restore has lost from an invented one.
+			err = groups[index].repeatLostRemovals(ctx, groups[index].getView().Sequence)
+		}
+		return groups[index].skipRefusal(err) // With ErrNotMember, the removal is no eviction.
+	})
+}
+
+func (g *group) hasUnreportedRemoval() (isUnreported bool, err error) {
+	err = g.update(func(t *transaction) error {
+		indexed := g.getView().Membership
+		isUnreported = t.IsRemoved() && indexed.GetState() != korvelv1.Membership_REMOVED && indexed.GetJoinSequence() < t.Sequence ||
+			t.IsActive() && slices.ContainsFunc(t.proposals, func(body []byte) bool {
+				message, err := parseProposal(body, mls.SenderExternal, mls.ProposalRemove)
+				return err == nil && message.Public.Proposal.Removed == t.mls.OwnIndex()
+			})
+		return nil
+	})
+	return isUnreported, err
+}

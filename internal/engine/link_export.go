@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/virtualclient"
+)
+
+// maxTransferBytes leaves 2 MiB of the service's limit for the growth of the groups during a link.
+const maxTransferBytes = 22 << 20
+
+// exportGroups adds every group to transfer, with its past epochs from minEpochs on, whose messages
+// the service may still accept (P7). It returns the size of each group's past epochs, if it has any.
+// It stops at the next group once ctx ends, because a revocation may be waiting for the caller's operationMutex (P3).
+func (d *Device) exportGroups(
+	ctx context.Context, transfer *virtualclient.Transfer, minEpochs map[GroupID]uint64,
+) (map[GroupID]int, error) {
+	seenRemovals, err := d.scanSeenRemovals(removalPrefix)
+	if err != nil {
+		return nil, err
+	}
+	pastEpochBytes := map[GroupID]int{}
+	for _, g := range d.getGroups() {
+		if err := context.Cause(ctx); err != nil {
+			return nil, err
+		}
+		err = g.update(func(t *transaction) error {
+			cursor := &storepb.TransferredGroup{Sequence: t.Sequence, Proposals: t.proposals, IsRemoved: t.IsRemoved()}
+			if t.IsActive() {
+				cursor.PastEpochs = t.mls.MarshalPastEpochs(minEpochs[g.id])
+			}
+			if len(cursor.PastEpochs) > 0 {
+				pastEpochBytes[g.id] = len(cursor.PastEpochs)
+			}
+			cursor.SeenRemovals = g.selectSeenRemovals(seenRemovals)
+			cursor.RecoveryKey = t.earlierRecoveryKey
+			cursor.UnrepairedEpoch, cursor.UnconfirmedEpoch = t.Repair.UnrepairedEpoch, t.Repair.UnconfirmedEpoch
+			encoded, err := cursor.MarshalVT()
+			if t.IsActive() {
+				transfer.AddGroup(t.mls, encoded)
+			} else if !t.IsNew() {
+				transfer.AddGroupID(g.id[:], encoded)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return pastEpochBytes, nil
+}
+
+// shrinkTransfer resyncs as many groups as the transfer needs to fit in maxTransferBytes. After a
+// resync the service refuses the messages of earlier epochs, so the transfer can omit their keys. It
+// returns the first epoch that each of those groups needs.
+func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[GroupID]uint64, err error) {
+	transfer := d.keyring.BeginTransfer()
+	pastEpochBytes, err := d.exportGroups(ctx, transfer, nil)
+	if err != nil {
+		return nil, err
+	}
+	excessBytes := transfer.CountBytes() - cmp.Or(d.config.Hooks.MaxTransferBytes, maxTransferBytes)
+	minEpochs = map[GroupID]uint64{}
+	for id, byteCount := range pastEpochBytes {
+		if excessBytes <= 0 {
+			break
+		}
+		minEpochs[id], excessBytes = d.findGroup(id).getView().Epoch+1, excessBytes-byteCount
+	}
+	ids := slices.Collect(maps.Keys(minEpochs))
+	return minEpochs, runParallel(ctx, len(ids), maxParallelCalls, func(ctx context.Context, index int) error {
+		// The user's removal has the same effect.
+		if err := d.ResyncGroup(ctx, ids[index]); !errors.Is(err, ErrNotMember) {
+			return err
+		}
+		return nil
+	})
+}

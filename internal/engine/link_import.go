@@ -1,0 +1,153 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// A link stores each transferred state before the device becomes enrolled, and the group's first
+// transaction deletes it. After a crash in between, join imports the state (P7).
+
+func (g *group) saveTransferredState(transferred *virtualclient.TransferredGroup) {
+	if writer := g.device.writer; writer != nil {
+		writer.Enqueue([]store.Change{{Key: transferPrefix + g.id.String(), Value: transferred.Marshal()}})
+	}
+}
+
+// resumeImport imports the state that an interrupted link left, if any. The caller holds logMutex.
+func (g *group) resumeImport(ctx context.Context) error {
+	if g.device.writer == nil || !g.getView().IsNew() {
+		return nil
+	}
+	encoded, err := g.device.writer.FindIntact(transferPrefix + g.id.String())
+	if encoded == nil {
+		return err
+	}
+	transferred, err := virtualclient.ParseTransferredGroup(encoded)
+	if err != nil {
+		return fmt.Errorf("%w: group %s: %w", ErrStorage, g.id, err)
+	}
+	defer g.schedule()
+	return g.importState(ctx, transferred)
+}
+
+// importState adopts a sibling's state of the group, with no commit. If its tree has expired, the
+// group stays inactive and resyncs. So does one whose state is invalid, since the sibling may be stolen.
+func (g *group) importState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
+	err := g.adoptTransferredState(ctx, transferred)
+	if !isUnusable(err) {
+		return err
+	}
+	g.device.config.Logger.Warn("transferred state is unusable", "group", g.id, "error", err)
+	if writer := g.device.writer; writer != nil {
+		writer.Enqueue([]store.Change{{Key: transferPrefix + g.id.String()}})
+	}
+	return nil
+}
+
+func (g *group) adoptTransferredState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
+	cursor := &storepb.TransferredGroup{}
+	if err := cursor.UnmarshalVT(transferred.ApplicationData); err != nil {
+		return markUnusable(err)
+	}
+	err := cmp.Or(g.device.writer.WaitForCapacity(ctx), g.verifyTransferredCursor(ctx, cursor, transferred.Context))
+	if err != nil {
+		return err
+	}
+	imported, err := g.importSecrets(ctx, transferred, cursor.PastEpochs)
+	if err != nil && !isUnusable(err) {
+		return err
+	}
+	return g.update(func(t *transaction) error {
+		for user, sequence := range cursor.SeenRemovals {
+			t.rememberRemoval(user, sequence)
+		}
+		t.Repair.UnrepairedEpoch = cursor.UnrepairedEpoch
+		if imported == nil {
+			t.ImportCursor(cursor.Sequence, cursor.IsRemoved)
+			return nil
+		}
+		err := t.adoptJoin(&joinedState{
+			Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence, unconfirmedEpoch: cursor.UnconfirmedEpoch,
+		})
+		if err == nil {
+			t.earlierRecoveryKey = cursor.RecoveryKey
+			err = t.addProposals(cursor.Proposals...)
+		}
+		return err
+	})
+}
+
+// importSecrets returns nil if transferred has none.
+func (g *group) importSecrets(ctx context.Context, transferred *virtualclient.TransferredGroup, pastEpochs []byte) (*mls.Group, error) {
+	if transferred.Context == nil {
+		return nil, nil
+	}
+	tree, err := g.obtainTree(ctx, transferred.Context, nil)
+	if err != nil {
+		return nil, err
+	}
+	imported, err := g.device.keyring.ImportGroup(transferred, tree)
+	if err == nil {
+		imported, err = imported.WithPastEpochs(pastEpochs)
+	}
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	return imported, nil
+}
+
+// verifyTransferredCursor refuses a position that would hide the user's leaf or later records from the device (P3, P7).
+// It limits the other fields of cursor to the log. groupContext is nil for a state without secrets.
+func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext) error {
+	limitTransferredRemovals(cursor.SeenRemovals)
+	// This precedes the fetch, which then shows any restore that has brought one of these users back.
+	remainingUsers, err := g.listRemainingUsers(ctx, cursor.SeenRemovals)
+	if err != nil {
+		return err
+	}
+	request := &korvelv1.FetchRequest{AfterSequence: cursor.Sequence, MaxBytes: 1, OnlyIfComplete: true}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	if err != nil {
+		return err
+	}
+	fetched := response.GetFetch()
+	isValid := cursor.Sequence <= fetched.GetHeadSequence()
+	if cursor.IsRemoved {
+		isValid = isValid && (fetched.GetIsRemoved() || fetched.GetFollowsRemoval())
+	} else if groupContext != nil && cursor.Sequence == fetched.GetHeadSequence() && !fetched.GetIsRemoved() {
+		isValid = groupContext.Epoch == fetched.GetEpoch()
+	}
+	if !isValid && groupContext == nil { // Only the index shows an eviction, and a removal that follows one.
+		if err := g.device.account.sync(ctx); err != nil {
+			return err
+		}
+		isValid = cursor.Sequence <= g.getView().Membership.GetSequence()
+	}
+	if !isValid {
+		return fmt.Errorf("%w: the state at sequence %d (removed: %t) contradicts the log, whose head is %d",
+			errUnusableJoin, cursor.Sequence, cursor.IsRemoved, fetched.GetHeadSequence())
+	}
+	// A repair of a future epoch would never end, and a future removal would count as lost after any restore.
+	cursor.UnrepairedEpoch = min(cursor.UnrepairedEpoch, fetched.GetEpoch())
+	cursor.UnconfirmedEpoch = min(cursor.UnconfirmedEpoch, fetched.GetEpoch())
+	maps.DeleteFunc(cursor.SeenRemovals, func(_ string, sequence uint64) bool {
+		return sequence > max(cursor.Sequence, fetched.GetHeadSequence())
+	})
+	// Only a restore can reverse a real removal, and the approver has repeated those of the restores before the link.
+	linkEpoch := readLocked(g.device.account, func() uint64 { return g.device.account.stored.LinkCredentialEpoch })
+	for _, user := range remainingUsers {
+		if !isLaterIncarnation(fetched.GetHeadSequence(), max(cursor.SeenRemovals[user], linkEpoch)) {
+			delete(cursor.SeenRemovals, user)
+		}
+	}
+	return nil
+}

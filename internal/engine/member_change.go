@@ -1,0 +1,129 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/internal/protocol/pendingchange"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// MemberChangeKind says how a commit changed a user's membership. Its values are stored.
+type MemberChangeKind uint8
+
+// Package device describes the values.
+const (
+	MemberAdded MemberChangeKind = iota + 1
+	MemberJoinedExternally
+	MemberRemoved
+	MemberRemovedByService
+	MemberReplaced
+	MemberResynced
+	MemberEvicted
+)
+
+var memberChangeKindNames = map[MemberChangeKind]string{
+	MemberAdded: "added", MemberJoinedExternally: "joined_externally", MemberRemoved: "removed",
+	MemberRemovedByService: "removed_by_service", MemberReplaced: "replaced", MemberResynced: "resynced",
+	MemberEvicted: "evicted",
+}
+
+// String returns the kind's name in snake case.
+func (k MemberChangeKind) String() string { return memberChangeKindNames[k] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k MemberChangeKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// MemberChange is the effect of one commit on one user.
+type MemberChange struct {
+	User string           `json:"user"`
+	Kind MemberChangeKind `json:"kind"`
+}
+
+// String returns the kind and the quoted user.
+func (c MemberChange) String() string { return fmt.Sprintf("%s %q", c.Kind, c.User) }
+
+// listMemberChanges derives the changes from the verified commit, so the service can neither hide nor
+// invent one.
+func listMemberChanges(summary *mls.CommitSummary) (changes []MemberChange) {
+	if summary.External {
+		change := MemberChange{readCredential(summary.CommitterLeaf.Credential).User, MemberResynced}
+		if len(summary.Added) > 0 {
+			change.Kind = MemberJoinedExternally
+		}
+		return []MemberChange{change}
+	}
+	isProposedByService, removalIndexes := map[mls.LeafIndex]bool{}, map[string]int{}
+	for _, entry := range summary.Proposals {
+		if entry.Proposal.Type == mls.ProposalRemove && entry.Sender.Type == mls.SenderExternal {
+			isProposedByService[entry.Proposal.Removed] = true
+		}
+	}
+	for index, removal := range summary.Removed {
+		change := MemberChange{readCredential(removal.Old.Credential).User, MemberRemoved}
+		if isProposedByService[removal.Index] {
+			change.Kind = MemberRemovedByService
+		}
+		changes, removalIndexes[change.User] = append(changes, change), index
+	}
+	for _, addition := range summary.Added {
+		user := readCredential(addition.New.Credential).User
+		if index, isRemoved := removalIndexes[user]; isRemoved {
+			changes[index].Kind = MemberReplaced
+		} else {
+			changes = append(changes, MemberChange{user, MemberAdded})
+		}
+	}
+	return changes
+}
+
+// listReportedChanges is listMemberChanges by author, and without the Replacements that are refreshes. previous is the
+// epoch that the commit ended.
+func listReportedChanges(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) []authoredChanges {
+	// After a failure to read the tree, every change is reported as the committer's.
+	carried, _ := pendingchange.VerifyCarried(previous, korvelv1.GetIncarnation(record.Sequence), summary)
+	changes, isEndorsed := listMemberChanges(summary), map[string]bool{}
+	for _, entry := range carried {
+		if entry.Err == nil && entry.GetReplacement() != nil {
+			isEndorsed[entry.Author] = !entry.IsUnendorsed
+		}
+	}
+	changes = slices.DeleteFunc(changes, func(change MemberChange) bool { return isEndorsed[change.User] })
+	for index, change := range changes {
+		if _, isReplaced := isEndorsed[change.User]; isReplaced {
+			changes[index].Kind = MemberResynced
+		}
+	}
+	return groupByAuthor(changes, summary, carried)
+}
+
+// reportMemberChanges adds events if the commit in record, which summary describes, adds, removes
+// or replaces leaves, or removes evicted users. previous is the epoch that it ended.
+func (t *transaction) reportMemberChanges(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
+	var changes []authoredChanges
+	if summary.External || len(summary.Added)+len(summary.Removed) > 0 {
+		if cached := t.group.device.config.Shared.findParsedCommit(record.Body); cached != nil {
+			cached.changesOnce.Do(func() { cached.changes = listReportedChanges(previous, record, summary) })
+			changes = cached.changes
+		} else {
+			changes = listReportedChanges(previous, record, summary)
+		}
+	}
+	// A Replacement neither starts nor ends an eviction.
+	if len(changes) > 0 || len(summary.Removed) == 0 {
+		t.recordEvictions(summary)
+	}
+	t.reportAuthoredChanges(previous.Epoch(), record, changes)
+	t.reportCancellations(previous, record, summary)
+}
+
+// followPublicCommit reports the changes of a commit of the epoch public, whose secrets the device
+// cannot derive. It returns the next epoch, or nil if the commit fails a public check too.
+func (t *transaction) followPublicCommit(public *mls.PublicGroup, record *korvelv1.Record, proposals [][]byte) *mls.PublicGroup {
+	next, summary, err := processPublicCommit(public, record, proposals)
+	if err == nil {
+		t.reportMemberChanges(public, record, summary)
+	}
+	return next
+}

@@ -1,0 +1,294 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// maxClaimsPerUser bounds how often AddMembers replaces one user's rejected KeyPackage.
+const maxClaimsPerUser = 4
+
+// Change is the content of one commit. A user may be in both lists, unless the KeyPackage has a lower
+// credential epoch than the leaf (I3): see ReplaceMembers.
+type Change struct {
+	Add    []*KeyPackage
+	Remove []string
+	// UpdateLeaf gives an update path to a commit that only adds. Every other commit has one. By
+	// itself it is Device.UpdateLeaf, but never shares another member's commit.
+	UpdateLeaf bool
+}
+
+// missingLeafError reports that user has no leaf in group.
+type missingLeafError struct {
+	user  string
+	group GroupID
+}
+
+func (e *missingLeafError) Error() string {
+	return fmt.Sprintf("%v: user %q, group %s", ErrNotMember, e.user, e.group)
+}
+
+func (e *missingLeafError) Unwrap() error { return ErrNotMember }
+
+// Commit applies change in one commit, which it builds again after each lost epoch race. In a busy group
+// another member's commit may carry it, and the Position is then that commit's.
+//
+// Removing a user whose stale leaf the service evicted ends their right to rejoin. If that is all that change
+// does, the Position is zero. Each further KiB of such users' IDs takes another commit.
+func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) { return d.submitChange(ctx, id, change) })
+}
+
+// submitChange is Commit without runGroupCall.
+func (d *Device) submitChange(ctx context.Context, id GroupID, change Change) (Position, error) {
+	ctx = transport.WithStartTime(ctx, time.Now())
+	if err := d.checkRemovedUsers(change.Remove); err != nil {
+		return Position{}, err
+	}
+	g := d.acquireGroup(id)
+	defer g.release()
+	plan := commitPlan{needsPath: change.UpdateLeaf, remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
+	isAdded := map[string]bool{}
+	for index, claimed := range change.Add {
+		if claimed == nil {
+			return Position{}, fmt.Errorf("%w: Change.Add[%d] is nil", ErrInvalidArgument, index)
+		}
+		keyPackage, err := mls.ParseKeyPackage(claimed.Data)
+		if err != nil {
+			return Position{}, fmt.Errorf("%w: Change.Add[%d]: %w", ErrInvalidArgument, index, err)
+		}
+		user := readCredential(keyPackage.Leaf.Credential).User
+		if isAdded[user] {
+			return Position{}, fmt.Errorf("%w: Change.Add[%d] is a second KeyPackage of user %q", ErrInvalidArgument, index, user)
+		}
+		plan.add, isAdded[user] = append(plan.add, keyPackage), true
+	}
+	if plan.canPropose() {
+		return g.updateLeaf(ctx)
+	}
+	if len(plan.add) > 0 && !d.clock.isSet() { // The commit checks the KeyPackages' lifetimes.
+		if err := d.waitUntilResumed(ctx); err != nil {
+			return Position{}, err
+		}
+	}
+	position, err := g.commitChange(ctx, plan)
+	if errors.Is(err, mls.ErrInvalidKeyPackage) {
+		return Position{}, fmt.Errorf("%w: %w", ErrKeyPackageRejected, err)
+	}
+	return position, err
+}
+
+func (d *Device) checkRemovedUsers(users []string) error {
+	if slices.Contains(users, d.User()) {
+		return fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
+	}
+	return nil
+}
+
+// commitChange is commitEdit, but plan.remove may have evicted users and any spelling of an ID.
+func (g *group) commitChange(ctx context.Context, plan commitPlan) (Position, error) {
+	position, err := g.commitEdit(ctx, plan)
+	missing, isMissing := errors.AsType[*missingLeafError](err)
+	if !isMissing || missing.user == g.device.User() || plan.addsUser(missing.user) {
+		return position, err
+	}
+	plan.remove, err = g.resolveRemovedUsers(ctx, plan.remove)
+	if err := cmp.Or(err, g.device.checkRemovedUsers(plan.remove)); err != nil {
+		return Position{}, err
+	}
+	return g.commitCancellations(ctx, plan)
+}
+
+// AddMembers claims a KeyPackage of each user and adds them all in one commit.
+func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) {
+		return d.claimAndCommit(ctx, id, users, Change{}, nil)
+	})
+}
+
+// ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
+// desynchronized device does this by itself.
+func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) { return d.claimAndReplace(ctx, id, users) })
+}
+
+// claimAndReplace is ReplaceMembers without runGroupCall.
+func (d *Device) claimAndReplace(ctx context.Context, id GroupID, users []string) (Position, error) {
+	credentialEpochs, err := d.syncCredentialEpochs(ctx, id, users)
+	for err == nil {
+		position, commitErr := d.claimAndCommit(ctx, id, users, Change{Remove: users}, credentialEpochs)
+		if !errors.Is(commitErr, mls.ErrInvalidKeyPackage) {
+			return position, commitErr
+		}
+		// A leaf that was updated after the claim is newer than its KeyPackage (I3).
+		claimedEpochs := credentialEpochs
+		credentialEpochs, err = d.syncCredentialEpochs(ctx, id, users)
+		if maps.Equal(credentialEpochs, claimedEpochs) {
+			err = commitErr
+		}
+	}
+	return Position{}, err
+}
+
+// syncCredentialEpochs returns the credential epoch of the current leaf of each of users.
+func (d *Device) syncCredentialEpochs(ctx context.Context, id GroupID, users []string) (map[string]uint64, error) {
+	if err := d.SyncGroup(ctx, id); err != nil {
+		return nil, err
+	}
+	credentialEpochs := map[string]uint64{}
+	err := d.findGroup(id).updateActive(func(t *transaction) error {
+		for _, user := range users {
+			_, leaf, err := t.mls.Tree().FindLeaf([]byte(user))
+			if leaf == nil {
+				return cmp.Or[error](err, &missingLeafError{user, id})
+			}
+			credentialEpochs[user] = readCredential(leaf.Credential).Epoch
+		}
+		return nil
+	})
+	return credentialEpochs, err
+}
+
+// claimAndCommit commits change with a KeyPackage of each of users.
+func (d *Device) claimAndCommit(
+	ctx context.Context, id GroupID, users []string, change Change, minCredentialEpochs map[string]uint64,
+) (Position, error) {
+	users = deleteDuplicates(slices.Clone(users), func(user string) string { return user })
+	if len(users) == 0 || len(users) >= korvelv1.MaxGroupMembers {
+		return Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
+	}
+	change.Add = make([]*KeyPackage, len(users))
+	claimCounts := make([]int, len(users))
+	claim := func(ctx context.Context, index int) (err error) {
+		claimCounts[index]++
+		change.Add[index], err = d.claimAfterUpload(ctx, users[index], minCredentialEpochs[users[index]])
+		return err
+	}
+	if err := runParallel(ctx, len(users), maxSmallCalls, claim); err != nil {
+		return Position{}, err
+	}
+	for {
+		distinct := change // Several spellings can name one user.
+		distinct.Add = deleteDuplicates(slices.Clone(change.Add), func(claimed *KeyPackage) string { return claimed.User })
+		position, err := d.submitChange(ctx, id, distinct)
+		refusal, _ := errors.AsType[*korvelv1.Error](err)
+		index := slices.IndexFunc(change.Add, func(claimed *KeyPackage) bool { return claimed.User == refusal.GetUser() })
+		if !errors.Is(err, ErrKeyPackageRejected) || index < 0 || claimCounts[index] == maxClaimsPerUser {
+			return position, err
+		} else if err := claim(ctx, index); err != nil {
+			return Position{}, err
+		}
+	}
+}
+
+// deleteDuplicates keeps the first element of each user, in order.
+func deleteDuplicates[T any](elements []T, getUser func(T) string) []T {
+	isSeen := map[string]bool{}
+	return slices.DeleteFunc(elements, func(element T) bool {
+		wasSeen := isSeen[getUser(element)]
+		isSeen[getUser(element)] = true
+		return wasSeen
+	})
+}
+
+// RemoveMembers removes users in one commit.
+func (d *Device) RemoveMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+	return d.Commit(ctx, id, Change{Remove: users})
+}
+
+// UpdateLeaf replaces the keys of the user's leaf and of its path. If many updates are waiting in the
+// group, another member's commit may carry this one, and the Position is then that commit's.
+// Concurrent calls for one group may share an update, whose keys are derived after each of them began.
+func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
+	return d.Commit(ctx, id, Change{})
+}
+
+// LeaveGroup makes the service propose the user's removal. EventRemoved follows when another member
+// has committed it, or at once if there is no other member.
+func (d *Device) LeaveGroup(ctx context.Context, id GroupID) error {
+	// The head names the current membership, which the local cursor may precede. The fetch returns no record.
+	fetch := &korvelv1.FetchRequest{AfterSequence: math.MaxInt64}
+	response, err := d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Fetch{Fetch: fetch}})
+	if err != nil {
+		return err
+	}
+	leave := &korvelv1.LeaveRequest{AfterSequence: response.GetFetch().GetHeadSequence()}
+	_, err = d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Leave{Leave: leave}})
+	return err
+}
+
+// SyncGroup applies the group's log up to the service's head. It joins or resyncs if necessary.
+func (d *Device) SyncGroup(ctx context.Context, id GroupID) error {
+	g := d.acquireGroup(id)
+	defer g.release()
+	defer g.schedule()
+	return g.sync(ctx)
+}
+
+// SyncAccount reads the account, after which ListGroups has every group that the account lists.
+// It also refills a low pool of KeyPackages.
+func (d *Device) SyncAccount(ctx context.Context) error {
+	if err := d.account.sync(ctx); err != nil {
+		return err
+	}
+	d.finishUpload(ctx)
+	return context.Cause(ctx)
+}
+
+// skipRefusal returns nil if err is a refusal that concerns only g, which must not fail a call for the whole account.
+func (g *group) skipRefusal(err error) error {
+	if hasCode(err, korvelv1.Error_TOO_LARGE) {
+		g.device.config.Logger.Warn("the group refuses the user's leaf", "group", g.id, "error", err)
+		g.isRejoinRefused.Store(true)
+		return nil
+	} else if errors.Is(err, ErrNotMember) {
+		return nil
+	}
+	return err
+}
+
+// Sync reads the account, calls SyncGroup for each of its groups and waits for the store. A
+// connected device stays current without this; Sync is for a caller that must know that it is.
+// The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.
+func (d *Device) Sync(ctx context.Context) error {
+	if err := d.account.sync(ctx); err != nil {
+		return err
+	}
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() && !g.getView().NeedsJoin() })
+	isConfirmed, err := d.confirmHeads(ctx)
+	if err != nil {
+		return err
+	}
+	// Most groups are current, and need no goroutine.
+	groups = slices.DeleteFunc(groups, func(g *group) bool {
+		isCurrent := isConfirmed[g] && g.getView().IsCurrent()
+		if isCurrent {
+			g.schedule()
+		}
+		return isCurrent
+	})
+	err = runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+		g := groups[index]
+		syncGroup := g.sync
+		if isConfirmed[g] {
+			syncGroup = g.ensureCurrent
+		}
+		defer g.schedule()
+		return cmp.Or(g.skipRefusal(syncGroup(ctx)), d.writer.WaitForCapacity(ctx))
+	})
+	if err == nil {
+		d.dropUnneededSecrets()
+		err = d.finishAccountWork(ctx)
+	}
+	return cmp.Or(err, d.writer.Flush(ctx))
+}

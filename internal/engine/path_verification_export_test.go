@@ -1,0 +1,6 @@
+package engine
+
+// HasUnreportedEpoch reports whether the device has yet to send a ReportVerifiedEpochsRequest for the group.
+func (d *Device) HasUnreportedEpoch(id GroupID) bool {
+	return d.findGroup(id).getView().UnreportedEpoch != 0
+}

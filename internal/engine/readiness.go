@@ -1,0 +1,19 @@
+package engine
+
+import (
+	"context"
+	"slices"
+)
+
+// WaitUntilResumed waits until the current connection has read the account and the groups' heads.
+func (d *Device) WaitUntilResumed(ctx context.Context) error { return d.waitUntilResumed(ctx) }
+
+// AreGroupsUsable reports whether the device can read and send in every group that it knows, with a leaf of at
+// least revocationCount. Unlike GetGroup, it loads no group from the store.
+func (d *Device) AreGroupsUsable(revocationCount uint64) bool {
+	isUnusable := func(g *group) bool {
+		view := g.getView()
+		return view.IsMember() && (!view.IsActive() || view.RevocationCount < revocationCount)
+	}
+	return d.account.revocationCount.Load() >= revocationCount && !slices.ContainsFunc(d.getGroups(), isUnusable)
+}

@@ -1,0 +1,27 @@
+package engine
+
+import (
+	"testing"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestOnlyAnActiveGroupWithACurrentLeafIsUsable(t *testing.T) {
+	d := &Device{account: &account{}, groups: map[GroupID]*group{}}
+	d.account.revocationCount.Store(1)
+	g := d.getOrAddGroup(GroupID{})
+	g.handleEvent(groupstate.MembershipChanged{Membership: &korvelv1.Membership{State: korvelv1.Membership_MEMBER}})
+	for _, isActive := range []bool{false, true} {
+		for leafCount := range uint64(2) {
+			progress := groupstate.Progress{RevocationCount: leafCount}
+			if isActive {
+				progress.Join(1, 1, 0)
+			}
+			g.handleEvent(groupstate.ProgressStored{Progress: progress})
+			if actual, expected := d.AreGroupsUsable(1), isActive && leafCount == 1; actual != expected {
+				t.Errorf("AreGroupsUsable(1) is %t at %+v, expected %t", actual, progress, expected)
+			}
+		}
+	}
+}

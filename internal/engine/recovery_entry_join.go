@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// A desynchronized device treats a recovery entry like a Welcome. It applies the commits up to the entry's to its tree,
+// and joins there with the leaf that it has. See journal/recovery-entries.md.
+
+const (
+	// A lost group keeps up to maxPushedCommits of up to maxPushedCommitBytes each. They usually cover the repair of a
+	// malformed commit, for which every connected device would otherwise download the same commits again.
+	maxPushedCommits     = 8
+	maxPushedCommitBytes = 16 << 10
+)
+
+// observeLostRecord takes a record after the cursor of a lost group. The caller holds the mutex.
+func (g *group) observeLostRecord(record *korvelv1.Record) {
+	if record.HasKeyTable {
+		g.view.HandleEvent(groupstate.KeyTableReported{Sequence: record.Sequence})
+	}
+	if record.Kind == korvelv1.Record_COMMIT && len(g.pushedCommits) < maxPushedCommits && record.SizeVT() <= maxPushedCommitBytes {
+		g.pushedCommits = append(g.pushedCommits, record)
+	}
+}
+
+// listPushedCommits returns the consecutive ones from firstEpoch on.
+func (g *group) listPushedCommits(firstEpoch uint64) (commits []*korvelv1.Record) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, record := range g.pushedCommits {
+		if record.Epoch == firstEpoch+uint64(len(commits)) {
+			commits = append(commits, record)
+		}
+	}
+	return commits
+}
+
+// findRecovery returns the state at the first recovery entry that works, or nil. An entry that follows a new leaf of the
+// user does not, so the result precedes the user's next join.
+func (g *group) findRecovery(ctx context.Context, view groupstate.State) (*joinedState, error) {
+	if !view.IsLost() {
+		return nil, nil
+	}
+	search := &recoverySearch{group: g, afterSequence: max(view.Sequence, view.TriedKeyTable)}
+	var joined *joinedState
+	state, err := g.loadRecoveryState()
+	if state != nil {
+		joined, err = search.findEntry(ctx, state, true)
+		if errors.Is(err, errCommitAbridged) {
+			joined, err = search.findEntry(ctx, state, false)
+		}
+	}
+	if joined != nil {
+		joined.unconfirmedEpoch = view.Repair.UnconfirmedEpoch
+		return joined, nil
+	} else if err != nil && !isUnusable(err) {
+		return nil, err
+	} else if err != nil {
+		g.device.config.Logger.Info("recovery is impossible", "user", g.device.User(), "group", g.id, "error", err)
+	}
+	g.handleEvent(groupstate.KeyTablesTried{Sequence: max(search.afterSequence, view.GetLatestKeyTable())})
+	return nil, nil
+}
+
+// recoverySearch tries the entries for a device's recovery key in order.
+type recoverySearch struct {
+	group *group
+	// afterSequence is the record up to which no entry works.
+	afterSequence uint64
+	follower      *mls.TreeFollower
+	// lastCommit has started the epoch of follower, and committer has signed it.
+	lastCommit *korvelv1.Record
+	committer  string
+}
+
+// findEntry returns nil if no entry works. With allowsAbridged it also uses pushed commits, which lack the service's
+// proposals, and returns errCommitAbridged if one does not apply.
+func (s *recoverySearch) findEntry(ctx context.Context, state *recoveryState, allowsAbridged bool) (*joinedState, error) {
+	g := s.group
+	for s.follower = state.follower; ; {
+		epoch := s.follower.Public().Epoch()
+		var pushed []*korvelv1.Record
+		if allowsAbridged {
+			pushed = g.listPushedCommits(epoch)
+		}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetRecovery{GetRecovery: &korvelv1.GetRecoveryRequest{
+			KeyEpoch: state.key.GetEpoch(), AfterSequence: s.afterSequence, FirstEpoch: epoch + uint64(len(pushed)), AllowAbridged: allowsAbridged,
+		}}})
+		reply := response.GetRecovery()
+		if err != nil {
+			return nil, err
+		} else if reply.GetSequence() <= s.afterSequence {
+			return nil, nil
+		}
+		if len(reply.Entry) > 0 {
+			err := s.applyCommits(ctx, slices.Concat(pushed, reply.Commits), reply.Epoch)
+			if isUnusable(err) && allowsAbridged && !isOwnLeafReplaced(err) {
+				return nil, errCommitAbridged
+			} else if err != nil {
+				return nil, err
+			} else if s.follower.Public().Epoch() < reply.Epoch {
+				continue
+			} else if joined, err := s.openEntry(state, reply); joined != nil || err != nil {
+				return joined, err
+			}
+		}
+		if s.afterSequence = reply.Sequence; len(reply.Entry) == 0 && !reply.HasMore {
+			return nil, nil
+		}
+	}
+}
+
+func isOwnLeafReplaced(err error) bool { return isAnyError(err, mls.ErrRemoved, mls.ErrMissingSecret) }
+
+// applyCommits applies at least one of commits, and none after the one that starts lastEpoch.
+func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.Record, lastEpoch uint64) error {
+	shared := s.group.device.config.Shared
+	if epoch := s.follower.Public().Epoch(); len(commits) == 0 || epoch >= lastEpoch {
+		return fmt.Errorf("%w: no commit leads from epoch %d to the entry's epoch %d", errUnusableJoin, epoch, lastEpoch)
+	}
+	for _, record := range commits {
+		if s.follower.Public().Epoch() == lastEpoch {
+			break
+		}
+		err := shared.limiter.run(ctx, func() error {
+			commit, proposals, err := shared.parseCommitRecord(record, nil)
+			if err != nil {
+				return markUnusable(err)
+			}
+			next, summary, err := s.follower.ProcessCommit(commit, mls.ProcessOptions{Proposals: proposals})
+			if err == nil {
+				s.follower, s.lastCommit, s.committer = next, record, readCredential(summary.CommitterLeaf.Credential).User
+			}
+			return markUnusable(err)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openEntry returns nil if the entry is forged, or if the device lacks a key of another thief's path.
+func (s *recoverySearch) openEntry(state *recoveryState, reply *korvelv1.GetRecoveryResponse) (*joinedState, error) {
+	g, commit := s.group, s.lastCommit
+	if commit.Sequence != reply.Sequence {
+		return nil, fmt.Errorf("%w: the entry is at sequence %d, but its commit at %d", errUnusableJoin, reply.Sequence, commit.Sequence)
+	}
+	recovered, err := s.follower.RecoverGroup(mls.KeyPair{Private: state.key.GetPrivateKey(), Public: state.key.GetPublicKey()}, reply.Entry)
+	if err != nil {
+		g.device.config.Logger.Warn("recovery entry is unusable", "group", g.id, "sequence", reply.Sequence, "error", err)
+		return nil, nil
+	}
+	return &joinedState{
+		Joined: virtualclient.Joined{Group: recovered}, sequence: commit.Sequence, author: s.committer, unixMs: commit.UnixMs,
+		externalKey: commit.ExternalPub, earlierRecoveryKey: state.key,
+	}, nil
+}

@@ -1,0 +1,190 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/platform/backoff"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+const (
+	// resyncOverheadBytes stands for a resync's GroupInfo, extra round trip and write to the account.
+	resyncOverheadBytes = 2 << 10
+	// treePatchDivisor relates a pruned tree to about half of the commit that the device uploads for it. A thief can
+	// fill every backlog to that size, and the download must still end before the upload. See journal/quotas.md.
+	treePatchDivisor = 8
+)
+
+var errLargeBacklog = errors.New("device: the backlog exceeds the fetch limit")
+
+// refreshAttempt is one attempt to replace a stale leaf (P3).
+type refreshAttempt struct {
+	refresh.StartAttempt
+	group *group
+}
+
+// withUrgency marks a commit for which another user waits. Without a dequeue callback the transport would
+// treat it as an upload, and send it after every queued refresh.
+func withUrgency(ctx context.Context) context.Context {
+	return transport.WithDequeueCallback(withRetryPriority(ctx), func() {})
+}
+
+// startAttempt runs action in the background. The caller holds the mutex.
+func (r *refresher) startAttempt(action refresh.StartAttempt) {
+	c, g := r.connection, r.device.findGroup(action.ID)
+	ctx := withPriority(c.ctx, priorityRefresh)
+	ctx = transport.WithDequeueCallback(ctx, func() { r.handleEvent(refresh.RequestSent{ID: g.id}) })
+	if action.IsUrgent {
+		ctx = withRetryPriority(ctx)
+	}
+	c.spawn(func() {
+		result, err := (&refreshAttempt{action, g}).run(ctx)
+		r.endAttempt(c, g, result.conflict, err)
+		g.schedule()
+	})
+}
+
+func (r *refresher) endAttempt(c *connection, g *group, conflict *korvelv1.Conflict, err error) {
+	g.handleEvent(groupstate.RefreshEnded{})
+	if c.ctx.Err() != nil {
+		return
+	}
+	outcome := classifyOutcome(conflict, err)
+	if outcome == refresh.OutcomeError {
+		r.device.config.Logger.Warn("refresh failed", "user", r.device.User(), "group", g.id, "error", err)
+	}
+	if errors.Is(err, ErrNotMember) {
+		r.device.account.requestSync()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.handleEventLocked(refresh.AttemptEnded{Group: r.describeGroup(g), Outcome: outcome, Conflict: conflict})
+}
+
+func classifyOutcome(conflict *korvelv1.Conflict, err error) refresh.Outcome {
+	switch {
+	case errors.Is(err, errLargeBacklog):
+		return refresh.OutcomeLargeBacklog
+	case err != nil && !isAnyError(err, errNotActive, errStateChanged):
+		return refresh.OutcomeError
+	case conflict != nil:
+		return refresh.OutcomeConflict
+	}
+	return refresh.OutcomeChanged
+}
+
+func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err error) {
+	g := a.group
+	if err := backoff.Sleep(ctx, backoff.ComputeDelay(a.FailureCount, maxRetryDelay)); err != nil {
+		return result, err
+	} else if !g.getView().IsStale(a.RevocationCount) {
+		return result, errStateChanged
+	}
+	if a.FailureCount == 0 {
+		defer func() { g.device.reconnectIfIssuerUnknown(err) }()
+	}
+	g.handleEvent(groupstate.RefreshStarted{})
+	switch a.Method {
+	case refresh.MethodJoin:
+		return result, g.device.account.uploadTimeout.runBounded(ctx, func(ctx context.Context) error {
+			return g.device.refresher.blockedReads.runDownload(ctx, g.id, g.join)
+		})
+	case refresh.MethodResync:
+		return g.attemptResync(ctx)
+	}
+	if err := backoff.Sleep(ctx, computeConflictDelay(a.Conflict, 0)); err != nil {
+		return result, err
+	} else if err := a.replayBacklog(ctx); err != nil {
+		return result, err
+	}
+	err = g.device.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) (err error) {
+		result, err = a.submitHandshake(ctx, generation)
+		return err
+	})
+	return result, err
+}
+
+func (a *refreshAttempt) submitHandshake(ctx context.Context, generation generation) (attemptResult, error) {
+	g := a.group
+	var prepared *submission
+	// A state that is loaded only for the refresh is freed at once. The device then applies its commit like
+	// a sibling's, when no other refresh needs the CPU. See journal/sibling-cpu.md.
+	wasUnloaded := g.device.writer != nil && g.secrets.isEmpty()
+	err := g.compute(ctx, func(t *transaction) (err error) {
+		prepared, err = a.prepareHandshake(t, generation)
+		if wasUnloaded {
+			t.pendingCommit = nil
+		}
+		return err
+	})
+	if wasUnloaded {
+		g.secrets.tryUnload(true)
+	}
+	if err != nil {
+		return attemptResult{}, err
+	}
+	if a.IsHedge {
+		prepared.request.GetCommit().Invited = true
+	}
+	return g.submit(ctx, prepared)
+}
+
+func (a *refreshAttempt) prepareHandshake(t *transaction, generation generation) (*submission, error) {
+	plan := commitPlan{isObsolete: func(view groupstate.State) bool { return !view.IsStale(a.RevocationCount) }}
+	if err := t.revalidatePlan(plan); err != nil {
+		return nil, err
+	}
+	if len(a.Replacements) > 0 {
+		if prepared, err := t.prepareReplacements(a.Replacements, generation); !errors.Is(err, errStateChanged) {
+			return prepared, err
+		}
+	}
+	return t.prepareHandshake(plan, a.Conflict, generation)
+}
+
+// replayBacklog applies the log up to TargetSequence, with at most one fetch.
+func (a *refreshAttempt) replayBacklog(ctx context.Context) (err error) {
+	g := a.group
+	if queuedSequence := g.getQueuedSequence(); queuedSequence < a.TargetSequence {
+		fetchBacklog := func(ctx context.Context) error { return a.fetchBacklog(ctx, queuedSequence) }
+		if err := g.device.refresher.blockedReads.runDownload(ctx, g.id, fetchBacklog); err != nil {
+			return err
+		} else if g.getQueuedSequence() < a.TargetSequence {
+			return errLargeBacklog
+		}
+	}
+	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().Sequence < a.TargetSequence {
+		err = g.device.account.uploadTimeout.runBounded(ctx, g.applyQueue)
+	}
+	return err
+}
+
+// fetchBacklog queues the records after afterSequence, unless they exceed FetchLimit.
+func (a *refreshAttempt) fetchBacklog(ctx context.Context, afterSequence uint64) (err error) {
+	request := &korvelv1.FetchRequest{AfterSequence: afterSequence, OnlyIfComplete: a.FetchLimit == refresh.FetchLimitResync}
+	if request.OnlyIfComplete {
+		if request.MaxBytes, err = a.group.estimateResyncBytes(ctx); err != nil {
+			return err
+		}
+	}
+	response, err := a.group.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	if err == nil {
+		a.group.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords()...)
+	}
+	return err
+}
+
+// estimateResyncBytes returns the cost of a resync as a download size, from the last known tree.
+func (g *group) estimateResyncBytes(ctx context.Context) (byteCount uint32, err error) {
+	err = g.compute(ctx, func(t *transaction) error {
+		pruned, err := t.mls.Tree().MarshalPruned(t.mls.OwnIndex(), t.mls.OwnIndex())
+		byteCount = uint32(len(pruned))/treePatchDivisor + resyncOverheadBytes
+		return err
+	})
+	return byteCount, err
+}

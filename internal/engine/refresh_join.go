@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// A sibling that can follow a group refreshes the leaf by an ordinary commit or Update, which the service does not list
+// as a join. A device that has lost the group's secrets before then finds it in the log, and joins there (P7).
+// See journal/refresh-join.md.
+
+// findEarliestJoin is findUsableJoin, but prefers a refresh that precedes its result.
+func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
+	joined, joinErr := g.findUsableJoin(ctx, view)
+	a, membership := g.device.account, view.Membership
+	// No refresh up to a recovery of the account is from a derivation epoch that the device has.
+	knownCount := max(view.RevocationCount, readLocked(a, func() uint64 { return a.stored.RecoveryCount }))
+	if !view.IsLost() || membership.GetRevocationCount() <= knownCount || joinErr != nil && !isUnusable(joinErr) {
+		return joined, joinErr
+	}
+	endSequence := membership.Sequence + 1
+	if joinErr == nil {
+		endSequence = min(endSequence, cmp.Or(joined.evictionSequence, joined.sequence))
+	}
+	refreshed, err := g.findRefresh(ctx, view, endSequence, knownCount)
+	if refreshed != nil || err != nil && !isUnusable(err) {
+		return refreshed, err
+	}
+	return joined, joinErr
+}
+
+// findRefresh returns the state at the first usable refresh above knownCount before endSequence, or nil. It tries one
+// for each revocation count, so a stolen sibling cannot make it download many trees.
+func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSequence, knownCount uint64) (*joinedState, error) {
+	var serviceProposals [][]byte
+	for records, err := range g.fetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: view.Sequence}, endSequence) {
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range records {
+			if isLaterIncarnation(record.Sequence, view.Sequence) {
+				return nil, nil // A restore rebuilds the group from Welcomes.
+			} else if record.Kind == korvelv1.Record_PROPOSAL {
+				serviceProposals = append(serviceProposals, record.Body)
+			}
+			if record.Kind != korvelv1.Record_COMMIT {
+				continue
+			}
+			if count := g.readRefreshCount(record); count > knownCount && view.AcceptsJoin(record.Sequence, record.Epoch+1) {
+				joined, err := g.followRefresh(ctx, record, serviceProposals)
+				if errors.Is(err, virtualclient.ErrUnknownEpoch) {
+					if err = g.device.account.syncEpochs(ctx); err == nil {
+						joined, err = g.followRefresh(ctx, record, serviceProposals)
+					}
+				}
+				if err == nil {
+					joined.unconfirmedEpoch = view.Repair.UnconfirmedEpoch
+				}
+				if !isUnusable(err) {
+					return joined, err
+				}
+				g.device.config.Logger.Info("refresh is unusable", "group", g.id, "sequence", record.Sequence, "error", err)
+				knownCount = count
+			}
+			serviceProposals = nil
+		}
+	}
+	return nil, nil
+}
+
+// readRefreshCount returns the unverified revocation count of the user's new leaf in the commit of record, if that leaf
+// has a masked init secret. Otherwise it returns zero.
+func (g *group) readRefreshCount(record *korvelv1.Record) uint64 {
+	encoded := record.Proposals
+	if record.User == g.device.User() {
+		encoded = [][]byte{record.Body}
+	}
+	messages, _ := parseMessages(encoded) // An invalid record has no refresh.
+	for _, message := range messages {
+		var leaf *mls.LeafNode
+		if public := message.Public; public != nil && public.Commit != nil && public.Commit.Path != nil {
+			leaf = public.Commit.Path.Leaf
+		} else if public != nil && public.Proposal != nil && public.Proposal.Type == mls.ProposalUpdate {
+			leaf = public.Proposal.Leaf
+		}
+		if leaf != nil && virtualclient.HasMaskedInitSecret(leaf) && readCredential(leaf.Credential).User == g.device.User() {
+			return readCredential(leaf.Credential).RevocationCount
+		}
+	}
+	return 0
+}
+
+func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serviceProposals [][]byte) (*joinedState, error) {
+	d := g.device
+	before, err := g.downloadEpoch(ctx, record.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	ownIndex, _, err := before.Tree().FindLeaf([]byte(d.User()))
+	if err != nil {
+		return nil, err
+	}
+	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, serviceProposals, record.Proposals))
+	if err != nil {
+		return nil, markUnusable(err)
+	}
+	var processed virtualclient.Processed
+	err = d.config.Shared.limiter.run(ctx, func() (err error) {
+		processed, err = d.keyring.JoinFromRefresh(before, ownIndex, messages[0], messages[1:])
+		return markUnusable(err)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("joining at sequence %d: %w", record.Sequence, err)
+	}
+	return &joinedState{
+		Joined:   virtualclient.Joined{Group: processed.Group, Operation: processed.Operation},
+		sequence: record.Sequence, externalKey: record.ExternalPub, author: d.User(), unixMs: record.UnixMs,
+	}, nil
+}

@@ -1,0 +1,124 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// rollbackSecretRetention is how long a device keeps its used operation secrets after it has resynced a
+// rolled-back inner group. Its siblings cannot follow that resync, so they need the secrets in a transfer.
+const rollbackSecretRetention = 24 * time.Hour
+
+var errLostRevocation = fmt.Errorf("%w, and must recover the account: %w", ErrRevoked, ErrRevocationLost)
+
+// isNextRecord reports whether the log has no record between the cursor, which may be a lost one, and record.
+func (a *account) isNextRecord(record *korvelv1.AccountRecord) bool {
+	return cmp.Or(record.PreviousSequence, record.Sequence-1) <= a.stored.Sequence && a.stored.Sequence < record.Sequence
+}
+
+// applyRestoreRecord follows the copies of the lost inner commits, so the inner groups differ only if
+// the ledger lacked one.
+func (a *account) applyRestoreRecord(record *korvelv1.AccountRecord) {
+	a.ranges, a.stored.CatchUpKeyEndEpoch = nil, 0 // The ledger has no catch-up keys.
+	if !bytes.Equal(record.Body, a.inner.Group().Context().ConfirmedTranscriptHash) {
+		a.stored.InnerIsLost = true
+	}
+}
+
+// mayRollBackInnerGroup reports that the device must resync, and has no credential from after the
+// account's latest rollback or has never been in the account's inner group. It uses no derivation epoch until the
+// issuer has certified it (I1).
+func (a *account) mayRollBackInnerGroup() bool {
+	return a.stored.InnerIsLost && (len(a.stored.ExpectedInnerGroupId) > 0 ||
+		korvelv1.GetIncarnation(a.stored.Sequence) > korvelv1.GetIncarnation(a.credential.Epoch))
+}
+
+// applyInnerRollback deletes the derivation epochs whose numbers the inner group will use again, and
+// starts rollbackSecretRetention.
+func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
+	if !a.mayRollBackInnerGroup() {
+		return
+	}
+	a.retentionEndUnixMs.Store(time.Now().Add(rollbackSecretRetention).UnixMilli())
+	var ids [][]byte
+	for _, epoch := range a.device.keyring.Epochs() {
+		if epoch.Number() >= next.Group().Epoch() {
+			ids = append(ids, epoch.ID())
+		}
+	}
+	a.dropEpochs(ids)
+}
+
+// verifyIncarnation requires a credential from the incarnation of sequence. Only the issuer can
+// therefore make the device return to an earlier epoch of a group.
+func (a *account) verifyIncarnation(ctx context.Context, sequence uint64) error {
+	isCertified := func() bool { return korvelv1.GetIncarnation(a.credential.Epoch) >= korvelv1.GetIncarnation(sequence) }
+	if readLocked(a, isCertified) {
+		return nil
+	} else if err := a.operationMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer a.operationMutex.unlock()
+	for isAccepted := false; !readLocked(a, isCertified); {
+		if isAccepted {
+			return fmt.Errorf("%w: sequence %d is from a restore that the issuer has not certified",
+				errInvalidResponse, sequence)
+		}
+		err := a.ensureCredential(ctx)
+		if err == nil && !readLocked(a, isCertified) {
+			isAccepted, err = a.attemptInnerCommit(ctx, virtualclient.InnerChange{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endLostMemberships runs when the device has the whole index at version. A rollback gives each entry a
+// new version, so the index no longer has an entry that the device knows only from an earlier incarnation.
+func (c *accountChange) endLostMemberships(version uint64) {
+	incarnation := korvelv1.GetIncarnation(version)
+	if incarnation <= c.indexIncarnation {
+		return
+	}
+	c.indexIncarnation = incarnation
+	for _, g := range c.device.getGroups() {
+		switch view := g.getView(); {
+		case view.Membership == nil && view.IsActive():
+			c.device.scheduleTask(&task{}, g.verifyUnindexedMembership)
+		case view.Membership != nil && view.Membership.Incarnation < incarnation &&
+			view.Membership.State != korvelv1.Membership_REMOVED:
+			c.applyMembership(g.buildLostMembership())
+		}
+	}
+}
+
+func (g *group) buildLostMembership() *korvelv1.Membership {
+	return &korvelv1.Membership{GroupId: g.id[:], State: korvelv1.Membership_REMOVED, Sequence: g.getView().Head + 1}
+}
+
+// verifyUnindexedMembership tells a join that the index has yet to list from one that a restore has lost.
+func (g *group) verifyUnindexedMembership(ctx context.Context) error {
+	request := &korvelv1.FetchRequest{AfterSequence: g.getView().Head, MaxBytes: 1}
+	_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	if !errors.Is(err, ErrNotMember) {
+		return err
+	}
+	defer g.schedule()
+	change := accountChange{account: g.device.account}
+	change.mutex.Lock()
+	defer change.mutex.Unlock()
+	if g.getView().Membership == nil {
+		change.applyMembership(g.buildLostMembership())
+		change.save(change.changes)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// attemptResync submits one external commit that replaces the user's leaf, or adds it after an
+// eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
+// epoch by replaying the log or by joining, and both validate the whole tree first.
+func (g *group) attemptResync(ctx context.Context) (attemptResult, error) {
+	result, err := g.attemptResyncFrom(ctx, g.findResyncBase(ctx))
+	if errors.Is(err, errUnusableBase) {
+		return g.attemptResyncFrom(ctx, resyncBase{})
+	}
+	return result, err
+}
+
+func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result attemptResult, err error) {
+	d := g.device
+	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
+		view := g.getView()
+		request := &korvelv1.GetGroupInfoRequest{
+			Pruned: true, CompressTree: true, Reserve: view.IsStale(generation.revocationCount),
+		}
+		request.BaseEpoch, request.BaseTreeHash = base.epoch, base.treeHash
+		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
+		// A sibling may have refreshed the leaf meanwhile.
+		if err != nil || request.Reserve && !g.getView().IsStale(generation.revocationCount) {
+			return err
+		}
+		var prepared *submission
+		reply := response.GetGroupInfo()
+		err = d.config.Shared.limiter.run(ctx, func() (err error) {
+			prepared, err = g.prepareResync(reply, base, view.GetSeenEpoch(reply.GetHeadSequence()), generation)
+			return err
+		})
+		if err == nil {
+			result, err = g.submit(ctx, prepared)
+		}
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	return result, backoff.Sleep(ctx, time.Duration(result.conflict.GetRetryAfterMs())*time.Millisecond)
+}
+
+func (g *group) prepareResync(
+	response *korvelv1.GetGroupInfoResponse, base resyncBase, seenEpoch uint64, generation generation,
+) (*submission, error) {
+	d := g.device
+	info, err := mls.ParseGroupInfo(response.GetGroupInfo())
+	if err != nil {
+		return nil, err
+	} else if err := g.checkContext(&info.Context); err != nil {
+		return nil, err
+	} else if info.Context.Epoch < seenEpoch {
+		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, but epoch %d exists", errInvalidResponse, info.Context.Epoch, seenEpoch)
+	}
+	parseTree := mls.ParseTree
+	if response.Pruned {
+		parseTree = mls.ParsePrunedTree
+	}
+	encodedTree, err := base.decodeTree(response)
+	if err != nil {
+		return nil, fmt.Errorf("%w: tree: %w", errInvalidResponse, err)
+	}
+	// The signatures would cost as much as the commit, and the service can prune the leaves anyway.
+	config := *d.mlsConfig
+	config.SkipsTreeSignatures, config.Cache = true, nil
+	tree, err := parseTree(&config, &info.Context, encodedTree)
+	if err != nil {
+		return nil, err
+	}
+	public, err := mls.NewPublicGroup(&config, info, tree)
+	if err != nil {
+		return nil, err
+	}
+	committed, err := d.keyring.Resync(generation.Generation, public, findLeafInPrunedTree(tree, d.User()))
+	if err != nil {
+		return nil, err
+	}
+	// This cursor asks for no records, and lets the service refuse a copy that arrives after a restore.
+	cursor := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(response.HeadSequence)+1) - 1
+	prepared := newCommitSubmission(committed, cursor, generation)
+	if committed.Summary.IsAbridgeable {
+		if prepared.request.GetCommit().AbridgedSignature, err = public.SignAbridgedCommit(committed.CommitResult); err != nil {
+			return nil, err
+		}
+	}
+	prepared.baseSequence = response.HeadSequence
+	prepared.request.GetCommit().RoundTripMs = 2 * d.getRoundTripMs() // The next attempt reads the GroupInfo first.
+	return prepared, nil
+}
+
+// findLeafInPrunedTree returns the leaf of user, or mls.NoLeaf. It skips pruned subtrees.
+func findLeafInPrunedTree(tree *mls.Tree, user string) mls.LeafIndex {
+	for index := range mls.LeafIndex(tree.LeafCount()) {
+		if leaf, _ := tree.Leaf(index); leaf != nil && readCredential(leaf.Credential).User == user {
+			return index
+		}
+	}
+	return mls.NoLeaf
+}
+
+// ResyncGroup replaces the user's leaf by external commit. The device does this by itself when it
+// cannot follow the group.
+func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
+	g := d.acquireGroup(id)
+	defer g.release()
+	defer g.schedule()
+	var result attemptResult
+	for attemptCount := 1; ; attemptCount++ {
+		var err error
+		result, err = g.attemptResync(withResyncPriority(ctx, result.conflict))
+		if err != nil {
+			return err
+		} else if result.accepted.Sequence != 0 {
+			return g.ensureCurrent(ctx)
+		} else if err := waitBeforeResync(ctx, result.conflict, attemptCount); err != nil {
+			return err
+		}
+	}
+}
+
+// attemptSharedResync is attemptResync for the calls that wait for the group's secrets. They share window, so that the
+// device has one external commit in flight however many messages wait.
+func (g *group) attemptSharedResync(ctx context.Context, window *sendWindow, retryCount int) error {
+	if err := window.resyncMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer window.resyncMutex.unlock()
+	isNeeded := func() bool { view := g.getView(); return !view.IsActive() && !view.NeedsJoin() }
+	if !isNeeded() {
+		return nil
+	} else if err := waitBeforeResync(ctx, window.resyncConflict, retryCount); err != nil || !isNeeded() {
+		return err
+	}
+	result, err := g.attemptResync(withResyncPriority(ctx, window.resyncConflict))
+	window.resyncConflict = result.conflict
+	return err
+}
+
+// withResyncPriority keeps the requests that follow conflict, which may be nil, from queueing behind those of the
+// members who wait for the turn.
+func withResyncPriority(ctx context.Context, conflict *korvelv1.Conflict) context.Context {
+	if conflict == nil {
+		return ctx
+	} else if conflict.ReservedMs > 0 {
+		ctx = withRetryPriority(ctx)
+	}
+	return withConflict(ctx)
+}
+
+// waitBeforeResync backs off, unless conflict has reserved the epoch, for which other members wait.
+func waitBeforeResync(ctx context.Context, conflict *korvelv1.Conflict, attemptCount int) error {
+	if conflict.GetReservedMs() > 0 {
+		return nil
+	}
+	return backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
+}

@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/platform/backoff"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// revokeSelf succeeds only once no restore can reverse the revocation (P9), because the device cannot watch its status.
+func (d *Device) revokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, error) {
+	revoke := &korvelv1.RevokeRequest{DeviceKey: d.getPublicKey(), Sync: d.account.buildSyncRequest()}
+	request := &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: revoke}}
+	response, err := d.callDespiteStorageFailure(ctx, request)
+	if err != nil && !errors.Is(err, ErrRevoked) {
+		return nil, err
+	}
+	d.stop(ErrRevoked)
+	// The lockout can overtake the reply, which waits for the ledger. The refusal of a new session then has the status.
+	for failureCount := 0; err != nil; failureCount++ {
+		if backoff.Sleep(ctx, backoff.ComputeDelay(failureCount+1, statusPollInterval)) != nil || d.isClosed.Load() {
+			return nil, fmt.Errorf("%w, but a restore can still reverse that; call Revoke again: %w",
+				ErrRevoked, errors.Join(ErrOutcomeUnknown, context.Cause(ctx)))
+		}
+		response, err = d.callInNewSession(ctx, request.CloneVT())
+		if isAcknowledgedLockout(err) {
+			break
+		}
+	}
+	return &korvelv1.RevocationStatus{DeviceKey: revoke.DeviceKey, RevocationCount: response.GetAccount().GetRevocationCount()}, nil
+}
+
+// isAcknowledgedLockout looks at each of the errors that err joins.
+func isAcknowledgedLockout(err error) bool {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		return slices.ContainsFunc(joined.Unwrap(), isAcknowledgedLockout)
+	}
+	refusal, _ := errors.AsType[*korvelv1.Error](err)
+	return refusal.GetIsAcknowledged()
+}
+
+// callInNewSession works after the device has stopped.
+func (d *Device) callInNewSession(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
+	d.lifecycleMutex.Lock()
+	session := d.config.Client.OpenSession(d.User(), d.key, transport.Handler{ClientVersion: korvelv1.ClientVersion})
+	d.lifecycleMutex.Unlock()
+	defer session.Close()
+	return session.Call(transport.WithPriority(ctx), request)
+}

@@ -1,0 +1,263 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// MaxPlaintextBytes bounds the plaintext of one message.
+const MaxPlaintextBytes = korvelv1.MaxMessageBytes - 1<<10
+
+const (
+	// A first pause exceeds the round trip by a margin, in which the sender applies the commits that it has missed.
+	// The maximum excludes the wait in the gateway's queue, which the next attempt skips.
+	minCommitPauseMargin, maxCommitPauseMargin = 20 * time.Millisecond, 400 * time.Millisecond
+	// maxLostRaceDelay bounds the backoff once the log has advanced. The group may soon refuse messages again.
+	maxLostRaceDelay = 50 * time.Millisecond
+)
+
+var (
+	// errCommitFirst reports that the leaf is stale or that the service's proposals are waiting.
+	errCommitFirst = errors.New("device: a commit must precede the message")
+	// errKeyLimit reports that too many of the leaf's message keys have no message in the applied log.
+	errKeyLimit = errors.New("device: too many unused message keys")
+)
+
+// outgoingMessage is one call of Send.
+type outgoingMessage struct {
+	group     *group
+	window    *sendWindow
+	plaintext []byte
+	// idempotency is nil for a call without an idempotency key.
+	idempotency *idempotentSend
+	// commitPause is SendRequest.commit_pause_ms for the next attempt.
+	commitPause time.Duration
+}
+
+// Send encrypts plaintext for the group and returns once the message is durable in its log.
+func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Position, error) {
+	return d.sendMessage(transport.WithStartTime(ctx, time.Now()), id, plaintext, nil)
+}
+
+func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, entry *idempotentSend) (Position, error) {
+	if len(plaintext) > MaxPlaintextBytes {
+		return Position{}, fmt.Errorf("%w: plaintext has %d bytes, the limit is %d",
+			ErrInvalidArgument, len(plaintext), MaxPlaintextBytes)
+	}
+	ctx = withSealWaitStart(ctx)
+	if err := d.waitUntilResumed(ctx); err != nil {
+		return Position{}, err
+	}
+	g := d.acquireGroup(id)
+	defer g.release()
+	defer g.schedule()
+	m := &outgoingMessage{group: g, window: g.openSendWindow(), plaintext: plaintext, idempotency: entry}
+	defer g.closeSendWindow()
+	if m.window.slots.Acquire(ctx, 1) != nil {
+		return Position{}, context.Cause(ctx)
+	}
+	defer m.window.slots.Release(1)
+	if m.idempotency != nil {
+		return m.sendOnce(ctx)
+	}
+	return m.sendUntilAccepted(ctx)
+}
+
+// isOutdatedMessage reports a refusal after which the log has no copy of the request and never will.
+func isOutdatedMessage(err error) bool {
+	return hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_DUPLICATE_GENERATION, korvelv1.Error_EXPIRED,
+		korvelv1.Error_NOT_MEMBER, korvelv1.Error_GROUP_SEALED, korvelv1.Error_REBUILD_REQUIRED)
+}
+
+func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, error) {
+	// A restored store would repeat the generations of the messages sent since its backup.
+	needsSync := m.group.getView().NeedsHeadCheck()
+	for attemptCount := 1; ; attemptCount++ {
+		start, prepare := time.Now(), m.group.ensureCurrent
+		if needsSync {
+			prepare = m.syncGroup
+		}
+		if err := prepare(ctx); err != nil {
+			return Position{}, err
+		}
+		view := m.group.getView()
+		if view.Repair.IsPending() {
+			if err := m.group.finishRepair(ctx); err != nil && !errors.Is(err, errNotActive) {
+				return Position{}, err
+			}
+			continue
+		}
+		if err := m.group.repeatLostRemovals(ctx, view.Sequence); err != nil {
+			return Position{}, err
+		}
+		position, err := m.attemptSend(ctx)
+		if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+			if _, err := m.group.ensureRebuilt(ctx); err != nil {
+				return Position{}, err
+			}
+		}
+		if errors.Is(err, ErrOutcomeUnknown) || !isOutdatedMessage(err) && !isAnyError(err, errNotActive, errStateChanged) {
+			return position, err
+		}
+		if attemptCount == 1 {
+			ctx = withConflict(ctx)
+		}
+		missed := getMissedRecords(err)
+		needsSync = isOutdatedMessage(err) && missed == nil
+		if hasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
+			if err := m.group.awaitUnseal(ctx, missed.Epoch); err != nil {
+				return Position{}, err
+			}
+		}
+		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > view.Epoch {
+			m.lengthenCommitPause(time.Since(start))
+			continue
+		}
+		maxDelay := maxConflictDelay
+		if m.group.getView().Head > view.Sequence {
+			maxDelay = maxLostRaceDelay
+		}
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxDelay)); err != nil {
+			return Position{}, err
+		}
+	}
+}
+
+// lengthenCommitPause uses only the first attemptDuration, because later attempts include the wait for a pause.
+func (m *outgoingMessage) lengthenCommitPause(attemptDuration time.Duration) {
+	attemptDuration = min(attemptDuration, m.group.device.getRoundTrip()+maxCommitPauseMargin)
+	m.commitPause = min(cmp.Or(m.commitPause, attemptDuration+minCommitPauseMargin)*5/4, time.Minute)
+}
+
+func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
+	request, epoch, err := m.prepareRequest(ctx)
+	if err != nil {
+		return Position{}, err
+	}
+	request.CommitPauseMs = uint32(m.commitPause.Milliseconds())
+	if m.idempotency != nil {
+		m.idempotency.saveRequest(request, epoch)
+	}
+	// The ratchet's advance is durable before the ciphertext leaves, so a crash repeats no key.
+	if err := m.group.device.writer.Flush(ctx); err != nil {
+		return Position{}, err
+	}
+	if m.idempotency != nil { // The caller asks for a message in the log, also after a restore.
+		return m.group.submitMessage(ctx, request, epoch)
+	}
+	return m.group.submitAtMostOnce(ctx, request, epoch)
+}
+
+// prepareRequest encrypts the message. If a commit must come first, it makes that instead and
+// returns errStateChanged.
+func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendRequest, epoch uint64, _ error) {
+	if m.window.turn.Acquire(ctx, 1) != nil {
+		return nil, 0, context.Cause(ctx)
+	}
+	defer m.window.turn.Release(1)
+	previous := m.group.getView()
+	request, epoch, err := m.encryptRequest(maxUnusedKeys)
+	if errors.Is(err, errKeyLimit) {
+		// Some of those keys may belong to messages that are in the log but not applied.
+		if err := m.group.sync(ctx); err != nil {
+			return nil, 0, err
+		}
+		request, epoch, err = m.encryptRequest(maxUnusedKeysAfterSync)
+	}
+	// Another member's commit cannot give this device a leaf from which it may send.
+	needsLeaf := isAnyError(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
+	if needsLeaf || isAnyError(err, errCommitFirst, errKeyLimit, mls.ErrGenerationLimit) {
+		plan := planEpochEnd(epoch)
+		if needsLeaf || previous.RevocationCount < m.group.device.account.revocationCount.Load() {
+			plan = commitPlan{
+				isObsolete: func(view groupstate.State) bool { return view.CredentialEpoch > previous.CredentialEpoch },
+			}
+		}
+		_, err = m.group.commit(ctx, plan)
+		return nil, 0, cmp.Or(err, errStateChanged)
+	}
+	return request, epoch, err
+}
+
+// encryptRequest returns errKeyLimit unless the own ratchet retains fewer than keyLimit keys.
+func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRequest, epoch uint64, err error) {
+	d := m.group.device
+	err = m.group.updateActive(func(t *transaction) error {
+		epoch = t.Epoch
+		if t.Repair.IsPending() {
+			return errStateChanged
+		}
+		// An own Update proposal blocks no message: the group gets it only with its commit. See docs/deviations.md.
+		if t.RevocationCount < d.account.revocationCount.Load() || t.RepairTime != 0 || t.MayReuseGenerations {
+			return errCommitFirst
+		}
+		// The sending key is retained: if a sibling's message takes this generation, it decrypts that.
+		next, encrypted, err := d.keyring.Encrypt(t.mls, m.plaintext, nil)
+		if err != nil {
+			return err
+		} else if encrypted.RetainedKeyCount > keyLimit {
+			return errKeyLimit
+		}
+		t.mls = next
+		request = &korvelv1.SendRequest{
+			Message: encrypted.Message.Marshal(), GenerationId: encrypted.GenerationID, AfterSequence: t.Sequence,
+			SenderTag: d.senderTag,
+		}
+		if !d.config.DeliverOwnMessages {
+			t.sentMessages = append(slices.Clip(t.sentMessages), &storepb.SentMessage{
+				Digest: computeMessageDigest(request.Message), Epoch: epoch, Generation: encrypted.Generation,
+			})
+		}
+		return nil
+	})
+	return request, epoch, err
+}
+
+// releaseSendingKey deletes the key of an accepted message, whose record may not arrive before the device closes.
+// During a link it does not: the transferred cursor may precede that record.
+func (g *group) releaseSendingKey(message []byte) {
+	if g.device.account.approvalCount.Load() > 0 {
+		return
+	}
+	digest := computeMessageDigest(message)
+	// After an error the record's application deletes it.
+	_ = g.updateActive(func(t *transaction) error {
+		for _, sent := range t.sentMessages {
+			if bytes.Equal(sent.Digest, digest) {
+				t.mls = t.mls.ReleaseSendingKey(sent.Epoch, sent.Generation)
+			}
+		}
+		return nil
+	})
+}
+
+// submitMessage sends request, which was encrypted in epoch.
+func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (Position, error) {
+	response, err := g.callSend(ctx, request, epoch)
+	if hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
+		digest := computeMessageDigest(request.Message)
+		// The next attempt meets any error of this update again.
+		_ = g.updateActive(func(t *transaction) error {
+			t.removeSentMessages(func(sent *storepb.SentMessage) bool { return bytes.Equal(sent.Digest, digest) })
+			return nil
+		})
+	}
+	if err != nil {
+		return Position{}, err
+	}
+	g.releaseSendingKey(request.Message)
+	return Position{Sequence: response.GetSend().GetSequence(), Epoch: epoch}, nil
+}

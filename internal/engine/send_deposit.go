@@ -1,0 +1,58 @@
+package engine
+
+import (
+	"context"
+	"sync/atomic"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// senderDeposits lets the running sends of one group share a deposit.
+type senderDeposits struct {
+	// mutex is held for one deposit.
+	mutex contextMutex
+	// latest is allocated anew for each deposit that the service has answered.
+	latest atomic.Pointer[depositID]
+	// announced is a list that the service has sent before any message of its epoch was refused.
+	announced atomic.Pointer[korvelv1.EscrowRecipients]
+}
+
+type depositID struct{ epoch, recipientsVersion uint64 }
+
+// announceRecipients takes nil from a reply after which no deposit is needed.
+func (s *senderDeposits) announceRecipients(recipients *korvelv1.EscrowRecipients) {
+	s.announced.Store(recipients)
+}
+
+// findAnnounced returns no list of another epoch. One of its devices may have been revoked before epoch (P8).
+func (s *senderDeposits) findAnnounced(epoch uint64) *korvelv1.EscrowRecipients {
+	if recipients := s.announced.Load(); recipients != nil && recipients.Epoch == epoch {
+		return recipients
+	}
+	return nil
+}
+
+// startDeposit runs submitDeposit concurrently, unless the same deposit has been made since s.latest was previous.
+// The caller must call awaitResult once.
+func (g *group) startDeposit(
+	ctx context.Context, s *senderDeposits, epoch uint64, recipients *korvelv1.EscrowRecipients, previous *depositID,
+) (awaitResult func() error) {
+	id, result := depositID{epoch, recipients.Version}, make(chan error, 1)
+	submit := func() error {
+		if err := s.mutex.lock(ctx); err != nil {
+			return err
+		}
+		defer s.mutex.unlock()
+		defer s.announced.CompareAndSwap(recipients, nil)
+		if latest := s.latest.Load(); latest != previous && *latest == id {
+			return nil
+		}
+		err := g.submitDeposit(ctx, epoch, recipients)
+		if err == nil {
+			s.latest.Store(&id)
+		}
+		return err
+	}
+	go func() { result <- submit() }()
+	return func() error { return <-result }
+}

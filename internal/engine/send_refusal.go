@@ -1,0 +1,162 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// getMissedRecords returns nil unless err is a refusal that tells the group's head.
+func getMissedRecords(err error) *korvelv1.FetchResponse {
+	refusal, _ := errors.AsType[*korvelv1.Error](err)
+	return refusal.GetMissed()
+}
+
+// markOutcomeUnknown takes an error that does not exclude an accepted copy of a request. The result's code is
+// OUTCOME_UNKNOWN, whatever the code of cause.
+func markOutcomeUnknown(cause error) error {
+	unknown := korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "the request has no final refusal")
+	return fmt.Errorf("%w: %w: %w", ErrOutcomeUnknown, unknown, cause)
+}
+
+// submitAtMostOnce is submitMessage that returns ErrOutcomeUnknown if a restore has followed a transmission without a
+// reply. The service's refusal does not cover the lost history, in which members may have received that copy (P7).
+func (g *group) submitAtMostOnce(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (Position, error) {
+	ctx, tracker := g.trackOutcome(ctx, request.AfterSequence)
+	position, err := g.submitMessage(ctx, request, epoch)
+	return position, tracker.qualifyError(ctx, err)
+}
+
+// callSend sends request, which was encrypted in epoch, until it is accepted or refused for good.
+// It queues the records that a refusal carries. ESCROW_REQUIRED and REPAIR_REQUIRED are not final: a delayed copy is
+// accepted once their cause has ended.
+func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (*korvelv1.Response, error) {
+	request.CanRepair = true
+	deposits := &g.openSendWindow().deposits
+	defer g.closeSendWindow()
+	previous := deposits.latest.Load()
+	recipients := deposits.findAnnounced(epoch)
+	for outdatedCount, isRepetition := 0, false; ; isRepetition = true {
+		attempt, latest, awaitDeposit := request, deposits.latest.Load(), func() error { return nil }
+		if recipients != nil {
+			ctx, attempt = withConflict(ctx), request.CloneVT()
+			attempt.DepositVersion, awaitDeposit = recipients.Version, g.startDeposit(ctx, deposits, epoch, recipients, previous)
+		}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: attempt}})
+		refusal, _ := errors.AsType[*korvelv1.Error](err)
+		if missed := refusal.GetMissed(); missed != nil {
+			g.enqueue(missed.HeadSequence, missed.Records...)
+		}
+		depositErr := awaitDeposit()
+		recipients, previous = nil, latest
+		switch refusal.GetCode() {
+		case korvelv1.Error_ESCROW_REQUIRED:
+			if err = depositErr; err == nil {
+				recipients = cmp.Or(refusal.EscrowRecipients, &korvelv1.EscrowRecipients{})
+			}
+		case korvelv1.Error_WRONG_EPOCH:
+			deposits.announceRecipients(refusal.EscrowRecipients)
+			return response, err
+		case korvelv1.Error_REPAIR_REQUIRED:
+			ctx = withConflict(ctx)
+			err = g.repairAfterRevokedCommit(ctx)
+		default:
+			if isRepetition && err != nil && !isOutdatedMessage(err) {
+				err = markOutcomeUnknown(err)
+			}
+			return response, err
+		}
+		if isAnyError(err, errNotActive, errStateChanged, mls.ErrWrongEpoch) || isOutdatedMessage(err) {
+			// The keys are gone, but only the same request can tell whether a copy of it was accepted.
+			// Its answer is final once the epoch has ended, which at the latest the device's resync ensures.
+			err = cmp.Or(backoff.Sleep(ctx, backoff.ComputeDelay(outdatedCount, maxConflictDelay)), g.ensureCurrent(ctx))
+			outdatedCount++
+		}
+		// The message's own refusal is final, and these are not.
+		if err != nil && !errors.Is(err, ErrNotMember) && !hasCode(err, korvelv1.Error_NOT_FOUND) && !isOutdatedMessage(err) {
+			return nil, markOutcomeUnknown(err)
+		}
+	}
+}
+
+type sealWaitStartKey struct{}
+
+// withSealWaitStart returns the context of one message. It stores when a seal first blocked that message, so that the
+// service's limit covers all later seals and the repairs between them.
+func withSealWaitStart(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sealWaitStartKey{}, new(time.Time))
+}
+
+// startSealWait returns when a seal first blocked the message of ctx.
+func startSealWait(ctx context.Context) time.Time {
+	start, found := ctx.Value(sealWaitStartKey{}).(*time.Time)
+	if !found {
+		return time.Now()
+	} else if start.IsZero() {
+		*start = time.Now()
+	}
+	return *start
+}
+
+// measureSealWait returns the longest wait of the senders in awaitUnseal.
+func (w *sendWindow) measureSealWait() (longest time.Duration) {
+	for start := range w.sealWaitStarts.Range {
+		longest = max(longest, time.Since(*start.(*time.Time)))
+	}
+	return longest
+}
+
+// awaitUnseal returns when a group that was sealed in epoch is worth another attempt. If the service
+// expects no refresh, it commits the eviction. Concurrent senders share one request.
+func (g *group) awaitUnseal(ctx context.Context, epoch uint64) error {
+	window, waitStart := g.openSendWindow(), new(startSealWait(ctx))
+	defer g.closeSendWindow()
+	window.sealWaitStarts.Store(waitStart, nil)
+	defer window.sealWaitStarts.Delete(waitStart)
+	unsealCount := window.unsealCount.Load()
+	if err := window.unsealMutex.lock(ctx); err != nil {
+		return err
+	}
+	defer window.unsealMutex.unlock()
+	if g.getView().Epoch > epoch || window.unsealCount.Load() != unsealCount { // That reply's records may not be applied yet.
+		return nil
+	}
+	for {
+		request := &korvelv1.AwaitUnsealRequest{
+			AfterSequence: g.getQueuedSequence(), SealWaitMs: uint32(window.measureSealWait().Milliseconds()),
+		}
+		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AwaitUnseal{AwaitUnseal: request}})
+		reply := response.GetUnseal()
+		switch {
+		case hasCode(err, korvelv1.Error_STALE_CREDENTIAL):
+			return g.device.account.sync(ctx)
+		case errors.Is(err, ErrNotMember):
+			return g.sync(ctx)
+		case err != nil:
+			return fmt.Errorf("waiting in group %s, which a revocation has sealed: %w", g.id, err)
+		case reply.GetMissed() == nil:
+			return fmt.Errorf("%w: no AwaitUnsealResponse", errInvalidResponse)
+		}
+		g.enqueue(reply.Missed.HeadSequence, reply.Missed.Records...)
+		if !reply.Sealed {
+			window.deposits.announceRecipients(reply.EscrowRecipients)
+			window.unsealCount.Add(1)
+		}
+		if reply.CommitInvitation != nil {
+			g.answerInvitation(withUrgency(ctx), reply.CommitInvitation)
+			return nil
+		} else if reply.CommitRequired {
+			_, err = g.commit(ctx, planEpochEnd(reply.Missed.Epoch))
+		}
+		if reply.CommitRequired || !reply.Sealed {
+			return err
+		}
+		g.schedule()
+	}
+}

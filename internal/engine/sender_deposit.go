@@ -1,0 +1,57 @@
+package engine
+
+import (
+	"context"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// An epoch's first deposit may be wrong, so each sender makes one too. A reader asks for those only for a message that
+// the first does not decrypt (P7).
+
+// downloadSenderDeposits sets epoch.senderDeposits for the sender of record.
+func (r *exportedKeyReader) downloadSenderDeposits(ctx context.Context, record *korvelv1.Record, epoch *exportedEpoch) error {
+	var deposits []*exportedEpoch
+	signingKeys := readLocked(r.group.device.account, r.group.device.account.listSigningKeys)
+	for index := range uint32(korvelv1.MaxDevices) {
+		deposit := &exportedEpoch{public: epoch.public}
+		request := &korvelv1.GetEscrowRequest{Epoch: record.Epoch, Sender: record.User, SenderDepositIndex: index}
+		err := r.downloadMessageKeys(ctx, request, signingKeys, deposit)
+		if err == nil && deposit.messageKeys != nil {
+			err = r.openEpoch(ctx, record.Epoch, deposit)
+			deposits, epoch.public, deposit.messageKeys = append(deposits, deposit), deposit.public, nil
+		}
+		if err != nil && !isPermanentlyMissing(err) {
+			return err
+		} else if !deposit.hasDeposit {
+			break
+		}
+	}
+	epoch.senderDeposits[record.User] = deposits
+	return nil
+}
+
+// lacksSenderDeposits reports that downloadSenderDeposits may find keys for record.
+func (e *exportedEpoch) lacksSenderDeposits(record *korvelv1.Record) bool {
+	_, isDownloaded := e.senderDeposits[record.User]
+	return record.Kind == korvelv1.Record_MESSAGE && e.hasDeposit && !isDownloaded
+}
+
+// decryptWithAnyDeposit refuses a replay itself, because a message consumes its key in only one deposit.
+func (e *exportedEpoch) decryptWithAnyDeposit(record *korvelv1.Record) ([]byte, error) {
+	digest := string(computeMessageDigest(record.Body))
+	if e.decryptedDigests[digest] {
+		return nil, errNoMessageKey
+	}
+	plaintext, err := e.decryptMessage(record)
+	for _, deposit := range e.senderDeposits[record.User] {
+		if err == nil || isTransient(err) {
+			break
+		}
+		plaintext, err = deposit.decryptMessage(record)
+	}
+	if err == nil {
+		e.decryptedDigests[digest] = true
+	}
+	return plaintext, err
+}

@@ -1,0 +1,142 @@
+package engine
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/virtualclient"
+)
+
+// GroupState is the device's current view of a group.
+type GroupState struct {
+	ID GroupID
+	// Sequence is the last record that the device has applied.
+	Sequence, Epoch uint64
+	// EpochAuthenticator is equal for all members at Epoch.
+	EpochAuthenticator []byte
+	MemberCount        int
+	// RevocationCount is that of the credential in the user's leaf.
+	RevocationCount uint64
+	// NeedsResync reports that the device has no secrets of the group yet, or has lost them.
+	// EpochAuthenticator and MemberCount are then not set.
+	NeedsResync bool
+}
+
+// ListGroups returns the user's groups, sorted, as far as the device knows them.
+func (d *Device) ListGroups() (ids []GroupID) {
+	for _, g := range d.getGroups() {
+		if g.getView().IsMember() {
+			ids = append(ids, g.id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b GroupID) int { return bytes.Compare(a[:], b[:]) })
+	return ids
+}
+
+// readGroup calls read with the state of a group of the user.
+func (d *Device) readGroup(id GroupID, read func(*transaction) error) error {
+	g := d.findGroup(id)
+	if g == nil || !g.getView().IsMember() {
+		return &missingLeafError{d.User(), id}
+	}
+	return g.update(read)
+}
+
+// GetGroup returns the local state of a group, with no request.
+func (d *Device) GetGroup(id GroupID) (state GroupState, err error) {
+	err = d.readGroup(id, func(t *transaction) error {
+		state = GroupState{
+			ID: id, Sequence: t.Sequence, Epoch: t.Epoch, RevocationCount: t.RevocationCount, NeedsResync: t.mls == nil,
+		}
+		if t.mls != nil {
+			state.EpochAuthenticator, state.MemberCount = slices.Clone(t.mls.EpochAuthenticator()), t.mls.Tree().MemberCount()
+		}
+		return nil
+	})
+	return state, err
+}
+
+// ListMembers returns the group's users in leaf order, or none while GroupState.NeedsResync is set.
+func (d *Device) ListMembers(id GroupID) (users []string, err error) {
+	err = d.readGroup(id, func(t *transaction) error {
+		if t.mls == nil {
+			return nil
+		}
+		return t.mls.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
+			users = append(users, readCredential(leaf.Credential).User)
+			return nil
+		})
+	})
+	return users, err
+}
+
+// ComputeStateDigest returns a hash of the revocation count and of every group's epoch
+// authenticator. Siblings that have converged have equal digests.
+func (d *Device) ComputeStateDigest() ([]byte, error) {
+	digest := sha256.New()
+	digest.Write(binary.BigEndian.AppendUint64(nil, d.account.revocationCount.Load()))
+	for _, id := range d.ListGroups() {
+		if state, err := d.GetGroup(id); err == nil {
+			digest.Write(slices.Concat(id[:], state.EpochAuthenticator))
+		} else if !errors.Is(err, ErrNotMember) {
+			return nil, err
+		}
+	}
+	return digest.Sum(nil), nil
+}
+
+// Secrets is a copy of everything that a device holds, for verifying what a revocation denies it.
+type Secrets struct {
+	User            string
+	DeviceKey       ed25519.PrivateKey
+	Inner           *virtualclient.InnerGroup
+	Keyring         *virtualclient.Keyring
+	Config          *mls.Config
+	AccountSequence uint64
+	Groups          map[GroupID]GroupSecrets
+}
+
+// GroupSecrets is a group's state after the record at Sequence.
+type GroupSecrets struct {
+	Group    *mls.Group
+	Sequence uint64
+}
+
+// ExportSecrets returns a copy of the device's secrets that its later operations do not affect.
+func (d *Device) ExportSecrets() (*Secrets, error) {
+	secrets := &Secrets{User: d.User(), DeviceKey: d.PrivateKey(), Config: d.mlsConfig, Groups: map[GroupID]GroupSecrets{}}
+	d.account.mutex.Lock()
+	secrets.Inner, secrets.AccountSequence = d.account.inner, d.account.stored.Sequence
+	secrets.Keyring = d.keyring.Clone()
+	d.account.mutex.Unlock()
+	for _, g := range d.getGroups() {
+		err := g.updateActive(func(t *transaction) (err error) {
+			secrets.Groups[g.id] = GroupSecrets{t.mls, t.Sequence}
+			if t.tree != nil {
+				// This loads every subtree, so that the copy no longer reads the store.
+				_, err = t.mls.Tree().MarshalSnapshot()
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, errNotActive) {
+			return nil, err
+		}
+	}
+	return secrets, nil
+}
+
+// ReadSecrets is ExportSecrets for the device in source, with no connection.
+func ReadSecrets(source store.Store) (*Secrets, error) {
+	d, err := loadDevice(Config{Store: source, Shared: NewShared(0), MaxLoadedGroups: 1, Logger: slog.New(slog.DiscardHandler)}, source)
+	if err != nil {
+		return nil, err
+	}
+	return d.ExportSecrets()
+}

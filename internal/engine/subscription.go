@@ -1,0 +1,133 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/groupstate"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+const (
+	subscribeBatchSize = 1024
+	// headsTimeout bounds how long a refresh waits to learn the groups' heads after connecting.
+	headsTimeout = 500 * time.Millisecond
+)
+
+// resumeGroups starts the pushes of a new session, and has the node push what the device missed.
+// See journal/device-cursor.md.
+func (d *Device) resumeGroups(c *connection) {
+	timer := time.AfterFunc(headsTimeout, c.markHeadsKnown)
+	defer timer.Stop()
+	d.scheduleGroups()
+	var unconfirmed []*group
+	d.retry(c.ctx, func(ctx context.Context) (err error) {
+		_, unconfirmed, err = d.compareHeads(transport.WithPriority(ctx), false)
+		return err
+	})
+	d.subscribe(c.ctx, unconfirmed)
+	c.markHeadsKnown()
+	d.scheduleDownloads()
+}
+
+// prefetchHeads lets a refresh start one round trip earlier on a connection that is not yet open: the
+// request follows the authentication without waiting for its response, unlike that of resumeGroups.
+func (d *Device) prefetchHeads() {
+	if c := d.connection.Load(); c != nil && !isClosed(c.timeKnown) {
+		c.spawn(func() {
+			if _, _, err := d.compareHeads(transport.WithPriority(c.ctx), false); err == nil {
+				c.markHeadsKnown()
+				d.scheduleDownloads()
+			}
+		})
+	}
+}
+
+func (d *Device) callSubscribe(ctx context.Context, request *korvelv1.SubscribeRequest) (*korvelv1.SubscribeResponse, error) {
+	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: request}})
+	return response.GetSubscribe(), err
+}
+
+// compareHeads learns the heads of the confirmed groups by one request. The node does not follow the
+// unconfirmed ones, or is behind the device in them.
+func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirmed, unconfirmed []*group, err error) {
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() })
+	summary, sequences := korvelv1.NewGroupSummary(rand.Uint64(), len(groups)), make([]uint64, len(groups))
+	for index, g := range groups {
+		sequences[index] = g.getReceivedSequence()
+		summary.AddCursor(g.id, sequences[index])
+	}
+	response, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Summary: summary, IsLinearizable: isLinearizable})
+	if err != nil {
+		return nil, nil, err
+	} else if response == nil {
+		return nil, nil, fmt.Errorf("%w: no SubscribeResponse", errInvalidResponse)
+	}
+	heads := make(map[string]uint64, len(response.Heads))
+	for _, head := range response.Heads {
+		heads[string(head.GroupId)] = head.Sequence
+	}
+	for index, g := range groups {
+		_, isChanged := slices.BinarySearch(response.ChangedBuckets, summary.FindBucket(g.id))
+		if head, isListed := heads[string(g.id[:])]; !isChanged || isListed && head >= sequences[index] {
+			g.enqueue(head)
+			d.refresher.reportGroup(g, g.getView())
+			confirmed = append(confirmed, g)
+		} else {
+			unconfirmed = append(unconfirmed, g)
+		}
+		delete(heads, string(g.id[:]))
+	}
+	// The node no longer pushes the held commits of any group that it has listed, even one joined since the request.
+	for id, head := range heads {
+		d.handleGroupUpdate(&korvelv1.GroupUpdate{GroupId: []byte(id), HeadSequence: head})
+	}
+	return confirmed, unconfirmed, nil
+}
+
+// subscribe makes the node verify and follow groups, and announce their heads.
+func (d *Device) subscribe(ctx context.Context, groups []*group) {
+	d.retry(ctx, func(ctx context.Context) error { return d.sendCursors(ctx, groups) })
+}
+
+func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
+	var cursors []*korvelv1.GroupCursor
+	for _, g := range groups {
+		if view := g.getView(); view.IsMember() {
+			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.Head})
+		}
+	}
+	batches := slices.Collect(slices.Chunk(cursors, subscribeBatchSize))
+	return runParallel(ctx, len(batches), maxParallelCalls, func(ctx context.Context, index int) error {
+		_, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Groups: batches[index]})
+		return err
+	})
+}
+
+// confirmHeads returns the active groups whose heads it has read linearizably. It has most of the records
+// up to those heads pushed.
+func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool, err error) {
+	confirmed, unconfirmed, err := d.compareHeads(ctx, true)
+	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.getView().IsActive() }) {
+		if err = d.sendCursors(ctx, unconfirmed); err == nil {
+			confirmed, _, err = d.compareHeads(ctx, true)
+		}
+	}
+	isConfirmed = make(map[*group]bool, len(confirmed))
+	for _, g := range confirmed {
+		view := g.handleEvent(groupstate.HeadVerified{OnlyIfActive: true})
+		isConfirmed[g] = view.IsActive()
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A full inbox stops the queues, and the caller may be its only reader.
+	mayContinue := func() bool { return d.hasQueueCapacity() || !d.inbox.hasCapacity() }
+	return isConfirmed, d.downloadMissedRecords(ctx, func(ctx context.Context) error {
+		return d.capacityChanged.waitUntil(ctx, mayContinue)
+	})
+}

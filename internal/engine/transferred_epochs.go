@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+// addTransferredEpochs adopts the epochs of transfer that the issuer has certified for this user. The sender may be a
+// stolen sibling, and only a genuine credential goes stale, which lets listUnusedEpochs delete its epoch.
+func (d *Device) addTransferredEpochs(transfer *virtualclient.Transfer) {
+	transfer.DeleteEpochs(func(epoch *virtualclient.Epoch) bool {
+		return d.keyring.FindEpoch(epoch.ID()) != nil || !d.isEpochCertified(epoch)
+	})
+	d.keyring.ApplyTransfer(transfer)
+}
+
+func (d *Device) isEpochCertified(epoch *virtualclient.Epoch) bool {
+	_, err := d.verifyEpochCredential(epoch, epoch.Credential())
+	return err == nil
+}
+
+// applyTransferRecord adopts a sibling's transfer, and deletes its key from the store: the record stays in the log, and
+// has secrets that the device will consume. The caller holds the mutex.
+func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
+	transfer, _ := cmp.Or(a.transferOpener, a.inner).OpenTransfer(record.Body)
+	if transfer == nil { // One that was sealed in an earlier inner epoch is sent again.
+		return nil
+	}
+	a.stored.OwesEpochs = a.stored.OwesEpochs && !bytes.Equal(record.DeviceKey, a.device.getPublicKey()) &&
+		(a.holdsOmittedEscrowKey(transfer) || a.holdsOmittedLeaf(transfer))
+	if a.stored.OwesEpochs {
+		// Every sibling deletes this inner epoch's transfer key, so the next transfer needs an inner commit.
+		a.stored.LacksCredential = true
+	}
+	if a.stored.MissedEpochSequence != 0 {
+		a.holdTransfer(record.DeviceKey, transfer)
+	} else {
+		a.applyEpochTransfer(transfer)
+	}
+	if a.transferOpener != nil {
+		return nil
+	}
+	opener := a.inner
+	inner, err := opener.DeleteTransferKey()
+	if err == nil {
+		err = a.encodeInnerGroup(inner)
+	}
+	if err != nil {
+		return err
+	}
+	a.inner, a.transferOpener = inner, opener
+	time.AfterFunc(missedEpochsTimeout, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.transferOpener == opener {
+			a.transferOpener = nil
+		}
+	})
+	return nil
+}

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"korvel.example/korvel/device/transport"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// A refusal is final for every copy of a request, but only in the service's present history. In one that a restore has
+// lost, members may have received an earlier copy (P7), and the ledger may have kept its removals (P9).
+
+// outcomeTracker records whether a transmission of one call may have been applied.
+type outcomeTracker struct {
+	group *group
+	// sequence is the group's cursor before the first transmission.
+	sequence          uint64
+	hasUnknownOutcome atomic.Bool
+}
+
+// trackOutcome returns the context for the requests of a call that starts at sequence.
+func (g *group) trackOutcome(ctx context.Context, sequence uint64) (context.Context, *outcomeTracker) {
+	tracker := &outcomeTracker{group: g, sequence: sequence}
+	return transport.WithRetryCallback(ctx, func(refusal *korvelv1.Error) {
+		if refusal.GetCode() == korvelv1.Error_OUTCOME_UNKNOWN {
+			tracker.hasUnknownOutcome.Store(true)
+		}
+	}), tracker
+}
+
+// addEarlierTransmission covers a request that an earlier call has sent at sequence.
+func (t *outcomeTracker) addEarlierTransmission(sequence uint64) {
+	t.sequence = sequence
+	t.hasUnknownOutcome.Store(true)
+}
+
+// qualifyError adds ErrOutcomeUnknown to err, the result of the call, if a restore may have followed a transmission
+// without a reply.
+func (t *outcomeTracker) qualifyError(ctx context.Context, err error) error {
+	if err == nil || !t.hasUnknownOutcome.Load() || errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	} else if isIntact, checkErr := t.group.isHistoryIntact(ctx, t.sequence); checkErr != nil {
+		return markOutcomeUnknown(errors.Join(checkErr, err))
+	} else if !isIntact {
+		return markOutcomeUnknown(err)
+	}
+	return err
+}
+
+// runGroupCall runs call, which changes the group id, and applies qualifyError to its result.
+func (d *Device) runGroupCall(ctx context.Context, id GroupID, call func(context.Context) (Position, error)) (Position, error) {
+	g := d.acquireGroup(id)
+	defer g.release()
+	ctx, tracker := g.trackOutcome(ctx, g.getView().Sequence)
+	position, err := call(ctx)
+	return position, tracker.qualifyError(ctx, err)
+}
+
+// isHistoryIntact reports whether the service shows that no restore of the group has followed sequence.
+func (g *group) isHistoryIntact(ctx context.Context, sequence uint64) (bool, error) {
+	fetch := &korvelv1.FetchRequest{AfterSequence: sequence, MaxBytes: 1}
+	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: fetch}})
+	// A user whose join is lost gets an error, or the head of an earlier membership.
+	head := response.GetFetch().GetHeadSequence()
+	if err != nil || head < sequence || isLaterIncarnation(head, sequence) {
+		return false, err
+	} else if !response.GetFetch().GetIsRemoved() {
+		return true, nil
+	}
+	// A repeated removal precedes the RESTORE record, so only the account's index shows that restore to the user.
+	// The index has no entry that the device knows only from before a rollback of the account.
+	a := g.device.account
+	if err := a.sync(ctx); err != nil {
+		return false, err
+	}
+	return readLocked(a, func() bool {
+		entry := g.getView().Membership
+		return entry.GetJoinSequence() != 0 && entry.Incarnation >= korvelv1.GetIncarnation(a.stored.MembershipVersion) &&
+			!isLaterIncarnation(entry.Sequence, sequence)
+	}), nil
+}

@@ -1,0 +1,27 @@
+package engine
+
+import korvelv1 "korvel.example/korvel/proto/korvel/v1"
+
+// The transport confirms a push when it arrives, and the service then sends no wake. So a device that disconnects
+// before it has applied a message asks for one. See journal/bug-no-wake-for-unconfirmed-push.md.
+
+func (g *group) recordPush(update *korvelv1.GroupUpdate) {
+	var sequence, lastSequence uint64
+	for _, record := range update.Records {
+		lastSequence = record.Sequence
+		if record.Kind == korvelv1.Record_MESSAGE && record.User != g.device.User() {
+			sequence = record.Sequence
+		}
+	}
+	if update.HeadSequence > lastSequence { // The device has yet to download those records.
+		sequence = update.HeadSequence
+	}
+	if sequence > g.pushedSequence.Load() {
+		g.pushedSequence.Store(sequence)
+	}
+}
+
+func (g *group) hasUnprocessedPush() bool {
+	view := g.getView()
+	return g.pushedSequence.Load() > view.Sequence && view.IsMember()
+}

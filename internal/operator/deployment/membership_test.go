@@ -1,0 +1,54 @@
+package deployment
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/operator/profile"
+	"korvel.example/korvel/internal/service/node"
+)
+
+func addNode(t *testing.T, directory Directory, name string, isGateway bool) shard.NodeID {
+	t.Helper()
+	id, err := directory.AddNode(Host{name, DefaultPort, "1"}, isGateway)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return id
+}
+
+func listMemberIDs(members []node.Member) (ids []shard.NodeID) {
+	for _, member := range members {
+		ids = append(ids, member.ID)
+	}
+	return ids
+}
+
+func TestNodeAddedAfterARestoreHasTheNewFounders(t *testing.T) {
+	directory := createDirectory(t)
+	founders := []shard.NodeID{2, addNode(t, directory, "c.example.com", false)}
+	gateway, newest := addNode(t, directory, "g.example.com", true), addNode(t, directory, "h.example.com", true)
+	for _, ids := range [][]shard.NodeID{{2, 2}, {2, 9}, {gateway}} {
+		if directory.SetInitialMembers(ids) == nil {
+			t.Errorf("the initial members %v were accepted", ids)
+		}
+	}
+	if err := errors.Join(directory.RemoveNode(1), directory.RemoveNode(newest), directory.SetInitialMembers(founders)); err != nil {
+		t.Fatal(err)
+	}
+	id := addNode(t, directory, "d.example.com", false)
+	config, configError := node.ReadConfig(directory.GetConfigPath(id))
+	client, profileError := profile.Read(directory.GetProfilePath())
+	if err := errors.Join(configError, profileError); err != nil {
+		t.Fatal(err)
+	}
+	if id != newest+1 || !slices.Equal(listMemberIDs(config.Cluster.InitialMembers), founders) ||
+		!slices.Equal(listMemberIDs(config.Cluster.SeedMembers), founders) {
+		t.Errorf("node %d has %+v, expected ID %d and the members %v", id, config.Cluster, newest+1, founders)
+	}
+	if expected := []string{"[::1]:8000", "g.example.com:7400"}; !slices.Equal(client.Addresses, expected) || client.CAFile != "ca.pem" {
+		t.Errorf("the profile is %+v, expected the addresses %v and a relative ca_file", client, expected)
+	}
+}

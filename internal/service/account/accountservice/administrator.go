@@ -1,0 +1,100 @@
+package accountservice
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/service/account"
+	"korvel.example/korvel/internal/service/servicepb"
+	"korvel.example/korvel/internal/service/signin"
+)
+
+const (
+	deactivationLookupTimeout = time.Second
+	// failedShardLookupTimeout replaces it for unavailableShardDelay after a shard has not answered.
+	failedShardLookupTimeout = 200 * time.Millisecond
+	unavailableShardDelay    = 5 * time.Second
+)
+
+// DeactivationChecker finds out whether an administrator's own account is deactivated.
+type DeactivationChecker struct {
+	Router shard.Router
+	// failureTimes maps a shard.ID to the time of its latest failed lookup.
+	failureTimes sync.Map
+}
+
+// CheckIdentity asks every account shard. Each has all confirmed deactivations, so isComplete needs only one answer,
+// and an unavailable shard delays the call only briefly. With needsAllShards, it waits for every answer.
+func (c *DeactivationChecker) CheckIdentity(
+	ctx context.Context, identity *signin.Identity, needsAllShards bool,
+) (isDeactivated, isComplete bool) {
+	isDeactivated, answerCount := c.queryShards(ctx, identity, needsAllShards, func() {})
+	if needsAllShards {
+		return isDeactivated, answerCount == c.Router.Layout().AccountShardCount
+	}
+	return isDeactivated, answerCount > 0
+}
+
+// WaitForAnyShard follows a CheckIdentity that got no answer in time. It waits for the first one.
+func (c *DeactivationChecker) WaitForAnyShard(ctx context.Context, identity *signin.Identity) (isDeactivated, isComplete bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isDeactivated, answerCount := c.queryShards(ctx, identity, true, cancel)
+	return isDeactivated, answerCount > 0
+}
+
+func (c *DeactivationChecker) queryShards(
+	ctx context.Context, identity *signin.Identity, isRequired bool, onAnswer func(),
+) (isDeactivated bool, answerCount int) {
+	signIn := buildVerifiedSignIn(identity)
+	request := &servicepb.LookupRequest{SubjectDigests: account.ListSubjectDigests(signIn), IncludesDeactivations: true}
+	if account.CheckUser(identity.User) == nil { // An account that is not bound yet has only its name.
+		request.Name = identity.User
+	}
+	ctx = traffic.WithClass(ctx, traffic.Revocation)
+	var lookups sync.WaitGroup
+	var isFound atomic.Bool
+	var count atomic.Int32
+	for _, id := range c.Router.Layout().ListShards(shard.KindAccount) {
+		lookups.Go(func() {
+			response, err := c.lookUpInShard(ctx, id, request, isRequired)
+			if err != nil {
+				return
+			}
+			if slices.ContainsFunc(response.Entries, func(entry *servicepb.DirectoryEntry) bool {
+				return entry.IsDeactivated && account.IsOwner(entry, signIn, false)
+			}) {
+				isFound.Store(true)
+			}
+			count.Add(1)
+			onAnswer()
+		})
+	}
+	lookups.Wait()
+	return isFound.Load(), int(count.Load())
+}
+
+func (c *DeactivationChecker) lookUpInShard(
+	ctx context.Context, id shard.ID, request *servicepb.LookupRequest, isRequired bool,
+) (*servicepb.LookupResponse, error) {
+	if isRequired {
+		return lookUp.Call(ctx, c.Router, id, request)
+	}
+	timeout := deactivationLookupTimeout
+	if failureTime, found := c.failureTimes.Load(id); found && time.Since(failureTime.(time.Time)) < unavailableShardDelay {
+		timeout = failedShardLookupTimeout
+	}
+	// A caller who cancels must not make a shard count as unavailable.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	response, err := lookUp.Call(ctx, c.Router, id, request)
+	if err != nil && timeout == deactivationLookupTimeout {
+		c.failureTimes.Store(id, time.Now())
+	}
+	return response, err
+}

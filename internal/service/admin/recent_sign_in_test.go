@@ -1,0 +1,102 @@
+package admin_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/service/admin"
+	"korvel.example/korvel/internal/service/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
+)
+
+// maxSignInAge is the default of sign_in.max_age.
+const maxSignInAge = 5 * time.Minute
+
+func newAgedContext(t *testing.T, age time.Duration) context.Context {
+	token, err := shared.Cluster.IssueAgedToken(signin.DevelopmentAdministrator, age)
+	requireNoError(t, err)
+	return admin.AttachToken(newTestContext(t), token)
+}
+
+func enrolRevocationTarget(t *testing.T, user string) *korvelv1.RevokeDeviceRequest {
+	laptop, err := shared.StartDevice(newTestContext(t), engine.Enrol, shared.BuildConfig(user, "laptop"))
+	requireNoError(t, err)
+	return &korvelv1.RevokeDeviceRequest{User: user, DeviceKey: new(laptop.ID())[:]}
+}
+
+func selectError(_ any, err error) error { return err }
+
+func TestOldSignInOnlyReads(t *testing.T) {
+	const user = "old-sign-in"
+	client, ctx, target := korvelgrpc.NewAdminClient(dialNode(t)), newAgedContext(t, 2*maxSignInAge), enrolRevocationTarget(t, user)
+	for name, err := range map[string]error{
+		"RevokeDevice":          selectError(client.RevokeDevice(ctx, target)),
+		"BeginRevocationJob":    selectError(client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})),
+		"DecideReview":          selectError(client.DecideReview(ctx, &korvelv1.DecideReviewRequest{User: user, DeviceKey: target.DeviceKey})),
+		"UndoMembershipChanges": selectError(client.UndoMembershipChanges(ctx, &korvelv1.UndoMembershipChangesRequest{User: user})),
+		"ApproveRecovery":       selectError(client.ApproveRecovery(ctx, &korvelv1.ApproveAccountRecoveryRequest{User: user})),
+		"DeactivateAccount":     selectError(client.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: user})),
+	} {
+		if !admin.IsStaleSignIn(err) {
+			t.Errorf("%s returned %v, expected a refusal of the sign-in's age", name, err)
+		}
+	}
+	summary, err := client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: user})
+	if err != nil || summary.Deactivated || len(summary.Revocations) > 0 {
+		t.Errorf("GetAccount returned %v, %v, expected an unchanged account", summary, err)
+	}
+}
+
+func TestJobIsCheckedOnceAndOnlyRevokes(t *testing.T) {
+	client, target := korvelgrpc.NewAdminClient(dialNode(t)), enrolRevocationTarget(t, "job")
+	otherNode, err := grpc.NewClient("passthrough:///"+shared.Cluster.ClientAddresses()[2], grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(shared.Cluster.ClientTLSConfig())))
+	requireNoError(t, err)
+	defer otherNode.Close()
+	var ctx context.Context
+	var job *korvelv1.RevocationJob
+	for margin := 2 * time.Second; job == nil; margin *= 2 { // A slow machine needs a larger margin.
+		ctx = newAgedContext(t, maxSignInAge-margin)
+		if job, err = client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{}); !admin.IsStaleSignIn(err) {
+			requireNoError(t, err)
+		}
+	}
+	for ; !admin.IsStaleSignIn(err); time.Sleep(50 * time.Millisecond) {
+		requireNoError(t, err)
+		_, err = client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})
+	}
+	jobContext, forgedJob := admin.AttachJob(ctx, job), &korvelv1.RevocationJob{Grant: job.Grant[:len(job.Grant)-8] + "AAAAAAAA"}
+	for name, err := range map[string]error{
+		"another token":  selectError(client.RevokeDevice(admin.AttachJob(newAgedContext(t, 2*maxSignInAge), job), target)),
+		"a forged grant": selectError(client.RevokeDevice(admin.AttachJob(ctx, forgedJob), target)),
+		"a further job":  selectError(client.BeginRevocationJob(jobContext, &korvelv1.BeginRevocationJobRequest{})),
+		"a deactivation": selectError(client.DeactivateAccount(jobContext, &korvelv1.DeactivateAccountRequest{User: target.User})),
+	} {
+		if !admin.IsStaleSignIn(err) {
+			t.Errorf("%s returned %v, expected a refusal of the sign-in's age", name, err)
+		}
+	}
+	requireNoError(t, selectError(korvelgrpc.NewAdminClient(otherNode).RevokeDevice(jobContext, target)))
+}
+
+func testOldSignInIsRepeated(p consolePage) {
+	laptop := p.enrolUser("akosua")
+	token, err := p.Cluster.IssueAgedToken(signin.DevelopmentAdministrator, 2*maxSignInAge)
+	requireNoError(p.TB, err)
+	p.EvaluateScript(fmt.Sprintf(`sessionStorage.setItem("session", JSON.stringify({ idToken: %q, user: "admin" }))`, token))
+	p.openUser(laptop.User())
+	p.ClickElement(buildRevokeSelector(laptop))
+	p.ClickElement("#confirm")
+	p.WaitForText("#action-error", "This action needs a recent sign-in")
+	p.signInAs(signin.DevelopmentAdministrator)
+	p.ClickElement(buildRevokeSelector(laptop))
+	p.ClickElement("#confirm")
+	p.WaitForText("#revocations", "Done")
+}

@@ -1,0 +1,69 @@
+// Package flowcontrol decides which requests of devices start, wait or are refused.
+//
+// # Model
+//
+// A revocation shares three first-in, first-out queues with ordinary work: the network link of a node,
+// its processors, and the log of a shard. None of them can have priorities. So the backlog is kept in
+// front of them, where it can be passed.
+//
+//   - A request has a traffic.Kind, and the table in traffic/policy.go says all that follows from it.
+//   - Each Kind is charged to a memory pool, so no kind can take the memory of a more urgent one. One
+//     session, group or shard gets only a fraction of a pool.
+//   - An ordinary request then waits for the window of its shard and kind. The window follows the latency
+//     of the requests, so it covers the leader's processors, disk and followers.
+//   - Ordinary bytes wait for the node's traffic.Link, to peers and to devices alike. Its window follows
+//     the delay of probes.
+//   - New messages and commits start no faster than most nodes' links deliver them (recordRate).
+//   - Processors are efficient only with long queues. So a revocation waits for about one target of those windows.
+//
+// # Loops
+//
+// These loops adapt a limit or a delay to a measured load. journal/controllers.md says what was measured without each.
+// traffic/policy.go has the targets and sizes of windows. Every other parameter is declared beside its loop.
+// TestDocumentationListsEveryLoop compares the list with the files that use a window or a signal of load.
+//
+//	Node                              Follows                            Files, relative to internal/
+//	The link's window                 the delay of probes                cluster/traffic/link.go, cluster/traffic/window.go
+//	Its target                        their jitter                       cluster/traffic/window.go
+//	Its base delay                    a delay that ignores the window    cluster/traffic/window.go
+//	Request windows                   the latency of a shard             service/gateway/flowcontrol/window.go
+//	The rate of new records           the lag of pushes, and sessions    service/gateway/flowcontrol/record_rate.go,
+//	                                                                     service/gateway/flowcontrol/push_lag.go,
+//	                                                                     service/gateway/flowcontrol/controller.go
+//	A connection's output window      the delay of acknowledgements      service/gateway/output_window.go
+//	Its reads in flight               response sizes, and congestion     service/gateway/read_queue.go
+//	Its catch-up reads                whether the link is full           service/gateway/fanout/backlog.go
+//	The delay of pushes and streams   the node's push rate               service/gateway/fanout/batching.go
+//	Whether that delay applies        the connection's push rate         service/gateway/fanout/batching.go
+//	The limit on a device's writes    its push rate                      service/gateway/fanout/batching.go
+//	The release of held commits       spare capacity                     service/gateway/fanout/lazy.go
+//	The delay of heartbeats           the gaps between pushes            service/gateway/heartbeat.go
+//	The rate of handshakes            waits for processors and the index service/gateway/handshake_limiter.go
+//	The admission of moves            those, and the wait of catch-up    service/gateway/fanout/hub.go
+//	Background loads of the index     waits for the index and records    service/gateway/fanout/users.go
+//	Home gateways                     each organization's sessions       service/gateway/affinity/coordinator.go
+//	Moves off a slow node             its speed and that of its peers    cluster/slowness/detector.go, service/gateway/isolation.go
+//	Invitations through a gateway     its overdue replies                service/push/member_push.go
+//	The lane of a follower's appends  its lag                            cluster/rafthost/catch_up.go
+//	The period of batches             the node's request rate            platform/pacing/pacer.go
+//	The collector's target            the live heap, and seals           service/node/garbage_collection.go
+//
+//	Device
+//	The upload window                 the delay of pings                 ../device/transport/send_queue.go
+//	The retry budget                  answers                            ../device/transport/retry_budget.go
+//	The delay of pings during a call  earlier pings                      ../device/transport/health.go
+//	The read timeout                  earlier timeouts                   ../device/transport/connector.go
+//	The background window             the bytes that arrive              engine/background_window.go
+//	Hedged commits                    those that have lost               engine/refresh/hedge.go
+//	The delay of the store's writes   their duration                     engine/persist/writer.go
+//
+// The list omits other exponential backoff, fixed quotas, and the terms of invitations and leases with which packages
+// group and groupservice schedule commits.
+//
+// # Overload
+//
+// Overload creates no work. A request waits instead of being refused while its pool has space, because
+// its device would only upload it again. It is dropped before it starts once its deadline has passed or
+// its session has ended, and the deadline travels with it to the leader. Retries have a budget in the
+// router and in the SDK. See journal/overload.md and journal/triple-load.md.
+package flowcontrol

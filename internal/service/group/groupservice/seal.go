@@ -1,0 +1,183 @@
+package groupservice
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/service/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// pollTimeout bounds the calls to an unavailable account that a waiting sender has in flight.
+const pollTimeout = time.Second
+
+func (s *service) sealGroups(ctx context.Context, request *servicepb.SealRequest) (*servicepb.Empty, error) {
+	for _, groupID := range request.GroupIds {
+		if _, err := group.ParseID(groupID); err != nil {
+			return nil, err
+		}
+	}
+	s.fillBudget.pauseFor(fillPauseAfterSeal)
+	if s.config.ExpectRefreshes != nil {
+		s.config.ExpectRefreshes(len(request.GroupIds))
+	}
+	command := &grouppb.Command{Hints: s.FindHints(request.GroupIds...), Body: &grouppb.Command_Seal{Seal: request}}
+	_, err := s.proposeCommand(ctx, command)
+	return &servicepb.Empty{}, err
+}
+
+func newStaleLeafError(user string) error {
+	return korvelv1.Errorf(korvelv1.Error_STALE_CREDENTIAL, "the leaf of user %q is stale: refresh it", user)
+}
+
+// sealState is what a member who wants to send must wait for.
+type sealState struct {
+	isSealed bool
+	// awaitedUsers have a stale leaf whose removal the service does not propose.
+	awaitedUsers []string
+	epoch        uint64
+	// invitation asks the sender to replace stale leaves itself.
+	invitation *korvelv1.CommitInvitation
+}
+
+// readSealState reuses the users of previous if it can. Within an epoch, leaves only become stale.
+func (c *call) readSealState(previous sealState) (state sealState, err error) {
+	err = c.readSnapshot(func(view *group.View) error {
+		row := view.GetGroup(c.id)
+		if view.GetMember(c.id, c.caller.User).GetState() != korvelv1.Membership_MEMBER {
+			return group.NewNotMemberError(c.id, c.caller.User)
+		}
+		if view.HasStaleLeaf(c.id, row, c.caller.User) {
+			return newStaleLeafError(c.caller.User)
+		}
+		state.isSealed, state.epoch = group.IsSealed(row), row.GetEpoch()
+		if state.epoch == previous.epoch && !row.GetHasRemovals() && int(row.GetStaleLeafCount()) == len(previous.awaitedUsers) {
+			state.awaitedUsers = previous.awaitedUsers
+		} else if state.isSealed {
+			state.awaitedUsers = slices.DeleteFunc(view.ListStaleUsers(c.id), func(user string) bool {
+				return row.HasRemovals && view.GetRemoval(c.id, user) != nil
+			})
+		}
+		return nil
+	})
+	return state, err
+}
+
+func (c *call) awaitUnseal(request *korvelv1.AwaitUnsealRequest) (*korvelv1.AwaitUnsealResponse, error) {
+	state, err := c.waitAsSender(maxWaitTime, time.Duration(request.SealWaitMs)*time.Millisecond)
+	if err != nil {
+		return nil, err
+	}
+	response := &korvelv1.AwaitUnsealResponse{Sealed: state.isSealed, CommitInvitation: state.invitation}
+	response.CommitRequired = state.isSealed && len(state.awaitedUsers) == 0
+	if !state.isSealed && c.caller.HandlesDeposits {
+		response.EscrowRecipients = c.findRequiredRecipients(group.NewDepositor(c.caller.User, c.caller.DeviceKey))
+	}
+	response.Missed, err = c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: request.AfterSequence, UseReplayLimit: true})
+	return response, err
+}
+
+// waitAsSender waits until no user is awaited, or for timeout, and keeps the accounts of the awaited users informed.
+// Seals have already blocked the message for earlierWait.
+func (c *call) waitAsSender(timeout, earlierWait time.Duration) (state sealState, err error) {
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	start := time.Now()
+	for deadline := start.Add(timeout); ; {
+		version := coordinator.GetVersion()
+		err = coordinator.runUnlocked(func() (err error) { state, err = c.readSealState(state); return err })
+		if err != nil || len(state.awaitedUsers) == 0 {
+			return state, err
+		}
+		if state.invitation = c.inviteSender(coordinator); state.invitation != nil {
+			return state, nil
+		}
+		now := time.Now()
+		due := coordinator.PollSeal(group.SealPoll{
+			AwaitedUsers: state.awaitedUsers, Waited: earlierWait + now.Sub(start),
+			MaxWait: c.config.MaxSealWait, HasBacklog: c.refreshWorkers.measureBacklog() > 0,
+		}, now)
+		if due != nil {
+			c.startPoll(due)
+		}
+		if !now.Before(deadline) || c.ctx.Err() != nil {
+			return state, nil
+		}
+		if version == coordinator.GetVersion() {
+			coordinator.waitForChange(c.ctx, min(deadline.Sub(now), group.SealPollInterval))
+		}
+	}
+}
+
+// accountPoll is one round of calls to the accounts of a group's awaited users.
+type accountPoll struct {
+	*call
+	*group.AccountPoll
+}
+
+// startPoll calls each account shard in a goroutine of its own, so that an unavailable one delays no other.
+func (c *call) startPoll(due *group.AccountPoll) {
+	ctx := c.replica.LeaderContext() // The calls outlive the request.
+	if ctx == nil {
+		return
+	}
+	background, batches := accountPoll{&call{service: c.service, ctx: ctx, id: c.id}, due}, map[shard.ID][]string{}
+	for _, user := range due.Users {
+		destination := servicepb.LocateAccount(c.router.Layout(), user)
+		batches[destination] = append(batches[destination], user)
+	}
+	for destination, batch := range batches {
+		go background.expediteRefreshes(destination, batch)
+	}
+}
+
+func (c accountPoll) expediteRefreshes(destination shard.ID, users []string) {
+	ctx, cancel := context.WithTimeout(c.ctx, pollTimeout)
+	defer cancel()
+	request := &servicepb.ExpediteRequest{GroupId: c.id[:], Users: users, WaitedMs: c.WaitTime.Milliseconds()}
+	if start := c.leadershipStart.Load(); start != nil {
+		request.AvailableMs = time.Since(*start).Milliseconds()
+	}
+	response, _ := servicepb.Expedite.Call(ctx, c.router, destination, request) // No reply means UNDECIDED.
+	for index, user := range users {
+		verdict := group.GetVerdict(response, index)
+		isOverdue := response != nil && slices.Contains(c.OverdueUsers, user)
+		if verdict == servicepb.ExpediteResponse_EVICT || isOverdue || c.chargeSealBudget(user) {
+			if err := c.evictStaleLeaf(user); err != nil { // The next poll repeats it.
+				c.config.Logger.Debug("early eviction not proposed", "shard", c.replica.ShardID(), "error", err)
+			}
+		}
+	}
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	coordinator.RecordVerdicts(users, response, time.Now())
+}
+
+// chargeSealBudget ignores errors of the shard, because the next poll repeats both the read and the write.
+func (c *call) chargeSealBudget(user string) (isExhausted bool) {
+	var member *grouppb.Member
+	_ = c.readSnapshot(func(view *group.View) error { member = view.GetMember(c.id, user); return nil })
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	budget, isExhausted := coordinator.ChargeSealBudget(user, member, time.Now())
+	unlock()
+	if budget != nil {
+		_, _ = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: &grouppb.Command_SealBudget{SealBudget: budget}})
+	}
+	return isExhausted
+}
+
+func (c *call) evictStaleLeaf(user string) error {
+	request := &servicepb.EvictRequest{User: user, MayRejoin: true}
+	err := c.readSnapshot(func(view *group.View) error {
+		request.RevocationCount = view.GetMinimum(user).GetRevocationCount()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.evictLeaf(request)
+}

@@ -1,0 +1,241 @@
+package groupservice
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// sendBuffer holds the protobuf messages of one send. Decoding into them reuses their memory. A
+// request of another kind keeps its buffer, and one without a body reads as an empty message.
+type sendBuffer struct {
+	input    servicepb.DeviceRequest
+	response korvelv1.Response
+}
+
+var sendBuffers = sync.Pool{New: func() any {
+	b := &sendBuffer{}
+	b.input.Caller, b.input.Request = &servicepb.Caller{}, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: &korvelv1.SendRequest{}}}
+	b.response.Body = &korvelv1.Response_Send{Send: &korvelv1.SendResponse{}}
+	return b
+}}
+
+func (b *sendBuffer) decodeRequest(payload []byte) (group.ID, error) {
+	caller, request, send := b.input.Caller, b.input.Request, b.input.Request.GetSend()
+	*send = korvelv1.SendRequest{Message: send.Message[:0], GenerationId: send.GenerationId[:0]}
+	*request = korvelv1.Request{GroupId: request.GroupId[:0], Body: request.Body}
+	*caller = servicepb.Caller{DeviceKey: caller.DeviceKey[:0]}
+	b.input = servicepb.DeviceRequest{Caller: caller, Request: request, LogReceipt: b.input.LogReceipt[:0]}
+	if err := b.input.UnmarshalVT(payload); err != nil {
+		return group.ID{}, korvelv1.Errorf(korvelv1.Error_INVALID_ARGUMENT, "request: %v", err)
+	}
+	if caller.User == "" {
+		return group.ID{}, korvelv1.Errorf(korvelv1.Error_UNAUTHENTICATED, "request has no user")
+	}
+	return group.ParseID(request.GroupId)
+}
+
+func (reply replyFunc) sendSequence(sequence uint64) {
+	buffer := sendBuffers.Get().(*sendBuffer)
+	defer sendBuffers.Put(buffer)
+	buffer.response.GetSend().Sequence = sequence
+	reply.sendResponse(&buffer.response, nil)
+}
+
+// messageCall is a send on its way to the log.
+type messageCall struct {
+	*service
+	ctx            context.Context
+	id             group.ID
+	user           string
+	depositor      group.Depositor
+	afterSequence  uint64
+	isDelayed      bool
+	canDeposit     bool
+	canRepair      bool
+	commitPause    time.Duration
+	depositVersion uint64
+	deadline       traffic.Deadline
+	command        []byte
+	reply          replyFunc
+}
+
+// sendMessage usually proposes a message without reading the store or starting a goroutine.
+func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuffer, deadline traffic.Deadline, reply replyFunc) {
+	caller, request := buffer.input.Caller, buffer.input.Request.GetSend()
+	command, err := group.EncodeMessage(id, caller.User, caller.DeviceKey, request, s.config.readUnixMs())
+	c := &messageCall{
+		service: s, ctx: ctx, id: id, user: caller.User, afterSequence: request.AfterSequence,
+		commitPause: time.Duration(request.CommitPauseMs) * time.Millisecond, command: command, reply: reply,
+		isDelayed: caller.IsDelayed, canDeposit: caller.HandlesDeposits, canRepair: request.CanRepair, deadline: deadline,
+		depositor: group.NewDepositor(caller.User, caller.DeviceKey),
+	}
+	if buffer.input.Request.FollowsConflict { // The gateway takes no latency sample of such a wait.
+		c.depositVersion = request.DepositVersion
+	}
+	sendBuffers.Put(buffer)
+	if err != nil {
+		reply.sendResponse(servicepb.NewErrorResponse(err), nil)
+	} else if screened := s.TryScreenInCache(command); screened != nil {
+		c.command = screened
+		c.proposeMessage()
+	} else {
+		go c.screenMessage()
+	}
+}
+
+// screenMessage keeps a message that applied state refuses out of the Raft log (P8).
+func (c *messageCall) screenMessage() {
+	shard.GrowStack(0)
+	var err error
+	screening := group.Screening{Command: c.ScreenInCache(c.command, c.isSenderMember)}
+	if screening.Command == nil {
+		screening, err = c.screenAfterDeposit()
+	}
+	if screening.IsAhead { // A new leader may not have applied the seal before that epoch.
+		if err := c.replica.ReadBarrier(c.ctx); err != nil {
+			c.reply(nil, err)
+			return
+		}
+		screening, err = c.screenInStore()
+	}
+	if korvelv1.GetErrorCode(err) == korvelv1.Error_REPAIR_REQUIRED && c.buildSenderCall().finishNeedlessRepair() {
+		screening, err = c.screenInStore()
+	}
+	if err == nil && screening.EscrowUsers != nil {
+		if err := c.deferDeposit(screening.EscrowUsers); err != nil {
+			c.reply(nil, err)
+			return
+		}
+	}
+	c.command = screening.Command
+	c.finishSearch(screening.CopySequence, err)
+}
+
+func (c *messageCall) screenInStore() (screening group.Screening, err error) {
+	err = c.scanSnapshot(func(view *group.View) (err error) {
+		screening, err = view.ScreenMessage(c.command, c.canDeposit, c.canRepair)
+		if screening.EscrowUsers != nil && c.canDeposit {
+			return group.NewEscrowRefusal(screening.EscrowUsers, c.recipients)
+		}
+		return err
+	})
+	return screening, err
+}
+
+// isSenderMember is false after an error, which the full screening then reports.
+func (c *messageCall) isSenderMember() (isMember bool) {
+	err := c.replica.View(func(reader shard.Reader) error {
+		return group.ReadSnapshot(reader, func(view *group.View) error {
+			isMember = view.HasLeaf(c.id, c.user)
+			return nil
+		})
+	})
+	return isMember && err == nil
+}
+
+func (c *messageCall) proposeMessage() {
+	if err := c.replica.CheckDiskSpace(); err != nil {
+		c.reply(nil, err)
+		return
+	}
+	c.replica.ProposeAsync(c.ctx, c.command, func(untyped any, err error) {
+		switch result, _ := untyped.(*group.Result); {
+		case err != nil:
+			c.reply(nil, err)
+		case result.Err == nil:
+			c.reply.sendSequence(result.Sequence)
+		case errors.Is(result.Err, group.ErrCursorTooOld):
+			go c.searchForCopy()
+		case errors.Is(result.Err, group.ErrDepositRequired):
+			c.command = group.CopyWithoutHint(c.command)
+			go c.screenMessage()
+		default:
+			go c.refuseMessage(result.Err)
+		}
+	})
+}
+
+// searchForCopy performs a long duplicate search outside the apply loop.
+func (c *messageCall) searchForCopy() {
+	var advanced []byte
+	if c.useCache(func() { advanced = c.AdvanceCachedCursor(c.command) }) == nil && advanced != nil {
+		c.command = advanced
+		c.proposeMessage()
+		return
+	}
+	var copySequence uint64
+	err := c.scanSnapshot(func(view *group.View) (err error) {
+		copySequence, c.command, err = view.AdvanceMessageCursor(c.command)
+		return err
+	})
+	c.finishSearch(copySequence, err)
+}
+
+// scanSnapshot takes a worker only once it has the snapshot. Waiting for one shard's Apply in a worker would
+// delay the messages of all shards.
+func (c *messageCall) scanSnapshot(read func(*group.View) error) error {
+	shard.GrowStack(0)
+	return c.readSnapshot(func(view *group.View) error {
+		return c.scanWorkers.runTaskBefore(c.deadline, func() error { return read(view) })
+	})
+}
+
+func (c *messageCall) finishSearch(copySequence uint64, err error) {
+	switch {
+	case isEpochRefusal(err):
+		c.refuseMessage(err)
+	case err != nil:
+		c.reply.sendResponse(c.confirmRefusal(c.ctx, nil, err))
+	case copySequence != 0:
+		c.reply.sendSequence(copySequence)
+	default:
+		c.proposeMessage()
+	}
+}
+
+func isEpochRefusal(err error) bool {
+	code := korvelv1.GetErrorCode(err)
+	return code == korvelv1.Error_WRONG_EPOCH || code == korvelv1.Error_GROUP_SEALED
+}
+
+func (c *messageCall) buildSenderCall() *call {
+	return &call{service: c.service, ctx: c.ctx, id: c.id, caller: &servicepb.Caller{User: c.user}}
+}
+
+// refuseMessage replies with a final refusal, and with the records that spare the sender a fetch.
+func (c *messageCall) refuseMessage(err error) {
+	refusal, sender := servicepb.ConvertError(err), c.buildSenderCall()
+	if refusal.Code == korvelv1.Error_GROUP_SEALED {
+		// The siblings learn of the sender one round trip before its AwaitUnseal, which repeats a failure here.
+		_, _ = sender.waitAsSender(0, 0)
+	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.commitPause > 0 {
+		sender.pauseCommits(c.commitPause)
+	}
+	if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.canDeposit {
+		refusal.EscrowRecipients = sender.findRequiredRecipients(c.depositor)
+	}
+	if isEpochRefusal(err) || refusal.Code == korvelv1.Error_DUPLICATE_GENERATION {
+		refusal.Missed = c.readMissedRecords(sender, refusal.Code == korvelv1.Error_GROUP_SEALED)
+	}
+	c.reply.sendResponse(servicepb.NewErrorResponse(refusal), nil)
+}
+
+// readMissedRecords returns only the head if afterSequence is old, because the sender has probably been
+// pushed the records since, or if AwaitUnseal will return them. After an error it returns nil.
+func (c *messageCall) readMissedRecords(sender *call, isSealed bool) *korvelv1.FetchResponse {
+	const maxRecentRecords = 4
+	head, err := sender.fetchReplay(buildHeadRequest(c.afterSequence))
+	if err != nil || isSealed || c.isDelayed || head.HeadSequence > c.afterSequence+maxRecentRecords {
+		return head
+	}
+	missed, _ := sender.fetchReplay(&korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true})
+	return missed
+}

@@ -1,0 +1,117 @@
+package groupservice
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/cluster/traffic"
+)
+
+const (
+	// A request's context does not end when its caller stops waiting. Without these timeouts, an
+	// overloaded node would spend its time on requests whose callers have already retried.
+	ordinaryQueueTimeout = time.Second
+	fetchQueueTimeout    = 2 * time.Second
+	refreshQueueTimeout  = 4 * time.Second
+
+	maxQueuedTasks = 1 << 16
+	// backlogResolution keeps a growing backlog from waking the requests that wait for it too often.
+	backlogResolution = 100 * time.Millisecond
+)
+
+var errQueueFull = fmt.Errorf("%w: %d tasks wait for a worker", shard.ErrOverloaded, maxQueuedTasks)
+
+// workerPool runs one class of CPU-bound work on a bounded number of goroutines, which exist only while
+// tasks do. Without it, a burst of requests fills the run queue and delays Raft, and each request grows a
+// stack that the garbage collector must scan (journal/group-state.md, journal/recall.md).
+type workerPool struct {
+	maxWorkerCount int
+	queueTimeout   time.Duration
+
+	mutex       sync.Mutex
+	tasks       []queuedTask
+	workerCount int
+}
+
+type queuedTask struct {
+	run           func(refusal error)
+	deadline      traffic.Deadline
+	queueDeadline time.Time
+}
+
+func newWorkerPool(maxWorkerCount int, queueTimeout time.Duration) *workerPool {
+	return &workerPool{maxWorkerCount: max(2, maxWorkerCount), queueTimeout: queueTimeout}
+}
+
+// submitTask calls run once: with nil on a worker, or with the reason for which the task is dropped.
+func (p *workerPool) submitTask(deadline traffic.Deadline, run func(refusal error)) {
+	p.mutex.Lock()
+	if len(p.tasks) >= maxQueuedTasks {
+		p.mutex.Unlock()
+		run(errQueueFull)
+		return
+	}
+	defer p.mutex.Unlock()
+	p.tasks = append(p.tasks, queuedTask{run, deadline, time.Now().Add(p.queueTimeout)})
+	if p.workerCount < p.maxWorkerCount {
+		p.workerCount++
+		go p.runWorker()
+	}
+}
+
+func (p *workerPool) runWorker() {
+	shard.GrowStack(0)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.tasks) > 0 {
+		task := p.tasks[0]
+		p.tasks[0], p.tasks = queuedTask{}, p.tasks[1:]
+		p.mutex.Unlock()
+		task.run(p.checkDeadlines(task))
+		p.mutex.Lock()
+	}
+	p.workerCount--
+}
+
+func (p *workerPool) checkDeadlines(task queuedTask) error {
+	if time.Now().After(task.queueDeadline) {
+		return fmt.Errorf("%w: no worker was free for %v", shard.ErrOverloaded, p.queueTimeout)
+	} else if task.deadline.HasPassed() {
+		return shard.ErrDeadlinePassed
+	}
+	return nil
+}
+
+// runTask must not be called with a group's lock held: a refresh would then wait for this queue
+// once for each request ahead of it (P3, journal/reservations.md).
+func (p *workerPool) runTask(task func() error) error { return p.runTaskBefore(0, task) }
+
+// runTaskBefore is runTask for the first step of a request, which has had no effect yet.
+func (p *workerPool) runTaskBefore(deadline traffic.Deadline, task func() error) error {
+	result := make(chan error, 1)
+	p.submitTask(deadline, func(err error) {
+		if err == nil {
+			err = task()
+		}
+		result <- err
+	})
+	return <-result
+}
+
+// measureBacklog returns about how long the oldest queued task has waited.
+func (p *workerPool) measureBacklog() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.tasks) == 0 {
+		return 0
+	}
+	return (p.queueTimeout - time.Until(p.tasks[0].queueDeadline)).Round(backlogResolution)
+}
+
+func (p *workerPool) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.workerCount == 0
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/operator/pki"
+)
+
+const operatorConnectTimeout = 10 * time.Second
+
+// SaveOperatorConfig writes the file that RunAsOperator needs beside an operator's certificate.
+func SaveOperatorConfig(path string, initialMembers, seedMembers []Member) error {
+	text, err := toml.Marshal(map[string]ClusterConfig{"cluster": {InitialMembers: initialMembers, SeedMembers: seedMembers}})
+	if err != nil {
+		return err
+	}
+	return pki.WriteSecretFile(path, text)
+}
+
+// LoadOperatorConfig reads the configuration of a node or the file of SaveOperatorConfig. It resolves only SecretsDirectory.
+func LoadOperatorConfig(path string) (*Config, error) {
+	config, err := ParseConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(config.Cluster.InitialMembers) == 0 {
+		return nil, fmt.Errorf("%s: cluster.initial_members is required", path)
+	}
+	if !filepath.IsAbs(config.SecretsDirectory) {
+		config.SecretsDirectory = filepath.Join(filepath.Dir(path), config.SecretsDirectory)
+	}
+	return config, nil
+}
+
+// RunAsOperator calls run with a connection to the cluster. It authenticates with the certificate that belongs to
+// the configuration at configPath, which is the operator's or a data node's.
+func RunAsOperator(ctx context.Context, configPath string, run func(*cluster.Node) error) error {
+	config, err := LoadOperatorConfig(configPath)
+	if err == nil && config.GatewayOnly { // The nodes would refuse the calls, but some commands retry for minutes.
+		return fmt.Errorf("%s belongs to a gateway, whose certificate does not permit this command: use operator/operator.toml "+
+			"of the cluster's directory, or the configuration of a data node", configPath)
+	}
+	return RunWithAnyRole(ctx, configPath, run)
+}
+
+// RunWithAnyRole is RunAsOperator for a call that a gateway may make too.
+func RunWithAnyRole(ctx context.Context, configPath string, run func(*cluster.Node) error) error {
+	config, err := LoadOperatorConfig(configPath)
+	if err != nil {
+		return err
+	}
+	identity, err := pki.LoadIdentity(config.SecretsDirectory)
+	if err != nil {
+		return err
+	}
+	initialMembers, seeds := convertMembers(config.Cluster.InitialMembers), convertMembers(config.Cluster.SeedMembers)
+	if len(seeds) == 0 { // A restored cluster must contain a seed, and need not contain this node.
+		seeds = convertMembers(config.Cluster.InitialMembers)
+	}
+	// The node's own address is current even if all nodes have moved since the cluster was created.
+	if config.NodeID != 0 {
+		seeds = append(seeds, cluster.Member{ID: config.NodeID, Address: cmp.Or(config.Cluster.AdvertiseAddress, config.Listen.Peer)})
+	}
+	ctx, cancel := context.WithTimeout(ctx, operatorConnectTimeout)
+	defer cancel()
+	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), initialMembers, seeds...)
+	if err != nil {
+		return err
+	}
+	return errors.Join(run(client), client.Close())
+}
