@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry's figures are those of its time,
 and it says so if its mechanism has been deleted. [Performance](../docs/performance.md) has the current figures.
-Each `bug-*.md` describes one bug: its finder, symptom, cause, fix, cost and test.
+Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, cost and test.
 
 | Subject | Entries |
 |---|---|

@@ -41,5 +41,5 @@ In the quietest pair, the third, messages and small revocations took about two t
 | Peak memory of the nodes, GB | 8.5; 8.4; 8.4 | 7.6; 7.4; 7.7 |
 | CPU seconds of the whole run | 6,564; 5,931; 5,815 | 6,748; 6,526; 6,455 |
 
-`zone-loss-small.toml` ran in the same way at 5203d39 and 47f2f36, before [the fixes for full gateways](bug-full-gateway-starved-light-connections.md).
+`zone-loss-small.toml` ran in the same way at 5203d39 and 47f2f36, before [the fixes for full gateways](bugs/full-gateway-starved-light-connections.md).
 The probe's slowest delivery took 46 s, over 60 s and 26 s with 0.2.0, and 16, 54 and 28 s with 47f2f36. The slowest revocation of 300 groups took 0.9 to 1.2 s, against 1.8 to 2.6 s.

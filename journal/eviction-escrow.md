@@ -132,7 +132,7 @@ The earlier times are from a busier machine, so they do not compare. The attesta
 Removing a recipient now closes the epoch without a stored deposit too. That changes what an old command does, so commands carry a rules version. It would also
 let an evicted user who links and revokes close epochs without end, so one eviction admits 64 devices.
 
-A wrong deposit hid its epoch. [Every sender now deposits](bug-wrong-deposit-hid-an-epoch.md), at the cost that the first table rejects.
+A wrong deposit hid its epoch. [Every sender now deposits](bugs/wrong-deposit-hid-an-epoch.md), at the cost that the first table rejects.
 
 ## A signing key of the thief's choice
 

@@ -249,15 +249,15 @@ and a control group slows the disk. One worker runs all devices, and all volumes
 | 5 | The same with a `segment_age` of 10 s, at 8812a3b | **Failed**: one revocation took 66 s, 4,512 calls failed, and 89% were served |
 
 In run 3 the devices logged 2,511 timed-out calls before second 147. Node 6 then needed 6 s to start on its empty disk, and five shards on nodes 4, 5 and 6 had not replaced
-its replicas when all nodes lost power. They then [waited for the lost voter](bug-verification-waited-for-a-removed-voter.md).
+its replicas when all nodes lost power. They then [waited for the lost voter](bugs/verification-waited-for-a-removed-voter.md).
 
 In run 4 every shard returned. All 172 revocations were done within 36 s, and the slowest lockout took 15 s. Of the failed calls, 609 were sends and 480 were updates
-[in the hot groups](bug-revocations-in-each-round-trip-block-sends.md). The other 20, in smaller groups, are not traced, and neither are the updates that failed although refreshes now wait for a starved commit.
+[in the hot groups](bugs/revocations-in-each-round-trip-block-sends.md). The other 20, in smaller groups, are not traced, and neither are the updates that failed although refreshes now wait for a starved commit.
 134 messages were in gaps, 132 of them after a hijacked leaf. The load generator was saturated.
 
 In run 5 the other 171 revocations were done within 40 s, and the slowest lockout took 18 s. 148 messages were in gaps: 107 after a hijacked leaf and 41 after a malformed commit. The load generator was saturated.
 
 - **The late revocation** was reported in second 127, so it spans a partition, a pause, the power loss of all nodes and its sibling's crash. The checker does not know these faults, so it counts the 9 s without power too.
-  One group of 405 was left after 50 s. There its sibling's requests took 4 to 8 s each, and lost two epochs, we infer one of them to [a needless wait](bug-refreshes-starved-leaf-updates.md), which is now fixed.
+  One group of 405 was left after 50 s. There its sibling's requests took 4 to 8 s each, and lost two epochs, we infer one of them to [a needless wait](bugs/refreshes-starved-leaf-updates.md), which is now fixed.
 - **The updates in hot groups.** From second 70 to 180, a request for a commit there mostly took 1 to 9 s on average, and most 10 s had under ten epochs. An update needs two round trips, which then do not fit in the 5 s for which refreshes wait.
 - **The sends.** In those 110 s, no hot group accepted messages in more than two of the eleven periods of 10 s, and two accepted none.

@@ -21,7 +21,7 @@ the command that needs the sign-in, so the ledger carries it with no entry of it
 
 The cost is one read for each account shard (8 by default) in a new enrolment, and that none succeeds while any account shard lacks its
 quorum. Skipping that shard would let its deactivated users enrol again. The lookup is not atomic with the enrolment, so a
-[reservation](bug-one-subject-gets-two-accounts.md) orders the enrolments of one subject.
+[reservation](bugs/one-subject-gets-two-accounts.md) orders the enrolments of one subject.
 
 The search index holds each suffix of a name that starts at a word. Indexing single words would make `kofi@example.com` filter the
 rows of one word, and `example` has a row for everybody. With suffixes a search reads only matching rows.

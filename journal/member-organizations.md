@@ -2,9 +2,9 @@
 
 **Problem.** Five known issues had one cause: a group did not know its members' organizations.
 
-- A [former partner](bug-former-partners-help-desk-expelled-users.md) could expel users from a group that its user had left, and the expelled users' organization had no audit entry.
+- A [former partner](bugs/former-partners-help-desk-expelled-users.md) could expel users from a group that its user had left, and the expelled users' organization had no audit entry.
 - The help desk's list needed the account shards of the listed users.
-- After a restore had lost an account, [the help desk of `default`](bug-default-help-desk-deactivates-a-lost-account.md) and [a new holder of the name](bug-foreign-help-desk-approved-a-lost-account.md) had rights over it.
+- After a restore had lost an account, [the help desk of `default`](bugs/default-help-desk-deactivates-a-lost-account.md) and [a new holder of the name](bugs/foreign-help-desk-approved-a-lost-account.md) had rights over it.
 
 **Chosen.** The reply to `PrepareJoin`, which each join already awaits, has the organization. The commit stores it in the member's row, and a restore reports it to a lost account.
 An old command lacks the field, so it applies as before.
@@ -23,7 +23,7 @@ The rule binds the owner's own devices too, which had the same power as the help
 
 | Option | Why not |
 |---|---|
-| The third condition alone | [Tried and reverted](bug-accomplice-evaded-an-undo-after-a-partnership.md) |
+| The third condition alone | [Tried and reverted](bugs/accomplice-evaded-an-undo-after-a-partnership.md) |
 | The creator's organization owns the group | A theft in a group that a partner has created could not be undone, even with the owner's colleagues in it |
 | Look up all members' organizations at each undo | The undo would depend on every account shard |
 | Put the organization in the credential | It changes a signed format that devices parse, and tells every member |

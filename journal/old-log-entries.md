@@ -4,7 +4,7 @@
 
 Pebble's own log is off, so after a restart each replica replays its Raft log from its own flush point. After an upgrade, the new code
 therefore applies entries that another replica has applied with the old code. Any difference makes the replicas diverge, and a stricter check
-refuses a write that was acknowledged. [The upgrade to 0.2.0 did that](bug-upgrade-made-replicas-diverge.md).
+refuses a write that was acknowledged. [The upgrade to 0.2.0 did that](bugs/upgrade-made-replicas-diverge.md).
 
 ## Decision
 

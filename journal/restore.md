@@ -20,7 +20,7 @@ An unsafe recovery did the same. [docs/restore.md](../docs/restore.md) describes
 | An incarnation in bits 36 and up of every counter | Chosen. Cursors only rise, so every existing comparison, cache key and event position stays valid. A restore looks like a gap |
 
 Until the first restore, no record or push has an extra byte. After it, a sequence is a varint of 8 bytes. No code may loop from a
-cursor to a head. An incarnation [follows the clock](bug-second-restore-reuses-sequences.md), so that it still rises if every ledger is lost.
+cursor to a head. An incarnation [follows the clock](bugs/second-restore-reuses-sequences.md), so that it still rises if every ledger is lost.
 
 A restore certificate signed by an offline operator key was dropped. The nodes hold the issuer key, whose holder can already enter
 any group, so the second key would protect nothing. It would be one more thing to lose in a disaster. A credential from the new
@@ -31,7 +31,7 @@ incarnation is the certificate.
 Directories that are copied back by hand carry no mark. So each shard has a position, which is also stored outside the data directory,
 in the ledger. A leader that finds a ledger ahead of its data fences the shard. Storing the position with every message would add
 a second fsync to the message path. It rises at most once a second instead, and with every ledger entry. A copy that loses
-less than a second of messages, and nothing else, is noticed by [commit marks](bug-rollback-of-the-last-second.md).
+less than a second of messages, and nothing else, is noticed by [commit marks](bugs/rollback-of-the-last-second.md).
 
 ## What the ledger holds
 

@@ -1,7 +1,7 @@
 # A restarted replica needs a witness
 
 **Problem.** A matching high-water mark proves that a disk is the one that its machine last wrote, not that no copy of it has run elsewhere. Two former machines
-[formed a second quorum](bug-machines-copied-together-form-a-quorum.md) while the third node was unreachable, and served a revoked device. That entry calls the case unfixable, because
+[formed a second quorum](bugs/machines-copied-together-form-a-quorum.md) while the third node was unreachable, and served a revoked device. That entry calls the case unfixable, because
 the two runs look the same to the former machines. They do only as long as all evidence is on the nodes.
 
 **Decision.** A restarted replica runs Raft only after answers from all voters, or from an intact majority of which one runs or which the [archive](archive-chunks.md) confirms.
