@@ -12,7 +12,7 @@ import (
 // An initial member lists the replica IDs that it has offered, until it has started its replicas. If the topology
 // names the ID of an earlier process, the node creates that replica as unverified, like an old disk after a reboot (I8).
 // The list is in the ledger directory, so that no restored data directory brings it back.
-// See journal/bug-interrupted-first-start-of-a-new-cluster.md.
+// See journal/bugs/interrupted-first-start-of-a-new-cluster.md.
 
 const maxOfferedIDs = 1024
 

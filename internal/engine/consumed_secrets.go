@@ -6,7 +6,7 @@ import (
 )
 
 // A thief can repeat the generation of a record that this device has not read. So the siblings' consumed secrets stay in
-// the keyring, and in the store, until every group is read. See journal/bug-sibling-input-displaced-secrets.md.
+// the keyring, and in the store, until every group is read. See journal/bugs/sibling-input-displaced-secrets.md.
 
 // backlogState tells whether the groups' views show all unread records. Unlike connection.headsKnown, it has no timeout,
 // and it covers each authentication.

@@ -16,7 +16,7 @@ import (
 )
 
 // A damaged row costs only what it held, and a loss of records is a gap (P7). Only store.ErrCorrupt means damage:
-// another failure may be temporary, and deletes nothing. See journal/bug-damaged-row.md.
+// another failure may be temporary, and deletes nothing. See journal/bugs/damaged-row.md.
 
 // intactRows is a Store whose scans omit damaged rows.
 type intactRows struct {

@@ -14,7 +14,7 @@ import (
 
 // The size of the replaced leaves is quadratic in maxSealedEpochs. The epoch chain serves older backups in linear
 // size: a replaced leaf opens one element, and each element opens the next.
-// See journal/bug-older-backup-lost-messages.md.
+// See journal/bugs/older-backup-lost-messages.md.
 const (
 	maxEpochChainBytes = maxLinkDataBytes / 2
 	maxEpochChainAge   = 90 * 24 * time.Hour

@@ -9,7 +9,7 @@ import (
 )
 
 // A receiver derives every generation that a message skips before it can authenticate the message. Each submitting
-// user therefore has a token bucket of skipped generations. See journal/bug-generation-jumps-block-senders.md.
+// user therefore has a token bucket of skipped generations. See journal/bugs/generation-jumps-block-senders.md.
 const (
 	maxSkipTokens = 2 * mls.MaxGenerationGap
 	// skipTokensPerMessage costs about as much as a signature. It exceeds what reordering uses, which is 1 on average.

@@ -3,7 +3,7 @@ package engine
 import korvelv1 "korvel.example/korvel/proto/korvel/v1"
 
 // The transport confirms a push when it arrives, and the service then sends no wake. So a device that disconnects
-// before it has applied a message asks for one. See journal/bug-no-wake-for-unconfirmed-push.md.
+// before it has applied a message asks for one. See journal/bugs/no-wake-for-unconfirmed-push.md.
 
 func (g *group) recordPush(update *korvelv1.GroupUpdate) {
 	var sequence, lastSequence uint64

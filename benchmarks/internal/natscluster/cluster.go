@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,6 +22,7 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"korvel.example/korvel/internal/operator/pki"
+	"korvel.example/korvel/internal/platform/freeport"
 )
 
 const (
@@ -72,11 +72,12 @@ type Cluster struct {
 
 // Start starts the servers. CreateStreams waits until they are ready.
 func Start(options Options) (*Cluster, error) {
-	addresses, err := findFreeAddresses(2 * options.NodeCount)
-	if err != nil {
-		return nil, err
+	c := &Cluster{options: options}
+	for range options.NodeCount {
+		c.clientAddresses = append(c.clientAddresses, freeport.ReserveAddress())
+		c.routeAddresses = append(c.routeAddresses, freeport.ReserveAddress())
 	}
-	c := &Cluster{options: options, clientAddresses: addresses[:options.NodeCount], routeAddresses: addresses[options.NodeCount:]}
+	var err error
 	if c.directory, err = os.MkdirTemp("", "nats-"); err == nil && options.UsesTLS {
 		err = c.createCertificates()
 	}
@@ -87,18 +88,6 @@ func Start(options Options) (*Cluster, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
-}
-
-func findFreeAddresses(count int) (addresses []string, err error) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses, nil
 }
 
 func (c *Cluster) createCertificates() error {
@@ -130,7 +119,7 @@ func (c *Cluster) startServer(index int) error {
 	process := exec.Command("/proc/self/exe")
 	process.Env = append(os.Environ(), configVariable+"="+directory+".conf", fmt.Sprint("GOMAXPROCS=", c.options.CoresPerNode))
 	process.Stderr, process.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := process.Start(); err != nil {
+	if err := freeport.StartProcess(process.Start); err != nil {
 		return err
 	}
 	c.processes = append(c.processes, process)

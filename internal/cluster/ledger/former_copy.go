@@ -9,7 +9,7 @@ import (
 
 // A former copy is the directory that remains when a node moves by a copy of its volumes. It has the replica IDs of its
 // successor. So after each opening of a store, the leader raises the position, and records in the other copies that the
-// store has reached it. See journal/bug-ledger-of-a-copied-machine-counts.md.
+// store has reached it. See journal/bugs/ledger-of-a-copied-machine-counts.md.
 
 // getVoterPosition returns the position that, according to head, the copy of replicaID has reached.
 func getVoterPosition(head *ledgerpb.Head, replicaID uint64) uint64 {

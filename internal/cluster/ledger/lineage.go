@@ -13,7 +13,7 @@ import (
 
 // Positions order only the states of one history. Trial restores, unsafe recoveries and starts on empty volumes
 // create others, which use the same numbers. The origin, the digest of the last entry and the covered positions tell
-// them apart. See journal/bug-resume-accepts-ledgers-of-another-history.md.
+// them apart. See journal/bugs/resume-accepts-ledgers-of-another-history.md.
 
 // maxCoveredIncarnations bounds State.covered_positions.
 const maxCoveredIncarnations = 64

@@ -11,7 +11,7 @@ import (
 )
 
 // A node that cannot dial a peer connects to it through a tunnel at a third node, the relay. The relay only copies
-// bytes, so authentication, ordering and liveness remain end to end. See journal/bug-cut-link-stalls-revocations.md.
+// bytes, so authentication, ordering and liveness remain end to end. See journal/bugs/cut-link-stalls-revocations.md.
 
 const (
 	// routeCheckInterval separates a path's searches for a relay, and its attempts to do without one.

@@ -19,7 +19,7 @@ import (
 
 // A commit mark is an entry that a replica knows to be committed. It is outside the data directory and survives a
 // reboot, so verification notices a committed entry that all voters have lost. Only a leader exposes entries, and it
-// first waits for a durable mark on some voter. See journal/bug-rollback-of-the-last-second.md.
+// first waits for a durable mark on some voter. See journal/bugs/rollback-of-the-last-second.md.
 
 const (
 	commitMarksName = "commit-marks"

@@ -15,7 +15,7 @@ import (
 // Copies of one data directory have the same replica IDs, and each may match its own machine's high-water mark. So
 // each verification has an epoch, which every voter stores first. A Raft message carries its sender's epochs,
 // so that no term reaches a replica without them. A copy with a lower epoch is unverified again (I8).
-// See journal/bug-copied-machine-votes-again.md.
+// See journal/bugs/copied-machine-votes-again.md.
 
 // epochRandomBits tell apart two copies that verify at the same time. A counter is above them.
 const epochRandomBits = 24
@@ -157,7 +157,7 @@ func (r *replica) distrustDisk(cause string) {
 
 // queryEpochIfDue makes a leader ask the silent voters for its epoch. Former copies of a majority have none of each
 // other's later epochs, and receive no Raft message from the remaining voters.
-// See journal/bug-machines-copied-together-form-a-quorum.md.
+// See journal/bugs/machines-copied-together-form-a-quorum.md.
 func (r *replica) queryEpochIfDue() {
 	h, l := r.host, r.leadership.Load()
 	if r.isQueryingEpoch || l == nil || h.loop.tickCount%membershipCheckTicks != 0 {

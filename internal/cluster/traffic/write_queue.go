@@ -14,7 +14,7 @@ type Flow struct {
 
 // writeQueue divides its share of a Link equally among its flows, by start-time fair queueing. A flow that needs less
 // than its part waits for no backlog of the others. Writes of new flows are served in order of arrival.
-// See journal/bug-full-gateway-starved-light-connections.md.
+// See journal/bugs/full-gateway-starved-light-connections.md.
 type writeQueue struct {
 	writes writeHeap
 	// servedTag is the start tag of the write that was granted last.

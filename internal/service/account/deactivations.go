@@ -9,7 +9,7 @@ import (
 )
 
 // Every shard has a copy of each deactivated account's DirectoryEntry, so any one of them can refuse a deactivated
-// administrator. See journal/bug-deactivated-administrator-is-served.md.
+// administrator. See journal/bugs/deactivated-administrator-is-served.md.
 
 // ListDeactivatedAccounts scans the shard's own accounts.
 func ListDeactivatedAccounts(reader shard.Reader) (entries []*servicepb.DirectoryEntry) {

@@ -11,7 +11,7 @@ import (
 )
 
 // An account wakes no device that has a session. It asks the session's gateway to confirm that the pushes arrive.
-// If the session ends first, the gateway reports the messages again. See journal/bug-no-wake-for-unconfirmed-push.md.
+// If the session ends first, the gateway reports the messages again. See journal/bugs/no-wake-for-unconfirmed-push.md.
 
 // pushConfirmations is guarded by its outbox's mutex.
 type pushConfirmations struct {

@@ -80,7 +80,7 @@ const maxOvertakenCount = 3
 
 // An Update needs two round trips in one epoch, so it loses every race against a refresh, which needs one. When a
 // refresh passes an operation of starvationAge, the next ones wait for it, up to maxDeviceWait. They then have priority
-// for at least starvationAge, whatever age a device claims (P3). See journal/bug-refreshes-starved-leaf-updates.md.
+// for at least starvationAge, whatever age a device claims (P3). See journal/bugs/refreshes-starved-leaf-updates.md.
 const starvationAge = 10 * time.Second
 
 // GetRefreshDelay returns for how long a refresh, or a commit of Replacements, must wait at most.

@@ -10,7 +10,7 @@ import (
 )
 
 // Nobody but its recipients can check a deposit, so a device's messages need that device's own (P7). The first one of an
-// epoch is the epoch's row, and its depositor's row is empty. See journal/bug-wrong-deposit-hid-an-epoch.md.
+// epoch is the epoch's row, and its depositor's row is empty. See journal/bugs/wrong-deposit-hid-an-epoch.md.
 
 // Depositor identifies a device as the records of its messages do.
 type Depositor struct {

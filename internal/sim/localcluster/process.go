@@ -15,6 +15,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"korvel.example/korvel/internal/platform/freeport"
 	"korvel.example/korvel/internal/platform/priority"
 	"korvel.example/korvel/internal/service/node"
 )
@@ -64,9 +65,7 @@ func startChild(command *exec.Cmd) error {
 		return errors.New("a node process started a cluster: call localcluster.RunNodeIfRequested first")
 	}
 	command.SysProcAttr = buildProcessAttributes()
-	portMutex.Lock()
-	defer portMutex.Unlock()
-	return priority.StartCommand(command)
+	return freeport.StartProcess(func() error { return priority.StartCommand(command) })
 }
 
 // childProcess is one run of a node.

@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/internal/cluster/env"
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/platform/freeport"
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/localcluster/network"
 )
@@ -57,9 +58,9 @@ func (c *Cluster) getNetwork() env.Network {
 
 func (c *Cluster) allocateAddress() string {
 	if c.options.Simulation == nil {
-		return allocateAddress()
+		return freeport.ReserveAddress()
 	}
-	return fmt.Sprintf("127.0.0.1:%d", firstPort+c.simulatedPortCount.Add(1))
+	return fmt.Sprintf("127.0.0.1:%d", freeport.FirstPort+c.simulatedPortCount.Add(1))
 }
 
 func (c *Cluster) connectSimulatedEmulator() error {

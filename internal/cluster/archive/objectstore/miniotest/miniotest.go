@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +16,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"korvel.example/korvel/internal/platform/freeport"
 )
 
 // The server's credentials, and its bucket.
@@ -39,19 +40,14 @@ func Start(t testing.TB) *Server {
 	if program == "" {
 		t.Skip("set KORVEL_TEST_MINIO to the path of the minio program")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	address := listener.Addr().String()
-	listener.Close()
+	address := freeport.ReserveAddress()
 	command := exec.CommandContext(t.Context(), program, "server", t.TempDir(), "--quiet", "--address", address)
 	command.Env = []string{
 		"MINIO_ROOT_USER=" + AccessKeyID, "MINIO_ROOT_PASSWORD=" + SecretAccessKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off",
 		"HOME=" + t.TempDir(),
 	}
 	command.Stderr = t.Output()
-	if err := command.Start(); err != nil {
+	if err := freeport.StartProcess(command.Start); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = command.Wait() })

@@ -1,4 +1,5 @@
-package localcluster
+// Package freeport reserves loopback ports for child processes, which cannot report a port that the kernel chose.
+package freeport
 
 import (
 	"fmt"
@@ -7,8 +8,8 @@ import (
 	"sync"
 )
 
-// Ports are below every common ephemeral range, so no outgoing connection takes that of a stopped node.
-const firstPort, portCount = 10000, 6384
+// FirstPort starts a range below every common ephemeral range, so no outgoing connection takes a reserved port.
+const FirstPort, portCount = 10000, 6384
 
 var (
 	// portMutex is also held while a child process starts, because a child holds a copy of
@@ -16,17 +17,17 @@ var (
 	portMutex  sync.Mutex
 	portOffset = rand.IntN(portCount)
 	// portReservations holds a UDP socket for each allocated TCP port until the process exits.
-	// Local clusters of other processes therefore skip the port while its node is not listening.
+	// Other processes therefore skip the port while its server is not listening.
 	portReservations []net.PacketConn
 )
 
-// allocateAddress returns a free loopback address. If none is free, listening on the result fails.
-func allocateAddress() (address string) {
+// ReserveAddress returns a free loopback address. If none is free, listening on the result fails.
+func ReserveAddress() (address string) {
 	portMutex.Lock()
 	defer portMutex.Unlock()
 	for range portCount {
 		portOffset = (portOffset + 1) % portCount
-		address = fmt.Sprintf("127.0.0.1:%d", firstPort+portOffset)
+		address = fmt.Sprintf("127.0.0.1:%d", FirstPort+portOffset)
 		reservation, err := net.ListenPacket("udp", address)
 		if err != nil {
 			continue
@@ -39,4 +40,11 @@ func allocateAddress() (address string) {
 		_ = reservation.Close()
 	}
 	return address
+}
+
+// StartProcess calls start, which starts a child process, while no port is being tested.
+func StartProcess(start func() error) error {
+	portMutex.Lock()
+	defer portMutex.Unlock()
+	return start()
 }
