@@ -4,20 +4,166 @@ One entry for each design decision: the problem, the options with their numbers,
 and it says so if its mechanism has been deleted. [Performance](../docs/performance.md) has the current figures.
 Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, cost and test.
 
-| Subject | Entries |
-|---|---|
-| Revocation | [replacement](replacement.md), [replacement-cost](replacement-cost.md), [seal](seal.md), [leases](leases.md), [revocation-status](revocation-status.md), [refresh-scheduler](refresh-scheduler.md), [refresh-pipeline](refresh-pipeline.md), [replay-or-resync](replay-or-resync.md), [sibling-cpu](sibling-cpu.md), [tree-fill](tree-fill.md), [slow-links](slow-links.md), [enforced](enforced.md), [refresh-join](refresh-join.md), [recall](recall.md), [revocation-latency](revocation-latency.md) |
-| Eviction and repair | [eviction-escrow](eviction-escrow.md), [link-during-eviction](link-during-eviction.md), [group-repair](group-repair.md), [recovery-entries](recovery-entries.md), [two-gaps](two-gaps.md) |
-| After a theft | [undo](undo.md), [revocation-review](revocation-review.md), [member-organizations](member-organizations.md), [sent-messages](sent-messages.md), [recovery-approval](recovery-approval.md), [membership-events](membership-events.md), [quotas](quotas.md), [link-quota](link-quota.md), [identity](identity.md) |
-| Busy groups | [pending-changes](pending-changes.md), [reservations](reservations.md), [contended-groups](contended-groups.md), [late-messages](late-messages.md), [duplicate-messages](duplicate-messages.md) |
-| MLS and cryptography | [ratchet-tree](ratchet-tree.md), [hpke](hpke.md), [curve25519](curve25519.md), [mls-cache](mls-cache.md), [mls-memory](mls-memory.md), [operation-secrets](operation-secrets.md), [abridged-commits](abridged-commits.md) |
-| The device | [device-api](device-api.md), [device-commits](device-commits.md), [group-state-machine](group-state-machine.md), [device-storage](device-storage.md), [device-cursor](device-cursor.md), [device-backpressure](device-backpressure.md), [device-clock](device-clock.md), [store-copies](store-copies.md), [catch-up-keys](catch-up-keys.md), [sibling-digests](sibling-digests.md), [idempotent-sends](idempotent-sends.md), [sender-key-limits](sender-key-limits.md), [mobile-binding](mobile-binding.md), [browser-sdk](browser-sdk.md), [browser-package](browser-package.md) |
-| Delivery | [push-routing](push-routing.md), [push-streams](push-streams.md), [push-transport](push-transport.md), [push-bytes](push-bytes.md), [lazy-commits](lazy-commits.md), [home-gateways](home-gateways.md), [heartbeats](heartbeats.md), [gateway-cpu](gateway-cpu.md), [wake-hook](wake-hook.md), [delivery-comparison](delivery-comparison.md) |
-| Overload and failover | [overload](overload.md), [controllers](controllers.md), [full-links](full-links.md), [triple-load](triple-load.md), [slow-nodes](slow-nodes.md), [reconnects](reconnects.md), [zone-failover](zone-failover.md), [recovery](recovery.md) |
-| Replication and storage | [replication-batching](replication-batching.md), [group-state](group-state.md), [message-storage](message-storage.md), [message-hints](message-hints.md), [join-reads](join-reads.md), [segments](segments.md), [large-state](large-state.md), [server-cpu](server-cpu.md), [server-memory](server-memory.md), [memory-cap](memory-cap.md), [scale-out](scale-out.md) |
-| Keys and rights | [certificate-roles](certificate-roles.md), [issuer-list](issuer-list.md), [recent-sign-in](recent-sign-in.md), [backup-encryption](backup-encryption.md) |
-| Upgrades | [cluster-version](cluster-version.md), [old-log-entries](old-log-entries.md), [cost-of-the-fixes](cost-of-the-fixes.md) |
-| Disks and restores | [old-disks](old-disks.md), [damaged-files](damaged-files.md), [restore](restore.md), [ledger-damage](ledger-damage.md), [history-receipts](history-receipts.md), [log-receipts](log-receipts.md), [witness](witness.md), [archive-chunks](archive-chunks.md), [archive-object-store](archive-object-store.md) |
-| Simulation and checking | [history-checker](history-checker.md), [checker-coverage](checker-coverage.md), [planted-bugs](planted-bugs.md), [fault-test](fault-test.md), [virtual-time](virtual-time.md), [load-generator](load-generator.md), [population-setup](population-setup.md), [derived-population](derived-population.md), [one-machine](one-machine.md), [multi-machine-runs](multi-machine-runs.md), [peak](peak.md), [where-the-time-goes](where-the-time-goes.md) |
-| Further figures | [baseline](baseline.md), [first-release-figures](first-release-figures.md), [feature-timings](feature-timings.md), [secondary-figures](secondary-figures.md) |
-| Deleted mechanisms | [delegation](delegation.md), [shared-refresh](shared-refresh.md) |
+## Revocation
+
+- [replacement](replacement.md): One KeyPackage lets any member refresh the user's leaf in every group.
+- [replacement-cost](replacement-cost.md): What sealing, inviting, validating and pushing 3,000 commits costs the service.
+- [seal](seal.md): A group refuses messages between the report and its refresh.
+- [leases](leases.md): Gateways serve a device only under a lease, so a lockout has a bound.
+- [revocation-status](revocation-status.md): The account counts leaves and open joins by revocation count, so each report is constant work.
+- [refresh-scheduler](refresh-scheduler.md): The sibling's refresh is a state machine that takes events and returns actions.
+- [refresh-pipeline](refresh-pipeline.md): Each commit is created just before the link can send it.
+- [replay-or-resync](replay-or-resync.md): A lagging sibling replays a short backlog and resyncs after a long one.
+- [sibling-cpu](sibling-cpu.md): Where the sibling's CPU time goes in a revocation.
+- [tree-fill](tree-fill.md): The leader invites the members whose commits fill a blank tree fastest.
+- [slow-links](slow-links.md): A refresh on a slow link must not lose every race to faster members.
+- [enforced](enforced.md): Lockout, seal and refresh do not wait for the durable acknowledgement.
+- [refresh-join](refresh-join.md): A sibling that a thief has desynchronized joins at the refresh.
+- [recall](recall.md): Hundreds of revocations that share their groups.
+- [revocation-latency](revocation-latency.md): What a revocation costs other users' latency.
+
+## Eviction and repair
+
+- [eviction-escrow](eviction-escrow.md): Senders deposit message keys for evicted users, who lose nothing until they rejoin.
+- [link-during-eviction](link-during-eviction.md): A device that is linked while its user is evicted gets no gap.
+- [group-repair](group-repair.md): One member repairs a group after a malformed commit.
+- [recovery-entries](recovery-entries.md): A repair replaces one leaf and gives the other members the secret that they lack.
+- [two-gaps](two-gaps.md): Why a hijacked leaf and the loss of every device still cause gaps.
+
+## After a theft
+
+- [undo](undo.md): Each group logs who changed its members, so a thief's changes can be reversed.
+- [revocation-review](revocation-review.md): The status lists the devices and users that a thief added, until somebody decides.
+- [member-organizations](member-organizations.md): A group records each member's organization.
+- [sent-messages](sent-messages.md): The service lists what a revoked device sent.
+- [recovery-approval](recovery-approval.md): A recovery after a theft needs an approval, since the thief may have the password.
+- [membership-events](membership-events.md): Devices verify and report each change of a group's members.
+- [quotas](quotas.md): One user cannot fill the disks or another user's group slots.
+- [link-quota](link-quota.md): Links have a quota, because each revocation seals groups.
+- [identity](identity.md): An account is bound to the provider's subject, not to a name.
+
+## Busy groups
+
+- [pending-changes](pending-changes.md): Any commit carries the waiting Adds and Removes of other members.
+- [reservations](reservations.md): A member that keeps losing an epoch gets a commit lease.
+- [contended-groups](contended-groups.md): The order of a contended group's writers on full links.
+- [late-messages](late-messages.md): No message is accepted for an epoch before a join.
+- [duplicate-messages](duplicate-messages.md): A retried message keeps its sequence, also across leader changes.
+
+## MLS and cryptography
+
+- [ratchet-tree](ratchet-tree.md): An immutable tree of encoded nodes, with no step that is linear in the members.
+- [hpke](hpke.md): An HPKE for many recipients that share one context.
+- [curve25519](curve25519.md): X25519 and Ed25519 with vector instructions.
+- [mls-cache](mls-cache.md): The simulator's devices share public MLS results in one process.
+- [mls-memory](mls-memory.md): The memory and CPU time of one member's state.
+- [operation-secrets](operation-secrets.md): One ratchet gives 3,000 generations in parallel and deletes them in any order.
+- [abridged-commits](abridged-commits.md): A pushed commit omits other members' ciphertexts.
+
+## The device
+
+- [device-api](device-api.md): One multiplexed stream carries all of a device's requests.
+- [device-commits](device-commits.md): An own commit takes effect through the log, so no pending state is stored.
+- [group-state-machine](group-state-machine.md): One state machine decides what a device's group does next.
+- [device-storage](device-storage.md): What a device stores, and what it loads at its start.
+- [device-cursor](device-cursor.md): A device has one cursor for all its groups.
+- [device-backpressure](device-backpressure.md): Bounds on what a device holds when it is slower than its pushes.
+- [device-clock](device-clock.md): A device with a wrong clock keeps working.
+- [store-copies](store-copies.md): Two running copies of one store share an inner leaf.
+- [catch-up-keys](catch-up-keys.md): A device that has missed inner commits gets their secrets without a sibling.
+- [sibling-digests](sibling-digests.md): Why siblings once reported different state digests.
+- [idempotent-sends](idempotent-sends.md): An application can repeat a send after a restart.
+- [sender-key-limits](sender-key-limits.md): A sender must not outrun the keys that its receivers keep.
+- [mobile-binding](mobile-binding.md): The SDK for Android and iOS.
+- [browser-sdk](browser-sdk.md): Building the SDK for WebAssembly.
+- [browser-package](browser-package.md): The SDK in a browser's worker, with a durable store.
+
+## Delivery
+
+- [push-routing](push-routing.md): Subscriptions for each group against routing by presence.
+- [push-streams](push-streams.md): Gateways pull events, and serve a slow consumer from a cursor.
+- [push-transport](push-transport.md): WebSocket against gRPC, and the delay spent on batching.
+- [push-bytes](push-bytes.md): What fills the links after the loss of a zone.
+- [lazy-commits](lazy-commits.md): Refresh commits are pushed with the next message or from spare capacity.
+- [home-gateways](home-gateways.md): Each user has home gateways, so a record reaches few of them.
+- [heartbeats](heartbeats.md): Detecting a silent node without a ping from each idle device.
+- [gateway-cpu](gateway-cpu.md): A gateway's CPU time for a delivery and for a connect.
+- [wake-hook](wake-hook.md): A webhook wakes sleeping devices.
+- [delivery-comparison](delivery-comparison.md): Delivery compared with NATS JetStream.
+
+## Overload and failover
+
+- [overload](overload.md): The gateway sheds load by traffic class.
+- [controllers](controllers.md): What each control loop gains by itself.
+- [full-links](full-links.md): Why nearly full links collapsed the cluster after a fault.
+- [triple-load](triple-load.md): Serving three times the capacity.
+- [slow-nodes](slow-nodes.md): Leaderships and clients move off a slow node.
+- [reconnects](reconnects.md): Devices leave a lost gateway quickly, and spread over the others.
+- [zone-failover](zone-failover.md): Losing a zone, and getting it back.
+- [recovery](recovery.md): The feedback loops after lost, slow and noisy gateways.
+
+## Replication and storage
+
+- [replication-batching](replication-batching.md): One event loop runs every Raft group and batches their writes.
+- [group-state](group-state.md): How a group's trees are stored and retained.
+- [message-storage](message-storage.md): Message bodies on disk, and the cost of a send.
+- [message-hints](message-hints.md): A message is applied without reading the store.
+- [join-reads](join-reads.md): The store's reads on the join path.
+- [segments](segments.md): Old records live outside the Raft snapshot.
+- [large-state](large-state.md): Latency and memory as the stored state grows.
+- [server-cpu](server-cpu.md): A data node's CPU time at 40,000 messages a second.
+- [server-memory](server-memory.md): What fills a node's memory.
+- [memory-cap](memory-cap.md): Every limit, exceeded on a node with 1 GiB.
+- [scale-out](scale-out.md): Throughput on 3 to 24 machines.
+
+## Keys and rights
+
+- [certificate-roles](certificate-roles.md): Certificates have roles, and a gateway holds no signing key.
+- [issuer-list](issuer-list.md): An offline root key signs the list of issuer keys.
+- [recent-sign-in](recent-sign-in.md): Administrators sign in again, and operators revoke without the provider.
+- [backup-encryption](backup-encryption.md): Backups are encrypted.
+
+## Upgrades
+
+- [cluster-version](cluster-version.md): Leaders stamp each entry with the cluster's version.
+- [old-log-entries](old-log-entries.md): An old log entry is applied as its release applied it.
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3.0 cost in speed.
+
+## Disks and restores
+
+- [old-disks](old-disks.md): A replica shows that its disk is current before it votes.
+- [damaged-files](damaged-files.md): Damaged files and full disks.
+- [restore](restore.md): No restore reverses a revocation, and devices converge after one.
+- [ledger-damage](ledger-damage.md): Damage and write errors in a ledger directory.
+- [history-receipts](history-receipts.md): Devices' receipts reveal a rollback that includes the ledgers.
+- [log-receipts](log-receipts.md): A receipt names the exact index of each record.
+- [witness](witness.md): A restarted replica needs a witness that knows no later start.
+- [archive-chunks](archive-chunks.md): Each shard has a chain of immutable chunks outside the cluster.
+- [archive-object-store](archive-object-store.md): The archive needs only create-if-absent, GET and LIST.
+
+## Simulation and checking
+
+- [history-checker](history-checker.md): The promises are checked from what clients saw.
+- [checker-coverage](checker-coverage.md): The defects that the checker missed.
+- [planted-bugs](planted-bugs.md): Planted bugs show that the checker can fail.
+- [fault-test](fault-test.md): The schedule of the fault test, and its results.
+- [virtual-time](virtual-time.md): Real nodes and devices run in virtual time.
+- [load-generator](load-generator.md): When the load generator is the bottleneck.
+- [population-setup](population-setup.md): Building a population through the API.
+- [derived-population](derived-population.md): Nodes and workers derive a population from the seed.
+- [one-machine](one-machine.md): Why one machine was slower than separate ones.
+- [multi-machine-runs](multi-machine-runs.md): What separate machines exposed.
+- [peak](peak.md): The first runs at peak traffic.
+- [where-the-time-goes](where-the-time-goes.md): The phases of a revocation at peak traffic, against their limits.
+
+## Further figures
+
+- [baseline](baseline.md): The first working version.
+- [first-release-figures](first-release-figures.md): The figures of 0.1.0.
+- [feature-timings](feature-timings.md): The slowest of the other features.
+- [secondary-figures](secondary-figures.md): The further figures of 0.3.0.
+
+## Deleted mechanisms
+
+- [delegation](delegation.md): Other members committed a sibling's Update proposals.
+- [shared-refresh](shared-refresh.md): Siblings divided the groups among themselves.
