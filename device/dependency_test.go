@@ -7,7 +7,8 @@ import (
 )
 
 func TestSDKLinksNoServerCodeAndNoGRPC(t *testing.T) {
-	shared := regexp.MustCompile(`/korvel/internal/(assembly|backoff|engine|escrow|pendingchange|proxydial|tcpdial|traffic|treepatch|undo|username|wirefield)(/|$)`)
+	shared := regexp.MustCompile(
+		`/korvel/internal/(engine|protocol|cluster/traffic|platform/(assembly|backoff|proxydial|tcpdial|wirefield))(/|$)`)
 	for _, target := range []struct{ goos, goarch, forbidden string }{
 		{"linux", "amd64", `/korvel/internal/|grpc`},
 		{"js", "wasm", `/korvel/internal/|grpc|sqlite|gorilla`},
