@@ -97,6 +97,41 @@ func TestFaultLeafUpdateAfterARestoreEvictsARecoveredUser(t *testing.T) {
 	})
 }
 
+// P7. Kofi and ama have recovered since the backup, and the service has proposed to evict both. Bob's first call adds ama,
+// so he ends the epoch with a commit that covers both proposals and precedes the rebuild. Carol joins after it.
+func TestFaultEpochEndBeforeTheRebuildEvictsARecoveredUser(t *testing.T) {
+	c := startCluster(t, clusterOptions{3, 0, 3, `eviction_delay = "1s"`})
+	phone, ama, bob, carol := c.enrolUser("kofi"), c.enrolUser("ama"), c.enrolUser("bob"), c.enrolUser("carol")
+	id := bob.createGroup(phone, ama)
+	bob.syncGroup(id)
+	for _, member := range []*client{phone, ama, bob} {
+		member.stopInstance(false)
+	}
+	backup, err := c.createBackup()
+	harness.RequireSuccess(t, "backup create", err)
+	tablet := c.recoverUser("kofi")
+	for _, recovered := range []*client{tablet, c.recoverUser("ama")} {
+		recovered.waitForRejoin(id)
+		recovered.stopInstance(false)
+	}
+	bob.openDevice()
+	bob.syncGroup(id)
+	bob.stopInstance(false)
+	harness.RequireSuccess(t, "restore", c.restoreBackup(backup))
+	time.Sleep(5 * time.Second)
+	bob.openDevice()
+	bob.addMember(id, ama.user)
+	bob.sendMessage(id, "from bob")
+	bob.addMember(id, carol.user)
+	carol.syncGroup(id)
+	carol.sendMessage(id, "from carol")
+	tablet.openDevice()
+	tablet.waitForRejoin(id)
+	for _, text := range []string{"from bob", "from carol"} {
+		harness.ExpectSuccess(t, "wait for the message "+text, tablet.waitForEvent(matchMessage(text)))
+	}
+}
+
 // recoverUser returns the new device of user.
 func (c *cluster) recoverUser(user string) *client {
 	tablet := c.installClient(user, "tablet", "recover")

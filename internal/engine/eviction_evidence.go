@@ -113,7 +113,7 @@ func (v *evictionVerifier) verifyByHistory(ctx context.Context, users []string) 
 func (v *evictionVerifier) advanceEvictions(ctx context.Context, evictions escrow.Evictions, epoch uint64) error {
 	history := commitHistory{v.group, v.state.Context(), v.epoch}
 	err := history.replayCommits(ctx, epoch, nil, func(previous *mls.GroupContext, summary *mls.CommitSummary) {
-		evictions.ApplyCommit(summary, previous.Epoch+1)
+		evictions.ApplyCommit(previous, summary, previous.Epoch+1)
 	})
 	if err == nil {
 		maps.Copy(v.verified, evictions)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -263,20 +264,38 @@ func (t *transaction) defersEvictions(plan commitPlan) bool {
 	return len(plan.remove)+len(plan.replace) > 0 || t.group.getView().NeedsRebuildCheck()
 }
 
-// finishRebuild commits the evictions that the service proposes for the members who got no Welcome. They read
-// the next messages from escrow when they rejoin.
+// finishRebuild commits the evictions that the service proposes for the members who got no Welcome, and then its key
+// updates. The evicted users read the next messages from escrow when they rejoin.
 func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error {
-	plan := commitPlan{needsPath: true, finishesRebuild: true, authenticatedData: []byte(escrow.RebuildLabel)}
 	for attemptCount := 0; ; attemptCount++ {
-		_, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence})
-		if !hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+		plan := commitPlan{needsPath: true, finishesRebuild: true, authenticatedData: []byte(escrow.RebuildLabel)}
+		response, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence})
+		if keyUpdate := response.GetKeyUpdate(); len(keyUpdate) > 0 {
+			plan.authenticatedData = keyUpdate
+			err = g.checkKeyUpdate(keyUpdate)
+		} else if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+			err = backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
+		} else {
 			return err
-		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+		}
+		if err != nil {
 			return err
 		} else if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
 			return err
-		} else if _, err := g.submitUntilAccepted(ctx, plan, g.ensureCurrentWithoutRepair); err != nil {
+		}
+		_, err = g.submitUntilAccepted(ctx, plan, g.ensureCurrentWithoutRepair)
+		if err != nil && !hasCode(err, korvelv1.Error_REBUILD_REQUIRED) { // A recovery can outdate a key update.
 			return err
 		}
 	}
+}
+
+// checkKeyUpdate keeps a proxy from choosing the authenticated data of this device's commit.
+func (g *group) checkKeyUpdate(keyUpdate []byte) error {
+	return g.updateActive(func(t *transaction) error {
+		if len(escrow.VerifyKeyUpdate(keyUpdate, t.mls.Context())) == 0 {
+			return fmt.Errorf("%w: key_update is not signed by the service for group %s", errInvalidResponse, g.id)
+		}
+		return nil
+	})
 }

@@ -65,7 +65,7 @@ func (t *transaction) recordEvictions(summary *mls.CommitSummary) {
 	}
 	epoch := t.Epoch + 1
 	t.group.escrow.lastChangeEpoch = epoch
-	err := t.updateEvictions(func(evictions escrow.Evictions) { evictions.ApplyCommit(summary, epoch) })
+	err := t.updateEvictions(func(evictions escrow.Evictions) { evictions.ApplyCommit(t.mls.Context(), summary, epoch) })
 	if err != nil {
 		t.group.device.stop(err)
 	}

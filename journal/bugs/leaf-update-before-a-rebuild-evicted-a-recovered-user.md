@@ -15,6 +15,7 @@ Setting the check on a device without secrets would make its resync wait for the
 
 **Cost.** Once a deployment has been restored, a device's first commit after a join, creation or resync takes two more round trips, as it does after a restart.
 
-**Lead,** by reading. A commit that only ends an epoch still covers the proposals if the check is set after that commit has started. `AddMembers` makes one for a user whose removal is proposed.
+**A second trigger.** A commit that only ends an epoch still covers the proposals if the check is set after that commit has started. `AddMembers` makes one for a user whose removal is proposed.
+A [key update](../restored-evictions.md) now follows such an eviction (`TestFaultEpochEndBeforeTheRebuildEvictsARecoveredUser`).
 
 **Tests.** `TestFaultCommitDuringTheRebuildEvictsARecoveredUser` and `TestFaultLeafUpdateAfterARestoreEvictsARecoveredUser` in `faulttest/history`.

@@ -43,12 +43,13 @@ func (e Evictions) FindSigningKey(user string, epoch uint64) []byte {
 
 // AffectsEvictions reports whether [Evictions.ApplyCommit] needs the commit that summary describes.
 func AffectsEvictions(summary *mls.CommitSummary) bool {
-	return len(summary.Removed) > 0 || len(ParseCancellation(summary.AuthenticatedData)) > 0
+	return len(summary.Removed) > 0 || len(ParseCancellation(summary.AuthenticatedData)) > 0 ||
+		bytes.HasPrefix(summary.AuthenticatedData, []byte(keyUpdateLabel))
 }
 
-// ApplyCommit applies the verified commit that started epoch. A user who rejoins stays listed until that
-// leaf is removed too, so the caller excludes the users who have a leaf.
-func (e Evictions) ApplyCommit(summary *mls.CommitSummary, epoch uint64) {
+// ApplyCommit applies the verified commit that started epoch. group may be of any epoch. A user who rejoins stays
+// listed until that leaf is removed too, so the caller excludes the users who have a leaf.
+func (e Evictions) ApplyCommit(group *mls.GroupContext, summary *mls.CommitSummary, epoch uint64) {
 	proposalsByService := map[mls.LeafIndex]*mls.VerifiedProposal{}
 	for index, entry := range summary.Proposals {
 		if entry.Proposal.Type == mls.ProposalRemove && entry.Sender.Type == mls.SenderExternal {
@@ -69,6 +70,11 @@ func (e Evictions) ApplyCommit(summary *mls.CommitSummary, epoch uint64) {
 	}
 	for _, user := range ParseCancellation(summary.AuthenticatedData) {
 		delete(e, user)
+	}
+	for _, key := range VerifyKeyUpdate(summary.AuthenticatedData, group) {
+		if eviction := e[key.User]; eviction != nil {
+			eviction.FallbackKey, eviction.FirstEpoch = key.EscrowKey, epoch
+		}
 	}
 }
 

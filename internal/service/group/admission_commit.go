@@ -192,6 +192,7 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 	if err := admission.addChanges(summary); err != nil {
 		return nil, err
 	}
+	admission.addKeyUpdate()
 	return admission, admission.addWelcome(h.request.Welcome, summary.Added)
 }
 
@@ -244,7 +245,7 @@ func (a *Admission) addChanges(summary *mls.CommitSummary) (err error) {
 	}
 	evictions := escrow.Evictions{}
 	if len(proposedByService) > 0 {
-		evictions.ApplyCommit(summary, 0)
+		evictions.ApplyCommit(a.Next.Public.Context(), summary, 0)
 	}
 	a.removedByService = map[string]bool{}
 	for _, change := range summary.Removed {

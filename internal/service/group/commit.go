@@ -36,7 +36,7 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 		group.head = korvelv1.ComputeIncarnationStart(t.loadCounters().Incarnation)
 		group.FirstSequence = group.head + 1
 	}
-	err := t.checkReplacements(id, commit)
+	err := cmp.Or(t.checkReplacements(id, commit), t.checkUpdatedKeys(commit.UpdatedKeys))
 	if err == nil && group.Rebuild != nil {
 		err = t.admitDuringRebuild(group, commit)
 	}
@@ -51,6 +51,7 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 	t.saveRecoveryEntries(group, commit)
 	t.logCommit(group, commit)
 	t.changeMembers(group, commit)
+	t.saveUpdatedKeys(id, commit.UpdatedKeys)
 	t.saveEvidence(group, record)
 	t.replaceRemovals(group, commit.Removals)
 	t.saveGroup(group)

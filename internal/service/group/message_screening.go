@@ -17,7 +17,7 @@ func (g *groupState) getFirstOpenEpoch() uint64 {
 func (g *groupState) checkMessageEpoch(epoch uint64) error {
 	switch {
 	case g.Rebuild != nil:
-		return newRebuildError(g.Rebuild)
+		return NewRebuildError(g.Rebuild)
 	case IsSealed(&g.Group):
 		return korvelv1.Errorf(korvelv1.Error_GROUP_SEALED, "the group accepts no message until a commit ends epoch %d", g.Epoch)
 	case epoch < g.getFirstOpenEpoch():

@@ -63,7 +63,7 @@ func (t *transaction) applyFinishRebuild(id ID, restoreSequence uint64) error {
 		return nil
 	}
 	if len(group.Rebuild.RemovedUsers) > 0 || len(t.ListSkippedUsers(id, restoreSequence)) > 0 {
-		return newRebuildError(group.Rebuild)
+		return NewRebuildError(group.Rebuild)
 	}
 	group.Rebuild, group.FirstMessageEpoch = nil, max(group.FirstMessageEpoch, group.Epoch)
 	if t.rulesVersion > 0 {
@@ -73,7 +73,8 @@ func (t *transaction) applyFinishRebuild(id ID, restoreSequence uint64) error {
 	return nil
 }
 
-func newRebuildError(rebuild *grouppb.Rebuild) error {
+// NewRebuildError refuses a request that must wait for rebuild.
+func NewRebuildError(rebuild *grouppb.Rebuild) error {
 	return korvelv1.Errorf(korvelv1.Error_REBUILD_REQUIRED,
 		"the group was restored to epoch %d and is not rebuilt; %d removed users have a leaf",
 		rebuild.Epoch, len(rebuild.RemovedUsers))

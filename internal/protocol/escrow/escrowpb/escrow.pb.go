@@ -334,6 +334,113 @@ func (x *Cancellation) GetUsers() []string {
 	return nil
 }
 
+// KeyUpdate is the authenticated data of a commit that changes the fallback keys of evictions, after a label and the
+// service's signature.
+type KeyUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Keys          []*UserKey             `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyUpdate) Reset() {
+	*x = KeyUpdate{}
+	mi := &file_internal_protocol_escrow_escrowpb_escrow_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyUpdate) ProtoMessage() {}
+
+func (x *KeyUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_escrow_escrowpb_escrow_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyUpdate.ProtoReflect.Descriptor instead.
+func (*KeyUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_escrow_escrowpb_escrow_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeyUpdate) GetGroupId() []byte {
+	if x != nil {
+		return x.GroupId
+	}
+	return nil
+}
+
+func (x *KeyUpdate) GetKeys() []*UserKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// UserKey is the current escrow key of an account.
+type UserKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	EscrowKey     []byte                 `protobuf:"bytes,2,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserKey) Reset() {
+	*x = UserKey{}
+	mi := &file_internal_protocol_escrow_escrowpb_escrow_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserKey) ProtoMessage() {}
+
+func (x *UserKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_escrow_escrowpb_escrow_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserKey.ProtoReflect.Descriptor instead.
+func (*UserKey) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_escrow_escrowpb_escrow_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UserKey) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UserKey) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
+}
+
 var File_internal_protocol_escrow_escrowpb_escrow_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_escrow_escrowpb_escrow_proto_rawDesc = "" +
@@ -361,7 +468,14 @@ const file_internal_protocol_escrow_escrowpb_escrow_proto_rawDesc = "" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"$\n" +
 	"\fCancellation\x12\x14\n" +
-	"\x05users\x18\x01 \x03(\tR\x05usersB9Z7korvel.example/korvel/internal/protocol/escrow/escrowpbb\x06proto3"
+	"\x05users\x18\x01 \x03(\tR\x05users\"R\n" +
+	"\tKeyUpdate\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12*\n" +
+	"\x04keys\x18\x02 \x03(\v2\x16.korvel.escrow.UserKeyR\x04keys\"<\n" +
+	"\aUserKey\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x02 \x01(\fR\tescrowKeyB9Z7korvel.example/korvel/internal/protocol/escrow/escrowpbb\x06proto3"
 
 var (
 	file_internal_protocol_escrow_escrowpb_escrow_proto_rawDescOnce sync.Once
@@ -375,22 +489,25 @@ func file_internal_protocol_escrow_escrowpb_escrow_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_escrow_escrowpb_escrow_proto_rawDescData
 }
 
-var file_internal_protocol_escrow_escrowpb_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_escrow_escrowpb_escrow_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_escrow_escrowpb_escrow_proto_goTypes = []any{
 	(*Eviction)(nil),          // 0: korvel.escrow.Eviction
 	(*VerifiedEvictions)(nil), // 1: korvel.escrow.VerifiedEvictions
 	(*Statement)(nil),         // 2: korvel.escrow.Statement
 	(*Attestation)(nil),       // 3: korvel.escrow.Attestation
 	(*Cancellation)(nil),      // 4: korvel.escrow.Cancellation
+	(*KeyUpdate)(nil),         // 5: korvel.escrow.KeyUpdate
+	(*UserKey)(nil),           // 6: korvel.escrow.UserKey
 }
 var file_internal_protocol_escrow_escrowpb_escrow_proto_depIdxs = []int32{
 	0, // 0: korvel.escrow.VerifiedEvictions.evictions:type_name -> korvel.escrow.Eviction
 	0, // 1: korvel.escrow.Statement.evictions:type_name -> korvel.escrow.Eviction
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: korvel.escrow.KeyUpdate.keys:type_name -> korvel.escrow.UserKey
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_escrow_escrowpb_escrow_proto_init() }
@@ -404,7 +521,7 @@ func file_internal_protocol_escrow_escrowpb_escrow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_escrow_escrowpb_escrow_proto_rawDesc), len(file_internal_protocol_escrow_escrowpb_escrow_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1800,8 +1800,10 @@ type Commit struct {
 	// except for the commits up to unlisted_epoch.
 	RecoveryVersion uint64 `protobuf:"varint,71,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
 	UnlistedEpoch   uint64 `protobuf:"varint,72,opt,name=unlisted_epoch,json=unlistedEpoch,proto3" json:"unlisted_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The key update in the commit's authenticated data.
+	UpdatedKeys   []*UpdatedKey `protobuf:"bytes,80,rep,name=updated_keys,json=updatedKeys,proto3" json:"updated_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1939,6 +1941,66 @@ func (x *Commit) GetUnlistedEpoch() uint64 {
 	return 0
 }
 
+func (x *Commit) GetUpdatedKeys() []*UpdatedKey {
+	if x != nil {
+		return x.UpdatedKeys
+	}
+	return nil
+}
+
+// UpdatedKey becomes the fallback_key of an evicted member.
+type UpdatedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	EscrowKey     []byte                 `protobuf:"bytes,2,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdatedKey) Reset() {
+	*x = UpdatedKey{}
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdatedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdatedKey) ProtoMessage() {}
+
+func (x *UpdatedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdatedKey.ProtoReflect.Descriptor instead.
+func (*UpdatedKey) Descriptor() ([]byte, []int) {
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *UpdatedKey) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UpdatedKey) GetEscrowKey() []byte {
+	if x != nil {
+		return x.EscrowKey
+	}
+	return nil
+}
+
 // CarriedEdit is a MembershipEdit that another device has committed.
 type CarriedEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1950,7 +2012,7 @@ type CarriedEdit struct {
 
 func (x *CarriedEdit) Reset() {
 	*x = CarriedEdit{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2024,7 @@ func (x *CarriedEdit) String() string {
 func (*CarriedEdit) ProtoMessage() {}
 
 func (x *CarriedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2037,7 @@ func (x *CarriedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarriedEdit.ProtoReflect.Descriptor instead.
 func (*CarriedEdit) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CarriedEdit) GetActor() *servicepb.Actor {
@@ -2005,7 +2067,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2079,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2092,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -2068,7 +2130,7 @@ type Expel struct {
 
 func (x *Expel) Reset() {
 	*x = Expel{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2142,7 @@ func (x *Expel) String() string {
 func (*Expel) ProtoMessage() {}
 
 func (x *Expel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2155,7 @@ func (x *Expel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expel.ProtoReflect.Descriptor instead.
 func (*Expel) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Expel) GetEpoch() uint64 {
@@ -2135,7 +2197,7 @@ type SuspectCommits struct {
 
 func (x *SuspectCommits) Reset() {
 	*x = SuspectCommits{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2209,7 @@ func (x *SuspectCommits) String() string {
 func (*SuspectCommits) ProtoMessage() {}
 
 func (x *SuspectCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2222,7 @@ func (x *SuspectCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectCommits.ProtoReflect.Descriptor instead.
 func (*SuspectCommits) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SuspectCommits) GetUsers() []string {
@@ -2189,7 +2251,7 @@ type Reinstate struct {
 
 func (x *Reinstate) Reset() {
 	*x = Reinstate{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2263,7 @@ func (x *Reinstate) String() string {
 func (*Reinstate) ProtoMessage() {}
 
 func (x *Reinstate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2276,7 @@ func (x *Reinstate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reinstate.ProtoReflect.Descriptor instead.
 func (*Reinstate) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reinstate) GetEpoch() uint64 {
@@ -2252,7 +2314,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2326,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2339,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -2319,7 +2381,7 @@ type StoreAttestation struct {
 
 func (x *StoreAttestation) Reset() {
 	*x = StoreAttestation{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2393,7 @@ func (x *StoreAttestation) String() string {
 func (*StoreAttestation) ProtoMessage() {}
 
 func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2406,7 @@ func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAttestation.ProtoReflect.Descriptor instead.
 func (*StoreAttestation) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreAttestation) GetEpoch() uint64 {
@@ -2371,7 +2433,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2445,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2458,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -2419,7 +2481,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2493,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2506,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -2478,7 +2540,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2552,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2565,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -2524,7 +2586,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2598,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2611,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -2578,7 +2640,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2652,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2665,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Writer) GetUser() string {
@@ -2670,7 +2732,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2744,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2757,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -3051,7 +3113,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3125,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3138,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Hint) GetGroupId() []byte {
@@ -3111,7 +3173,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3185,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3412,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\ffallback_key\x18\n" +
 	" \x01(\fR\vfallbackKey\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12\"\n" +
-	"\forganization\x18- \x01(\tR\forganization\"\xa2\x05\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\xdf\x05\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -3366,7 +3428,13 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\tproposers\x18\x15 \x03(\tR\tproposers\x120\n" +
 	"\tkey_table\x18F \x01(\v2\x13.korvel.v1.KeyTableR\bkeyTable\x12)\n" +
 	"\x10recovery_version\x18G \x01(\x04R\x0frecoveryVersion\x12%\n" +
-	"\x0eunlisted_epoch\x18H \x01(\x04R\runlistedEpoch\"P\n" +
+	"\x0eunlisted_epoch\x18H \x01(\x04R\runlistedEpoch\x12;\n" +
+	"\fupdated_keys\x18P \x03(\v2\x18.korvel.group.UpdatedKeyR\vupdatedKeys\"?\n" +
+	"\n" +
+	"UpdatedKey\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"escrow_key\x18\x02 \x01(\fR\tescrowKey\"P\n" +
 	"\vCarriedEdit\x12+\n" +
 	"\x05actor\x18\x01 \x01(\v2\x15.korvel.service.ActorR\x05actor\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\"z\n" +
@@ -3457,7 +3525,7 @@ func file_internal_service_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_service_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                      // 0: korvel.group.Group
 	(*Rebuild)(nil),                    // 1: korvel.group.Rebuild
@@ -3476,86 +3544,88 @@ var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*Counters)(nil),                   // 14: korvel.group.Counters
 	(*MemberChange)(nil),               // 15: korvel.group.MemberChange
 	(*Commit)(nil),                     // 16: korvel.group.Commit
-	(*CarriedEdit)(nil),                // 17: korvel.group.CarriedEdit
-	(*RequestRemoval)(nil),             // 18: korvel.group.RequestRemoval
-	(*Expel)(nil),                      // 19: korvel.group.Expel
-	(*SuspectCommits)(nil),             // 20: korvel.group.SuspectCommits
-	(*Reinstate)(nil),                  // 21: korvel.group.Reinstate
-	(*DepositEscrow)(nil),              // 22: korvel.group.DepositEscrow
-	(*StoreAttestation)(nil),           // 23: korvel.group.StoreAttestation
-	(*Resolve)(nil),                    // 24: korvel.group.Resolve
-	(*Refuse)(nil),                     // 25: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),         // 26: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                     // 27: korvel.group.Expire
-	(*Writer)(nil),                     // 28: korvel.group.Writer
-	(*Command)(nil),                    // 29: korvel.group.Command
-	(*Hint)(nil),                       // 30: korvel.group.Hint
-	(*PendingDeposit_User)(nil),        // 31: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),           // 32: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),       // 33: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),                  // 34: korvel.v1.Record
-	(*v1.KeyTable)(nil),                // 35: korvel.v1.KeyTable
-	(*servicepb.Actor)(nil),            // 36: korvel.service.Actor
-	(*servicepb.UndoneRange)(nil),      // 37: korvel.service.UndoneRange
-	(*servicepb.JoinAttempt)(nil),      // 38: korvel.service.JoinAttempt
-	(*servicepb.MembershipReport)(nil), // 39: korvel.service.MembershipReport
-	(*v1.CancelRejoinRequest)(nil),     // 40: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),      // 41: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),      // 42: korvel.service.SealRequest
+	(*UpdatedKey)(nil),                 // 17: korvel.group.UpdatedKey
+	(*CarriedEdit)(nil),                // 18: korvel.group.CarriedEdit
+	(*RequestRemoval)(nil),             // 19: korvel.group.RequestRemoval
+	(*Expel)(nil),                      // 20: korvel.group.Expel
+	(*SuspectCommits)(nil),             // 21: korvel.group.SuspectCommits
+	(*Reinstate)(nil),                  // 22: korvel.group.Reinstate
+	(*DepositEscrow)(nil),              // 23: korvel.group.DepositEscrow
+	(*StoreAttestation)(nil),           // 24: korvel.group.StoreAttestation
+	(*Resolve)(nil),                    // 25: korvel.group.Resolve
+	(*Refuse)(nil),                     // 26: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),         // 27: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                     // 28: korvel.group.Expire
+	(*Writer)(nil),                     // 29: korvel.group.Writer
+	(*Command)(nil),                    // 30: korvel.group.Command
+	(*Hint)(nil),                       // 31: korvel.group.Hint
+	(*PendingDeposit_User)(nil),        // 32: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),           // 33: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),       // 34: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),                  // 35: korvel.v1.Record
+	(*v1.KeyTable)(nil),                // 36: korvel.v1.KeyTable
+	(*servicepb.Actor)(nil),            // 37: korvel.service.Actor
+	(*servicepb.UndoneRange)(nil),      // 38: korvel.service.UndoneRange
+	(*servicepb.JoinAttempt)(nil),      // 39: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 40: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 41: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 42: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 43: korvel.service.SealRequest
 }
 var file_internal_service_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	32, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	33, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	9,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
 	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
 	6,  // 6: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
-	33, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	31, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	32, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	33, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	34, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	34, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	32, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	33, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	34, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	35, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	2,  // 12: korvel.group.Commit.next:type_name -> korvel.group.Epoch
 	15, // 13: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
 	10, // 14: korvel.group.Commit.removals:type_name -> korvel.group.Removal
 	5,  // 15: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
-	17, // 16: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	35, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
-	36, // 18: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
-	10, // 19: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	10, // 20: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	37, // 21: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
-	10, // 22: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
-	12, // 23: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	38, // 24: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	36, // 25: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	28, // 26: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	30, // 27: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	39, // 28: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
-	16, // 29: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	18, // 30: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	40, // 31: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	24, // 32: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	25, // 33: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	26, // 34: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	27, // 35: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	41, // 36: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	42, // 37: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	22, // 38: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	13, // 39: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	23, // 40: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 41: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	7,  // 42: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	8,  // 43: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	19, // 44: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	21, // 45: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	20, // 46: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	18, // 16: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
+	36, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
+	17, // 18: korvel.group.Commit.updated_keys:type_name -> korvel.group.UpdatedKey
+	37, // 19: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	10, // 20: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	10, // 21: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	38, // 22: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
+	10, // 23: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
+	12, // 24: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	39, // 25: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	37, // 26: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	29, // 27: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	31, // 28: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	40, // 29: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	16, // 30: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	19, // 31: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	41, // 32: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	25, // 33: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	26, // 34: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	27, // 35: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	28, // 36: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	42, // 37: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	43, // 38: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	23, // 39: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	13, // 40: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	24, // 41: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 42: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	7,  // 43: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	8,  // 44: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	20, // 45: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	22, // 46: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	21, // 47: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_group_grouppb_group_proto_init() }
@@ -3563,7 +3633,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 	if File_internal_service_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_service_group_grouppb_group_proto_msgTypes[29].OneofWrappers = []any{
+	file_internal_service_group_grouppb_group_proto_msgTypes[30].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -3590,7 +3660,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_group_grouppb_group_proto_rawDesc), len(file_internal_service_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -217,7 +217,7 @@ func TestEvidenceOfAnEvictionOutlivesRetentionUntilTheRejoin(t *testing.T) {
 			}
 			next, summary, err := public.ProcessCommit(grouptest.Must(mls.ParseMessage(commit.Body)), proposals)
 			public = grouptest.Must(next, err)
-			evictions.ApplyCommit(summary, public.Epoch())
+			evictions.ApplyCommit(public.Context(), summary, public.Epoch())
 		}
 		if !bytes.Equal(public.Context().Marshal(), joiner.Group.Context().Marshal()) || evictions[owner.User] == nil {
 			f.Fatalf("the history leads to epoch %d with evictions %v, expected %d and %s",

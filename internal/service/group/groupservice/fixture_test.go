@@ -182,6 +182,8 @@ type fixture struct {
 	expectedRefreshCount atomic.Int64
 	// clockOffset is the duration by which Config.ReadTime is ahead of the local clock.
 	clockOffset atomic.Int64
+	// clientVersion is that of every caller.
+	clientVersion uint32
 }
 
 const (
@@ -254,6 +256,7 @@ func wrapRequest(id group.ID, body proto.Message) *korvelv1.Request {
 func (f *fixture) submitRequest(sender *grouptest.Member, body proto.Message) *korvelv1.Response {
 	caller := &servicepb.Caller{User: sender.User, DeviceKey: []byte(sender.User), RevocationCount: sender.RevocationCount}
 	caller.HandlesDeposits, caller.ActiveRevocationCount = sender != f.foreignMember, sender.RevocationCount
+	caller.ClientVersion = f.clientVersion
 	request := wrapRequest(f.id, body)
 	request.FollowsConflict = request.GetSend().GetDepositVersion() != 0
 	response, err := servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.DeviceRequest{Caller: caller, Request: request})

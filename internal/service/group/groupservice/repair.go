@@ -27,8 +27,11 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 	case !request.Release:
 		return c.acquireRepairLease(request)
 	case request.RebuiltSequence != 0:
-		if err := c.finishRebuild(request.RebuiltSequence); err != nil {
+		keyUpdate, err := c.finishRebuild(request.RebuiltSequence)
+		if err != nil {
 			return nil, err
+		} else if keyUpdate != nil {
+			return &korvelv1.LeaseRepairResponse{KeyUpdate: keyUpdate}, nil
 		}
 	}
 	c.releaseRepairLease()

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"korvel.example/korvel/internal/cluster/ledger"
+	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -40,28 +41,38 @@ func (c *handshakeCall) isJoinFromLostHistory() bool {
 	return c.afterSequence != 0 && c.afterSequence < c.restoreSequence && c.handshake.IsExternal()
 }
 
-// finishRebuild proposes to evict the members whom the caller has given no Welcome, so that escrow covers
-// them (P7). It then answers REBUILD_REQUIRED until a commit has done so.
-func (c *call) finishRebuild(restoreSequence uint64) error {
+// finishRebuild proposes to evict the members whom the caller has given no Welcome, so that escrow covers them (P7).
+// It answers REBUILD_REQUIRED until a commit has done so, and then returns the key updates that the caller must commit.
+func (c *call) finishRebuild(restoreSequence uint64) (keyUpdate []byte, err error) {
 	var skippedUsers []string
 	var head uint64
-	err := c.readSnapshot(func(view *group.View) error {
-		caller := view.GetMember(c.id, c.caller.User)
+	var update *escrowpb.KeyUpdate
+	var refusal error
+	err = c.readSnapshot(func(view *group.View) error {
+		caller, rebuild := view.GetMember(c.id, c.caller.User), view.GetGroup(c.id).GetRebuild()
 		if caller.GetState() != korvelv1.Membership_MEMBER {
 			return group.NewNotMemberError(c.id, c.caller.User)
+		} else if rebuild.GetRestoreSequence() != restoreSequence {
+			return nil
 		}
-		isPending := view.GetGroup(c.id).GetRebuild().GetRestoreSequence() == restoreSequence
-		if isPending && group.HasJoinedAfter(caller, restoreSequence) {
+		if group.HasJoinedAfter(caller, restoreSequence) {
 			skippedUsers, head = view.ListSkippedUsers(c.id, restoreSequence), view.GetPosition(c.id).Head
+		}
+		if len(skippedUsers) > 0 { // Their eviction could precede the command, and need a key update.
+			refusal = group.NewRebuildError(rebuild)
+		} else if c.caller.ClientVersion >= korvelv1.ClientVersion4 {
+			update = view.FindKeyUpdate(c.id)
 		}
 		return nil
 	})
-	if err := cmp.Or(err, c.evictSkippedUsers(skippedUsers, head)); err != nil {
-		return err
+	if err := cmp.Or(err, c.evictSkippedUsers(skippedUsers, head), refusal); err != nil {
+		return nil, err
+	} else if update != nil {
+		return c.admitter.SignKeyUpdate(update)
 	}
 	body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
 	_, err = c.proposeWrite(&grouppb.Command{Body: body})
-	return err
+	return nil, err
 }
 
 // evictSkippedUser first stores the devices of user, who may have had no revocation, as the recipients of

@@ -1,10 +1,13 @@
 package groupservice
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/internal/cluster/shard/shardtest"
+	"korvel.example/korvel/internal/protocol/escrow"
+	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -115,5 +118,58 @@ func TestRestoredLogMovesToSegmentsAndExpires(t *testing.T) {
 		if fetched := f.fetchRecords(member, 0); len(fetched.Records) > 0 || fetched.HeadSequence != restoreSequence {
 			f.Fatalf("fetched %v, expected no record and head %d", fetched, restoreSequence)
 		}
+	})
+}
+
+// The evicted users have recovered since the backup. Their names are so long that one commit takes two.
+func TestRebuildEndsOnlyAfterTheKeyUpdatesOfRecoveredUsers(t *testing.T) {
+	runWithGroup(t, 1, func(f *fixture) {
+		rebuilder := f.members[0]
+		f.accounts.verdict, f.clientVersion = servicepb.ExpediteResponse_EVICT, korvelv1.ClientVersion4
+		var evicted []*grouptest.Member
+		for _, letter := range "abcd" {
+			member := f.authority.NewMember(strings.Repeat(string(letter), korvelv1.MaxNameBytes))
+			f.addMembers(rebuilder, member)
+			f.sealMember(member, 1)
+			f.awaitEviction(rebuilder)
+			f.commitServiceProposals(rebuilder)
+			evicted = append(evicted, member)
+		}
+		recoverUser := func(member *grouptest.Member, revocationCount uint64) (escrowKey []byte) {
+			seal := &servicepb.SealRequest{
+				User: member.User, RevocationCount: revocationCount, GroupIds: [][]byte{f.id[:]},
+				DeviceKeys: [][]byte{generateDeviceKey()}, EscrowKey: generateDeviceKey(),
+			}
+			grouptest.Must(servicepb.Seal.Call(f.Context(), f.cluster.Router(2), groupShard, seal))
+			return seal.EscrowKey
+		}
+		f.restoreGroup()
+		for _, member := range evicted {
+			recoverUser(member, 1)
+		}
+		f.syncMembers(rebuilder, rebuilder)
+		f.resyncMember(rebuilder)
+		finish := &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence}
+		getKeyUpdate := func() []byte { return f.requireSuccess(rebuilder, finish).GetRepairLease().GetKeyUpdate() }
+
+		outdated := getKeyUpdate()
+		escrowKey := recoverUser(evicted[0], 2)
+		f.requireError(rebuilder, rebuilder.BuildCarryingCommit(outdated), korvelv1.Error_REBUILD_REQUIRED)
+		for range 2 {
+			update := getKeyUpdate()
+			if keys := escrow.VerifyKeyUpdate(update, rebuilder.Group.Context()); len(keys) != 2 {
+				f.Fatalf("the key update has %d keys, expected 2", len(keys))
+			}
+			f.requireError(rebuilder, rebuilder.BuildMessage("early"), korvelv1.Error_REBUILD_REQUIRED)
+			f.requireSuccess(rebuilder, rebuilder.BuildCarryingCommit(update))
+			f.syncMembers(rebuilder)
+		}
+		if update := getKeyUpdate(); update != nil {
+			f.Fatalf("a third key update has %d bytes, expected none", len(update))
+		}
+		eviction := &escrowpb.Eviction{User: evicted[0].User, SigningKey: grouptest.Must(evicted[0].Group.OwnLeaf()).SignatureKey}
+		f.requireError(rebuilder, f.buildAttestation(rebuilder, rebuilder.Group.Epoch(), eviction), korvelv1.Error_INVALID_ARGUMENT)
+		eviction.FallbackKey = escrowKey
+		f.requireSuccess(rebuilder, f.buildAttestation(rebuilder, rebuilder.Group.Epoch(), eviction))
 	})
 }
