@@ -25,14 +25,43 @@ func (k *Keyring) KeepConsumedSecrets() { k.keepsConsumedSecrets = true }
 
 // DropConsumedSecrets deletes what KeepConsumedSecrets has kept so far. Call it when every group's log is read, and
 // then SaveChanges.
-func (k *Keyring) DropConsumedSecrets() {
+func (k *Keyring) DropConsumedSecrets() { k.ListConsumedSecrets().Drop() }
+
+// ConsumedSecrets names the secrets that a Keyring had kept at one time.
+type ConsumedSecrets struct {
+	idsByEpoch map[*Epoch][]generationID
+}
+
+// ListConsumedSecrets serves a device whose groups are never all read at once.
+func (k *Keyring) ListConsumedSecrets() ConsumedSecrets {
 	k.mutex.RLock()
 	defer k.mutex.RUnlock()
+	list := ConsumedSecrets{map[*Epoch][]generationID{}}
 	for _, epoch := range k.epochs {
 		epoch.mutex.Lock()
-		epoch.isSaved = epoch.isSaved && len(epoch.consumedSecrets) == 0
-		epoch.consumedSecrets, epoch.consumedUploads = nil, nil
+		if len(epoch.consumedSecrets) > 0 {
+			list.idsByEpoch[epoch] = slices.Collect(maps.Keys(epoch.consumedSecrets))
+		}
 		epoch.mutex.Unlock()
+	}
+	return list
+}
+
+// IsEmpty reports whether Drop would delete nothing.
+func (c ConsumedSecrets) IsEmpty() bool { return len(c.idsByEpoch) == 0 }
+
+// Drop deletes the listed secrets. Call it when every record that preceded the list is read, and then SaveChanges.
+func (c ConsumedSecrets) Drop() {
+	for epoch, ids := range c.idsByEpoch {
+		epoch.modify(func() {
+			for _, id := range ids {
+				delete(epoch.consumedSecrets, id)
+				delete(epoch.consumedUploads, id)
+			}
+			if len(epoch.consumedSecrets) == 0 {
+				epoch.consumedSecrets, epoch.consumedUploads = nil, nil
+			}
+		})
 	}
 }
 

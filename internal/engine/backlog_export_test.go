@@ -6,3 +6,9 @@ func (d *Device) GetBacklogSequences(id GroupID) (received, head uint64) {
 	g := d.findGroup(id)
 	return g.getQueuedSequence(), g.getView().Head
 }
+
+// MaintainConsumedSecrets is that step of a maintenance run.
+func (d *Device) MaintainConsumedSecrets() { d.maintainConsumedSecrets() }
+
+// HasConsumedSecrets reports whether the keyring keeps a consumed secret of a sibling.
+func (d *Device) HasConsumedSecrets() bool { return !d.keyring.ListConsumedSecrets().IsEmpty() }

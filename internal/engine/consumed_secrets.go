@@ -1,12 +1,14 @@
 package engine
 
 import (
-	"slices"
+	"sync"
 	"sync/atomic"
+
+	"korvel.example/korvel/virtualclient"
 )
 
 // A thief can repeat the generation of a record that this device has not read. So the siblings' consumed secrets stay in
-// the keyring, and in the store, until every group is read. See journal/bugs/sibling-input-displaced-secrets.md.
+// the keyring, and in the store, until every earlier record is read. See journal/bugs/sibling-input-displaced-secrets.md.
 
 // backlogState tells whether the groups' views show all unread records. Unlike connection.headsKnown, it has no timeout,
 // and it covers each authentication.
@@ -34,29 +36,66 @@ func (c *connection) spawnSubscription(subscribe func()) {
 	})
 }
 
+// consumedSecretBatch is a list of consumed secrets, and the records that may need them.
+type consumedSecretBatch struct {
+	secrets virtualclient.ConsumedSecrets
+	// heads has the sequence that each unread group must reach. It is zero until a group that needs a join has its head.
+	heads map[*group]uint64
+}
+
+// pendingBatch is the oldest batch that awaits unread records. Later secrets wait for the next one, so a device that
+// always has unread records still deletes each secret.
+type pendingBatch struct {
+	mutex sync.Mutex
+	batch *consumedSecretBatch
+}
+
+func (d *Device) buildConsumedSecretBatch() *consumedSecretBatch {
+	batch := &consumedSecretBatch{d.keyring.ListConsumedSecrets(), map[*group]uint64{}}
+	if !batch.secrets.IsEmpty() {
+		for _, g := range d.getGroups() {
+			batch.heads[g] = 0
+		}
+	}
+	return batch
+}
+
+// dropIfRead deletes the secrets once each group has reached its head, and reports whether it has.
+func (b *consumedSecretBatch) dropIfRead() bool {
+	for g, head := range b.heads {
+		switch view := g.getView(); {
+		case view.NeedsJoin():
+		case !view.NeedsRecords() || head != 0 && view.Sequence >= head:
+			delete(b.heads, g)
+		case head == 0:
+			b.heads[g] = view.Head
+		}
+	}
+	if len(b.heads) > 0 {
+		return false
+	}
+	b.secrets.Drop()
+	return true
+}
+
 func (d *Device) maintainConsumedSecrets() {
-	if d.busyMaintenanceCount.Add(1) > maxBusyMaintenanceCount {
-		d.dropConsumedSecrets()
-	} else if c := d.connection.Load(); c != nil && c.backlog.isKnown() {
+	if c := d.connection.Load(); c != nil && c.backlog.isKnown() {
 		d.dropUnneededSecrets()
 	}
 }
 
-// dropUnneededSecrets deletes the consumed secrets unless a group has unread records. The groups' heads must be known.
+// dropUnneededSecrets deletes the consumed secrets that no unread record can need. The groups' heads must be known.
 func (d *Device) dropUnneededSecrets() {
-	hasBacklog := slices.ContainsFunc(d.getGroups(), func(g *group) bool {
-		view := g.getView()
-		return view.NeedsJoin() || view.NeedsRecords()
-	})
-	if !hasBacklog {
-		d.dropConsumedSecrets()
+	pending := &d.consumedSecrets
+	pending.mutex.Lock()
+	isChanged := pending.batch != nil && pending.batch.dropIfRead()
+	if latest := d.buildConsumedSecretBatch(); latest.dropIfRead() {
+		pending.batch, isChanged = nil, true
+	} else if isChanged || pending.batch == nil {
+		pending.batch = latest
 	}
-}
-
-func (d *Device) dropConsumedSecrets() {
-	d.busyMaintenanceCount.Store(0)
-	d.keyring.DropConsumedSecrets()
-	if d.writer != nil {
+	pending.mutex.Unlock()
+	if isChanged && d.writer != nil {
 		d.saveKeyring()
 	}
 }

@@ -65,8 +65,8 @@ type Device struct {
 
 	groupsMutex sync.RWMutex
 	groups      map[GroupID]*group
-	// busyMaintenanceCount is the number of maintenance runs since the latest call of dropConsumedSecrets.
-	busyMaintenanceCount atomic.Int32
+
+	consumedSecrets pendingBatch
 }
 
 func newDevice(config Config, stored *storepb.Account) *Device {

@@ -18,8 +18,6 @@ const (
 	maintenanceInterval = groupstate.MaxTimerDelay
 	// firstMaintenanceDelay lets a device that is only woken briefly delete its secrets too.
 	firstMaintenanceDelay = 5 * time.Second
-	// maxBusyMaintenanceCount bounds how long a device that always has unread records keeps consumed secrets.
-	maxBusyMaintenanceCount = 30
 	// innerUpdateFactor is the lifetime of a derivation epoch in units of SelfUpdateInterval.
 	innerUpdateFactor = 4
 	// keyPackageRetention exceeds the lifetime of a single-use KeyPackage, and the time for which the

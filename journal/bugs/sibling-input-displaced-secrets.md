@@ -28,7 +28,9 @@
 
 **What the reading missed.** A model tester then cost an offline sibling messages from before the theft in three ways: by a transfer that claims a Welcome's reference, by an upload that
 repeats the generation of a group's creation, and by a commit that repeats a sibling's generation in another group. For the last two, a device keeps its siblings' consumed secrets until
-it has read every group. A device that needs over 30 maintenance intervals for its backlog can still get that gap.
+it has read every group.
+A device that is never current at first deleted them after 30 maintenance runs, which cost a slow reader that gap. It now lists the secrets with each group's head, and deletes that list when the
+groups have reached those heads. A group that stays unread therefore keeps the list, at most until its derivation epochs are deleted.
 
 | Where those secrets stay | Decision |
 |---|---|
@@ -41,4 +43,4 @@ The list costs forward secrecy only for secrets consumed since the last deletion
 After a crash online it has those of up to a minute, where it had those of 5 s. A lost message cannot be replaced, so that was accepted.
 At first a disconnection deleted the list only after a `Sync` or a maintenance run, and `TestStoreDoesNotGrowWithTraffic` failed. A connection now tracks whether it knows every head.
 
-**Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `false_claim_test.go`, `sibling_generation_test.go`, `displacement_test.go`, `retention_limit_test.go`.
+**Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `false_claim_test.go`, `sibling_generation_test.go`, `displacement_test.go`, `consumed_secrets_test.go`, `retention_limit_test.go`.
