@@ -17,6 +17,8 @@ The acknowledgement and `sealed` do not wait, so a message between `sealed` and 
 **A second trigger.** If the user was added again before the sealer read the account, the group was neither stale nor former. Groups with a new leaf are now told too, while the count is unnotified.
 That repeats the call for the groups that were refreshed before a change of leader.
 
-**Not covered.** For a revocation that a restore replays or reopens, the call is still only in the leader's memory.
+**After a restore.** A replayed revocation set no count if the backup preceded the user's first group, and the restored account lacked each group that was joined and left since the backup.
+A rolled-back account now stores those removals, and the restore seals every group of an account that has had a revocation, which costs one row read and written for each.
+An account whose creation is lost stores only the removals that are reported after its first membership.
 
-**Tests.** `TestRevocationIsDoneOnlyAfterFormerGroupsAreTold` and `TestFaultLeaderChangeLosesTheRepairOfAFormerGroup`.
+**Tests.** `TestRevocationIsDoneOnlyAfterFormerGroupsAreTold`, `TestRestoreTellsAFormerGroupOfAReplayedRevocation` and `TestFaultLeaderChangeLosesTheRepairOfAFormerGroup`.

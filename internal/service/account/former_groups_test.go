@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/service/account/accountpb"
+	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -22,4 +23,26 @@ func TestGroupThatIsJoinedAgainAfterTheReportLearnsOfTheRevocation(t *testing.T)
 	progress := &accountpb.Command_RecordSeal{RecordSeal: &accountpb.SealProgress{RevocationCount: 1}}
 	f.requireSuccess(f.applyCommand("", &accountpb.Command{NotifiedCount: 1, Body: progress}))
 	requireEqual(t, "the number of notifications afterwards", countRequests(), 0)
+}
+
+// The thief joins a group after the backup and leaves it. The restore applies the seals before the account's shard serves,
+// so no leader has to remember them.
+func TestRestoreTellsAFormerGroupOfAReplayedRevocation(t *testing.T) {
+	for name, report := range map[string]*servicepb.MembershipReport{
+		"left":        buildReport(1, korvelv1.Membership_REMOVED, 0, 2),
+		"added again": buildReport(1, korvelv1.Membership_MEMBER, 1, 3),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			backup := f.store.Clone()
+			f.joinGroup(1, "")
+			f.applyReports(buildReport(1, korvelv1.Membership_REMOVED, 0, 2))
+			f.revokeDevice("laptop")
+			f.restoreBackup(backup, 0, report)
+			seals := ListSeals(f.store, []*Change{{User: testUser, Account: f.getAccount()}}, testLayout)
+			requireEqual(t, "the number of seals", len(seals), 1)
+			requireEqual(t, "the sealed group", string(seals[0].GroupIds[0]), string(buildGroupID(1)))
+			requireEqual(t, "the seal's revocation count", seals[0].RevocationCount, 1)
+		})
+	}
 }

@@ -96,7 +96,10 @@ func (t *transaction) getRollbackStart() uint64 {
 func (e *editor) restoreMembership(report *servicepb.MembershipReport) {
 	next := report.Membership
 	row := e.getMembership(next.GroupId)
-	if row != nil && isNewer(next, row.Membership) || row == nil && next.State != korvelv1.Membership_REMOVED {
+	// A revocation must reach a group that its device has joined and left since the backup.
+	keepsRemoval := e.HeadSequence > 0 && e.store.GetCommandVersion() >= shard.Version4 &&
+		e.getRollbackStart() == korvelv1.ComputeIncarnationStart(e.editShardState().Incarnation)
+	if row != nil && isNewer(next, row.Membership) || row == nil && (next.State != korvelv1.Membership_REMOVED || keepsRemoval) {
 		e.replaceMembership(row, next, nil)
 	}
 	if !hasKnownOrganization(e.Account) && report.Organization != "" && e.HeadSequence+e.MembershipVersion > 0 {
@@ -243,11 +246,12 @@ func (e *editor) reopenRevocations() {
 	e.markVisibleChange()
 }
 
-// ListSeals returns the seals that the accounts in changes need.
+// ListSeals returns the seals that the accounts in changes need. They cover the groups without a stale leaf too, because
+// a replayed revocation does not show which of those have been told (P7).
 func ListSeals(reader shard.Reader, changes []*Change, layout shard.Layout) (seals []*servicepb.SealRequest) {
 	for _, change := range changes {
 		if change.Account.RevocationCount > 0 {
-			seals = slices.AppendSeq(seals, maps.Values(BuildSealRequests(reader, change.User, layout)))
+			seals = slices.AppendSeq(seals, maps.Values(buildSealRequests(reader, change.User, layout, true)))
 		}
 	}
 	return seals

@@ -16,6 +16,13 @@ import (
 // BuildSealRequests returns the request for each group shard that must enforce the account's revocation
 // count. By I5 they cover every group that has, or can still get, a stale leaf.
 func BuildSealRequests(reader shard.Reader, user string, layout shard.Layout) map[shard.ID]*servicepb.SealRequest {
+	return buildSealRequests(reader, user, layout, false)
+}
+
+// buildSealRequests with includesAllGroups also covers those of BuildFormerSealRequests, whether or not they have been told.
+func buildSealRequests(
+	reader shard.Reader, user string, layout shard.Layout, includesAllGroups bool,
+) map[shard.ID]*servicepb.SealRequest {
 	requests := sealRequests{user, GetAccount(reader, user), layout, map[shard.ID]*servicepb.SealRequest{}}
 	count, isListed := requests.account.GetRevocationCount(), map[string]bool{}
 	addGroup := func(groupID []byte) {
@@ -28,7 +35,7 @@ func BuildSealRequests(reader shard.Reader, user string, layout shard.Layout) ma
 		addGroup(attempt.GroupId)
 	}
 	visitMemberships(reader, user, func(membership *korvelv1.Membership) {
-		if isStale(membership, count) || membership.State == korvelv1.Membership_EVICTED {
+		if includesAllGroups || isStale(membership, count) || membership.State == korvelv1.Membership_EVICTED {
 			addGroup(membership.GroupId)
 		}
 	})
