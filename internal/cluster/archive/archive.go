@@ -37,6 +37,9 @@ func (a *Archive) OpenChain(clusterID uint64, id shard.ID) Chain {
 	return Chain{a, fmt.Sprintf("%016x/%s/", clusterID, id)}
 }
 
+// GetBulkStore returns the store for backups and segments, whose calls delay no chunk.
+func (a *Archive) GetBulkStore() *objectstore.Store { return a.store.ForBulk() }
+
 // probeStore precedes each write, and does I/O until it has succeeded once.
 func (a *Archive) probeStore(ctx context.Context) error {
 	if a.isProbed.Load() {

@@ -44,7 +44,7 @@ func listChunkKeys(t *testing.T, store *archivetest.Store) []string {
 
 func corruptObject(t *testing.T, store *archivetest.Store, key string) {
 	data, err := store.Get(t.Context(), key)
-	store.Objects.Load().Delete(key)
+	requireNoError(t, store.Delete(t.Context(), key))
 	requireNoError(t, err, store.PutIfAbsent(t.Context(), key, data[:len(data)-1]))
 }
 
@@ -156,7 +156,7 @@ func TestDamagedOrReplacedChunkIsAnError(t *testing.T) {
 type overwritingBackend struct{ objectstore.Memory }
 
 func (b *overwritingBackend) PutIfAbsent(ctx context.Context, key string, data []byte) error {
-	b.Delete(key)
+	_ = b.Delete(ctx, key)
 	return b.Memory.PutIfAbsent(ctx, key, data)
 }
 

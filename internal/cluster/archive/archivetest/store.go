@@ -66,3 +66,19 @@ func (s *Store) List(ctx context.Context, prefix, after string, limit int) ([]st
 	}
 	return s.Objects.Load().List(ctx, prefix, after, limit)
 }
+
+// GetRange implements objectstore.Backend.
+func (s *Store) GetRange(ctx context.Context, key string, offset, length int) ([]byte, error) {
+	if s.IsUnavailable.Load() {
+		return nil, errUnavailable
+	}
+	return s.Objects.Load().GetRange(ctx, key, offset, length)
+}
+
+// Delete implements objectstore.Backend.
+func (s *Store) Delete(ctx context.Context, key string) error {
+	if s.IsUnavailable.Load() {
+		return errUnavailable
+	}
+	return s.Objects.Load().Delete(ctx, key)
+}

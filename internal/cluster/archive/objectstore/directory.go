@@ -13,24 +13,37 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-// maxDirectoryCalls bounds the threads that the file system can block. Each keeps its stack, which counts towards
+// These bound the threads that the file system can block. Each keeps its stack, which counts towards
 // a cap on the process's data.
-const maxDirectoryCalls = 6
+const (
+	maxDirectoryCalls     = 6
+	maxBulkDirectoryCalls = 3
+)
 
-// Directory is a Backend with one file for each key. Processes may share it. List reads every name under its
-// prefix, so poll for a known key with Get.
+// maxDurableDirectories exceeds the directories in which a node writes at one time.
+const maxDurableDirectories = 4096
+
+// Directory is a Backend with one file for each key. Processes may share it. List reads every name of the
+// directories that it visits, so keep them small.
 type Directory struct {
-	fs    vfs.FS
-	root  string
-	slots chan struct{}
+	fs               vfs.FS
+	root             string
+	slots, bulkSlots chan struct{}
+	// durableDirectories has those whose ancestors this process has synced.
+	durableDirectories *lru.Cache[string, struct{}]
 }
 
 // NewDirectory does no I/O. The caller creates root: a missing one is an error and not an empty archive, because its
 // volume may not be mounted. The file system must support hard links.
 func NewDirectory(fileSystem vfs.FS, root string) *Directory {
-	return &Directory{fs: fileSystem, root: root, slots: make(chan struct{}, maxDirectoryCalls)}
+	durableDirectories, _ := lru.New[string, struct{}](maxDurableDirectories) // The size is valid.
+	return &Directory{
+		fs: fileSystem, root: root, durableDirectories: durableDirectories,
+		slots: make(chan struct{}, maxDirectoryCalls), bulkSlots: make(chan struct{}, maxBulkDirectoryCalls),
+	}
 }
 
 // PutIfAbsent implements Backend.
@@ -47,9 +60,40 @@ func (d *Directory) Get(ctx context.Context, key string) ([]byte, error) {
 	return callFileSystem(ctx, d, func() ([]byte, error) { return d.readFile(key) })
 }
 
+// GetRange implements Backend.
+func (d *Directory) GetRange(ctx context.Context, key string, offset, length int) ([]byte, error) {
+	return callFileSystem(ctx, d, func() ([]byte, error) {
+		file, err := d.openFile(key)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, length)
+		count, err := file.ReadAt(data, int64(offset))
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		return data[:count], err
+	})
+}
+
+// Delete implements Backend. It also removes the directories that become empty.
+func (d *Directory) Delete(ctx context.Context, key string) error {
+	_, err := callFileSystem(ctx, d, func() (struct{}, error) {
+		if err := d.fs.Remove(d.getPath(key)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return struct{}{}, err
+		}
+		for parent := path.Dir(key); parent != "." && d.fs.Remove(d.getPath(parent)) == nil; parent = path.Dir(parent) {
+			d.durableDirectories.Remove(parent)
+		}
+		return struct{}{}, nil
+	})
+	return err
+}
+
 // List implements Backend.
 func (d *Directory) List(ctx context.Context, prefix, after string, limit int) ([]string, error) {
-	return callFileSystem(ctx, d, func() ([]string, error) { return d.appendKeys(nil, prefix, after, limit) })
+	return callFileSystem(ctx, d, func() ([]string, error) { return d.listKeys(prefix, after, limit) })
 }
 
 // callFileSystem returns when ctx ends, even if operation is blocked in a system call.
@@ -57,15 +101,19 @@ func callFileSystem[T any](ctx context.Context, d *Directory, operation func() (
 	if err := ctx.Err(); err != nil {
 		return zero, err
 	}
+	slots := d.slots
+	if ctx.Value(bulkKey{}) != nil {
+		slots = d.bulkSlots
+	}
 	select {
-	case d.slots <- struct{}{}:
+	case slots <- struct{}{}:
 	case <-ctx.Done():
 		return zero, fmt.Errorf("directory %s is stalled: %w", d.root, ctx.Err())
 	}
 	var result T
 	done := make(chan error, 1)
 	go func() {
-		defer func() { <-d.slots }()
+		defer func() { <-slots }()
 		_, err := d.fs.Stat(d.root)
 		if err == nil {
 			result, err = operation()
@@ -115,29 +163,41 @@ func (d *Directory) createParents(key string) error {
 	if _, err := d.fs.Stat(d.root); err != nil {
 		return err
 	}
+	d.durableDirectories.Remove(path.Dir(key))
 	return d.fs.MkdirAll(d.getPath(path.Dir(key)), 0o700)
 }
 
+// syncParents syncs the directory of key, and the first time also its ancestors, whose creator may have failed.
 func (d *Directory) syncParents(key string) error {
-	for key != "." {
-		key = path.Dir(key)
-		directory, err := d.fs.OpenDir(d.getPath(key))
+	parent := path.Dir(key)
+	_, isDurable := d.durableDirectories.Get(parent)
+	for name := parent; ; name = path.Dir(name) {
+		directory, err := d.fs.OpenDir(d.getPath(name))
 		if err != nil {
 			return err
 		}
 		if err = errors.Join(directory.Sync(), directory.Close()); err != nil {
 			return err
 		}
+		if isDurable || name == "." {
+			d.durableDirectories.Add(parent, struct{}{})
+			return nil
+		}
 	}
-	return nil
+}
+
+func (d *Directory) openFile(key string) (vfs.File, error) {
+	file, err := d.fs.Open(d.getPath(key))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNotFound
+	}
+	return file, err
 }
 
 // readFile returns only a durable object: its writer may have failed between the link and the sync.
 func (d *Directory) readFile(key string) ([]byte, error) {
-	file, err := d.fs.Open(d.getPath(key))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotFound
-	} else if err != nil {
+	file, err := d.openFile(key)
+	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
@@ -148,37 +208,39 @@ func (d *Directory) readFile(key string) ([]byte, error) {
 	return data, d.syncParents(key)
 }
 
-// appendKeys appends the keys under prefix until keys has limit elements.
-func (d *Directory) appendKeys(keys []string, prefix, after string, limit int) ([]string, error) {
+// listKeys inspects only the entries that can supply one of the first limit keys. The order of the names is not
+// quite that of the keys: "a.b" precedes "a/1".
+func (d *Directory) listKeys(prefix, after string, limit int) (keys []string, _ error) {
 	names, err := d.fs.List(d.getPath(prefix))
 	if errors.Is(err, fs.ErrNotExist) {
 		return keys, nil
 	} else if err != nil {
 		return nil, err
 	}
-	var children []string
+	slices.Sort(names)
 	for _, name := range names {
 		child := prefix + name
-		if name[0] == '.' || child+"/" < after && !strings.HasPrefix(after, child+"/") {
+		if len(keys) == limit && child > keys[limit-1] {
+			break
+		} else if name[0] == '.' || child+"/" < after && !strings.HasPrefix(after, child+"/") {
 			continue
 		}
-		info, err := d.fs.Stat(d.getPath(child))
-		if err != nil {
+		var added []string
+		switch info, err := d.fs.Stat(d.getPath(child)); {
+		case errors.Is(err, fs.ErrNotExist): // It was deleted during this call.
+		case err != nil:
 			return nil, err
-		} else if info.IsDir() {
-			children = append(children, child+"/")
-		} else if child > after {
-			children = append(children, child)
+		case info.IsDir():
+			if added, err = d.listKeys(child+"/", after, limit); err != nil {
+				return nil, err
+			}
+		case child > after:
+			added = []string{child}
 		}
-	}
-	slices.Sort(children)
-	for _, child := range children {
-		if len(keys) == limit {
-			break
-		} else if !strings.HasSuffix(child, "/") {
-			keys = append(keys, child)
-		} else if keys, err = d.appendKeys(keys, child, after, limit); err != nil {
-			return nil, err
+		if len(added) > 0 {
+			index, _ := slices.BinarySearch(keys, added[0])
+			keys = slices.Insert(keys, index, added...)
+			keys = keys[:min(limit, len(keys))]
 		}
 	}
 	return keys, nil

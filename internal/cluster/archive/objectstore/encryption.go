@@ -20,6 +20,12 @@ const (
 	minSecretBytes = 32
 )
 
+// objectFormat converts between an object's content and its stored bytes.
+type objectFormat interface {
+	sealObject(key string, data []byte) []byte
+	openObject(key string, sealed []byte) ([]byte, error)
+}
+
 type objectCipher struct{ aead cipher.AEAD }
 
 func newObjectCipher(secret []byte) (objectCipher, error) {

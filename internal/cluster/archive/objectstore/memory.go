@@ -61,12 +61,28 @@ func (m *Memory) List(ctx context.Context, prefix, after string, limit int) ([]s
 	return slices.Clone(m.keys[start:end]), nil
 }
 
-// Delete removes key, as a bucket's expiry or rollback does.
-func (m *Memory) Delete(key string) {
+// GetRange implements Backend.
+func (m *Memory) GetRange(ctx context.Context, key string, offset, length int) ([]byte, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	delete(m.objects, key)
-	m.keys = slices.DeleteFunc(m.keys, func(other string) bool { return other == key })
+	data, exists := m.objects[key]
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	} else if !exists {
+		return nil, ErrNotFound
+	}
+	return slices.Clone(data[min(offset, len(data)):min(offset+length, len(data))]), nil
+}
+
+// Delete implements Backend.
+func (m *Memory) Delete(_ context.Context, key string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if index, found := slices.BinarySearch(m.keys, key); found {
+		m.keys = slices.Delete(m.keys, index, index+1)
+		delete(m.objects, key)
+	}
+	return nil
 }
 
 // Clone returns an independent copy.

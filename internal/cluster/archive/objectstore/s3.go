@@ -100,13 +100,32 @@ func (b *S3) PutIfAbsent(ctx context.Context, key string, data []byte) error {
 
 // Get implements Backend.
 func (b *S3) Get(ctx context.Context, key string) ([]byte, error) {
-	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.bucket, Key: aws.String(b.prefix + key)})
+	return b.getObject(ctx, key, nil)
+}
+
+// GetRange implements Backend.
+func (b *S3) GetRange(ctx context.Context, key string, offset, length int) ([]byte, error) {
+	data, err := b.getObject(ctx, key, aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)))
+	if apiError, isAPIError := errors.AsType[smithy.APIError](err); isAPIError && apiError.ErrorCode() == "InvalidRange" {
+		return nil, nil
+	}
+	return data, err
+}
+
+func (b *S3) getObject(ctx context.Context, key string, byteRange *string) ([]byte, error) {
+	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.bucket, Key: aws.String(b.prefix + key), Range: byteRange})
 	if err != nil {
 		return nil, b.handleError(err)
 	}
 	defer output.Body.Close()
 	data, err := io.ReadAll(io.LimitReader(output.Body, maxStoredBytes+1))
 	return data, b.handleError(err)
+}
+
+// Delete implements Backend.
+func (b *S3) Delete(ctx context.Context, key string) error {
+	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.bucket, Key: aws.String(b.prefix + key)})
+	return b.handleError(err)
 }
 
 // List implements Backend.

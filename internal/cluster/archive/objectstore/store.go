@@ -60,8 +60,12 @@ type Backend interface {
 	PutIfAbsent(ctx context.Context, key string, data []byte) error
 	// Get returns ErrNotFound if key does not exist.
 	Get(ctx context.Context, key string) ([]byte, error)
+	// GetRange is Get for at most length bytes from offset. It returns fewer if the object ends earlier.
+	GetRange(ctx context.Context, key string, offset, length int) ([]byte, error)
 	// List returns, in byte order, the first limit keys that start with prefix and are greater than after.
 	List(ctx context.Context, prefix, after string, limit int) ([]string, error)
+	// Delete succeeds if key does not exist. A crash may reverse it.
+	Delete(ctx context.Context, key string) error
 }
 
 // Store is safe for concurrent use. Without a reply, a call fails after 30 s, plus the allowance for a write's size.
@@ -72,6 +76,7 @@ type Store struct {
 	backend Backend
 	cipher  objectCipher
 	timeout time.Duration
+	isBulk  bool
 }
 
 // New returns a Store that encrypts with a key derived from secret, which has at least 32 bytes. It does no I/O.
@@ -83,28 +88,49 @@ func New(backend Backend, secret []byte) (*Store, error) {
 	return &Store{backend: backend, cipher: cipher, timeout: defaultTimeout}, nil
 }
 
+// ForBulk returns a view of s whose calls take no thread of a Directory from the calls of s.
+func (s *Store) ForBulk() *Store {
+	view := *s
+	view.isBulk = true
+	return &view
+}
+
+// bulkKey marks the context of a call of a bulk view.
+type bulkKey struct{}
+
+func (s *Store) createAttemptContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if s.isBulk {
+		ctx = context.WithValue(ctx, bulkKey{}, true)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
 // Create returns nil if key durably has the content data, whether this call or another has written it. A writer
 // that must know that it was the first therefore includes a nonce. It returns ErrExists if key has other content,
 // together with ErrCorrupted if that is unreadable. After any other error the object may exist, or appear later:
 // repeat the call with the same data to learn the outcome.
 func (s *Store) Create(ctx context.Context, key string, data []byte) error {
+	return s.createObject(ctx, key, data, s.cipher)
+}
+
+func (s *Store) createObject(ctx context.Context, key string, data []byte, format objectFormat) error {
 	if err := validateKey(key); err != nil {
 		return err
 	} else if len(data) > MaxObjectBytes {
 		return fmt.Errorf("archive: object %s has %d bytes, and the limit is %d", key, len(data), MaxObjectBytes)
 	}
-	sealed := s.cipher.sealObject(key, data)
+	sealed := format.sealObject(key, data)
 	uploadDuration := time.Duration(len(sealed)) * time.Second / minUploadBytesPerSecond
 	return s.retryOperation(ctx, "create "+key, func(timeout time.Duration) error {
 		timeout += uploadDuration
-		putCtx, cancel := context.WithTimeout(ctx, timeout)
+		putCtx, cancel := s.createAttemptContext(ctx, timeout)
 		defer cancel()
 		putErr := s.backend.PutIfAbsent(putCtx, key, sealed)
 		if putErr == nil {
 			return nil
 		}
 		// The reply may be lost, and some servers close the connection of a race's loser instead of answering.
-		stored, err := s.readObject(ctx, key, timeout)
+		stored, err := s.readObject(ctx, key, timeout, format)
 		switch {
 		case err == nil && bytes.Equal(stored, data):
 			return nil
@@ -125,7 +151,7 @@ func (s *Store) Get(ctx context.Context, key string) (data []byte, err error) {
 		return nil, err
 	}
 	err = s.retryOperation(ctx, "get "+key, func(timeout time.Duration) (err error) {
-		data, err = s.readObject(ctx, key, timeout)
+		data, err = s.readObject(ctx, key, timeout, s.cipher)
 		return err
 	})
 	return data, err
@@ -140,7 +166,7 @@ func (s *Store) List(ctx context.Context, prefix, after string, limit int) (keys
 		return nil, fmt.Errorf("archive: limit %d is not between 1 and %d", limit, MaxListedKeys)
 	}
 	err = s.retryOperation(ctx, "list "+prefix, func(timeout time.Duration) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := s.createAttemptContext(ctx, timeout)
 		defer cancel()
 		keys, err = s.backend.List(ctx, prefix, after, limit)
 		return err
@@ -148,7 +174,34 @@ func (s *Store) List(ctx context.Context, prefix, after string, limit int) (keys
 	return keys, err
 }
 
-// Probe checks that the credentials allow all three operations, and returns ErrUnconditional if the backend
+// Delete removes key if it exists.
+func (s *Store) Delete(ctx context.Context, key string) error {
+	if err := validateKey(key); err != nil {
+		return err
+	}
+	return s.retryOperation(ctx, "delete "+key, func(timeout time.Duration) error {
+		ctx, cancel := s.createAttemptContext(ctx, timeout)
+		defer cancel()
+		return s.backend.Delete(ctx, key)
+	})
+}
+
+// DeleteKeys deletes the keys that List returns for prefix and after, if isExpired is nil or returns true for them.
+func (s *Store) DeleteKeys(ctx context.Context, prefix, after string, isExpired func(key string) bool) error {
+	for {
+		keys, err := s.List(ctx, prefix, after, MaxListedKeys)
+		for _, after = range keys {
+			if err == nil && (isExpired == nil || isExpired(after)) {
+				err = s.Delete(ctx, after)
+			}
+		}
+		if err != nil || len(keys) < MaxListedKeys {
+			return err
+		}
+	}
+}
+
+// Probe checks that the credentials allow writing, reading and listing, and returns ErrUnconditional if the backend
 // overwrites an object. It writes only ProbeKey, and any number of nodes may call it at once.
 func (s *Store) Probe(ctx context.Context) error {
 	err := s.Create(ctx, ProbeKey, []byte(rand.Text()))
@@ -167,14 +220,14 @@ func (s *Store) Probe(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) readObject(ctx context.Context, key string, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (s *Store) readObject(ctx context.Context, key string, timeout time.Duration, format objectFormat) ([]byte, error) {
+	ctx, cancel := s.createAttemptContext(ctx, timeout)
 	defer cancel()
 	sealed, err := s.backend.Get(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	return s.cipher.openObject(key, sealed)
+	return format.openObject(key, sealed)
 }
 
 // retryOperation calls attempt until its result is final, attemptCount attempts have failed, or ctx ends.

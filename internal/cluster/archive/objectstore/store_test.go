@@ -3,6 +3,7 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -152,7 +154,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 type overwritingBackend struct{ Memory }
 
 func (b *overwritingBackend) PutIfAbsent(ctx context.Context, key string, data []byte) error {
-	b.Delete(key)
+	_ = b.Delete(ctx, key)
 	return b.Memory.PutIfAbsent(ctx, key, data)
 }
 
@@ -212,4 +214,68 @@ func TestStalledDirectoryTimesOut(t *testing.T) {
 			t.Fatalf("Get returned after %v, expected 30 s", elapsed)
 		}
 	})
+}
+
+func TestFramesAreReadInRangesUntilDeleted(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, store *Store) {
+		content := make([]byte, 2*FrameBytes+100)
+		rand.Read(content)
+		requireError(t, store.CreateFramed(t.Context(), "a/b/1", content), nil)
+		requireError(t, store.CreateFramed(t.Context(), "a/b/1", content), nil)
+		for _, bounds := range [][2]int{{0, FrameBytes}, {1, FrameBytes + 100}, {2, 100}} {
+			frames, err := store.ReadFrames(t.Context(), "a/b/1", bounds[0], bounds[1])
+			if err != nil || !bytes.Equal(slices.Concat(frames...), content[bounds[0]*FrameBytes:][:bounds[1]]) {
+				t.Fatalf("ReadFrames(%v) returned other bytes, or the error %v", bounds, err)
+			}
+		}
+		sealed, err := store.backend.Get(t.Context(), "a/b/1")
+		requireError(t, err, nil)
+		first := sealed[:storedFrameBytes]
+		for _, damaged := range [][]byte{first, sealed[:storedFrameBytes+1], slices.Concat(first, first)} {
+			requireError(t, store.Delete(t.Context(), "a/b/1"), nil)
+			requireError(t, store.Delete(t.Context(), "a/b/1"), nil)
+			_, err = store.ReadFrames(t.Context(), "a/b/1", 1, FrameBytes)
+			requireError(t, err, ErrNotFound)
+			requireError(t, store.backend.PutIfAbsent(t.Context(), "a/b/1", damaged), nil)
+			_, err = store.ReadFrames(t.Context(), "a/b/1", 1, FrameBytes)
+			requireError(t, err, ErrCorrupted)
+		}
+	})
+}
+
+func TestStalledBulkWritesDelayNoOtherCall(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if strings.Contains(operation.Path, "bulk") {
+				<-t.Context().Done()
+			}
+			return nil
+		}))
+		store, start := newTestStore(t, NewDirectory(disk, "/")), time.Now()
+		for index := range 2 * maxDirectoryCalls {
+			go func() { _ = store.ForBulk().Create(t.Context(), fmt.Sprint("bulk/", index), nil) }()
+		}
+		synctest.Wait()
+		requireError(t, store.Create(t.Context(), "chunk", nil), nil)
+		if elapsed := time.Since(start); elapsed != 0 {
+			t.Fatalf("Create waited for %v", elapsed)
+		}
+	})
+}
+
+// A revocation waits for several chunks of each shard, and each sync can wait for a commit of the file system's journal.
+func TestWriteToAKnownDirectoryTakesTwoSyncsAndAListingFewStats(t *testing.T) {
+	counts := map[errorfs.OpKind]int{}
+	store := newTestStore(t, NewDirectory(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		counts[operation.Kind]++
+		return nil
+	})), "/"))
+	for index := range 100 {
+		clear(counts)
+		requireError(t, store.Create(t.Context(), fmt.Sprintf("a/b/c/d/%02d", index), nil), nil)
+	}
+	_, err := store.List(t.Context(), "a/b/", "", 1)
+	if err != nil || counts[errorfs.OpFileSync] != 2 || counts[errorfs.OpStat] > 5 {
+		t.Fatalf("%d syncs, %d stats and error %v; expected 2, at most 5 and none", counts[errorfs.OpFileSync], counts[errorfs.OpStat], err)
+	}
 }
