@@ -56,6 +56,11 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "The archive is behind. Revocations are enforced, but not acknowledged." }
+      - alert: KorvelBackupBehind
+        expr: max(korvel_backup_lag_seconds) > 10
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The backup is behind. The loss of all nodes would lose the messages of that period." }
       - alert: KorvelLedgerCopyBehind
         expr: min(korvel_ledger_copy_lag_seconds) > 60
         for: 2m

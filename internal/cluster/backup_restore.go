@@ -19,12 +19,27 @@ type RestoreOptions struct {
 	PrepareShard func(id shard.ID, store shard.Store)
 	// ReportProgress may be nil.
 	ReportProgress backup.ProgressFunc
+	// NewMachine returns the state machine with which RestoreNodeFromArchive replays the entries of a shard.
+	NewMachine func(id shard.ID) shard.StateMachine
+}
+
+func (o RestoreOptions) finishShard(id shard.ID, store shard.Store, byteCount int64) {
+	if o.PrepareShard != nil {
+		o.PrepareShard(id, store)
+	}
+	if o.ReportProgress != nil {
+		o.ReportProgress(id, byteCount)
+	}
 }
 
 // ListRestoredShards checks that source fits config, and returns the shards that RestoreNode loads.
 func ListRestoredShards(config Config, source *backup.Backup) ([]shard.ID, error) {
-	ids, err := config.listInitialShards()
-	if actual, expected := config.Layout, source.Layout; err == nil && actual != expected {
+	return config.listRestoredShards(source.Layout)
+}
+
+func (c *Config) listRestoredShards(expected shard.Layout) ([]shard.ID, error) {
+	ids, err := c.listInitialShards()
+	if actual := c.Layout; err == nil && actual != expected {
 		return nil, fmt.Errorf("the backup has %d account and %d group shards, but the node is configured with %d and %d",
 			expected.AccountShardCount, expected.GroupShardCount, actual.AccountShardCount, actual.GroupShardCount)
 	}
@@ -55,12 +70,7 @@ func RestoreNode(ctx context.Context, config Config, source *backup.Backup, opti
 	return config.importShards(ctx, rafthost.Import{
 		Origin: buildBackupOrigin(source), CopySegment: source.CopySegment, ReadRows: source.ReadRows,
 		FinishShard: func(id shard.ID, store shard.Store) {
-			if options.PrepareShard != nil {
-				options.PrepareShard(id, store)
-			}
-			if options.ReportProgress != nil {
-				options.ReportProgress(id, source.Shards[id.String()].CountBytes())
-			}
+			options.finishShard(id, store, source.Shards[id.String()].CountBytes())
 		},
 	})
 }
@@ -88,7 +98,7 @@ func (c *Config) importShards(ctx context.Context, source rafthost.Import) (stri
 		Origin:        source.Origin + c.buildOriginSuffix(),
 		Shards:        append(ids, placementShard), // empty; it records the origin on a node without other shards
 		ReplacedNames: []string{topologyFileName, successorFileName},
-		CopySegment:   source.CopySegment,
+		CopySegment:   source.CopySegment, ReadEntries: source.ReadEntries, NewMachine: source.NewMachine,
 		ReadRows: func(id shard.ID, visit shard.RowFunc) error {
 			if id == placementShard {
 				return nil

@@ -64,6 +64,9 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 		host.CongestedDuration.Seconds())
 	emit("archive_lag_seconds", "Longest time since the archive of a shard that this node leads was known to be current.",
 		host.ArchiveLag.Seconds())
+	emit("backup_lag_seconds", "Longest period of writes that a recovery would lose in a shard that this node leads.",
+		host.BackupLag.Seconds())
+	emit("backup_written_bytes_total", "Log entries and snapshots written to the archive.", float64(n.backups.GetWrittenBytes()))
 	store := n.host.GetStoreStatistics()
 	emit("store_bytes", "Size of the replicas' state on disk, without the write-ahead log and the segments.", float64(store.LiveBytes))
 	emit("store_segment_bytes", "Size of the segments on disk.", float64(store.SegmentBytes))

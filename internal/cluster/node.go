@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/archive/continuous"
 	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/rafthost"
 	"korvel.example/korvel/internal/cluster/shard"
@@ -49,7 +50,8 @@ type Node struct {
 	goroutines sync.WaitGroup
 	transport  *peer.Transport
 	router     *router
-	host       *rafthost.Host // nil on a gateway-only node
+	host       *rafthost.Host      // nil on a gateway-only node
+	backups    *continuous.Backups // likewise
 	failure    chan error
 	closeOnce  func() error
 	speed      *speedMonitor
@@ -115,8 +117,10 @@ func (n *Node) openStorage() (err error) {
 	}
 	services := map[shard.Kind]shard.ServiceFactory{shard.KindPlacement: n.newPlacementService}
 	maps.Copy(services, n.config.Services)
+	n.backups = continuous.NewBackups(n.config.Archive.GetBulkStore())
 	hostConfig := rafthost.HostConfig{
-		Tuning: n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
+		NewBackupWriter: n.newBackupWriter,
+		Tuning:          n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
 		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile, ListDataNodes: n.ListDataNodes,
 		LedgerFS: n.config.Environment.FS, LedgerDirectory: n.config.LedgerDirectory, OpenChain: n.openChain, MaxVersion: n.config.Versions.Max,

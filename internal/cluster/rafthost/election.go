@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"korvel.example/korvel/internal/cluster/archive/continuous"
 	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/shard"
 )
@@ -21,6 +22,7 @@ type leadership struct {
 	term   uint64
 	// isUsingReserve makes CheckDiskSpace fail.
 	isUsingReserve  atomic.Bool
+	backup          *continuous.Writer // may be nil
 	archiveProgress archiveProgress
 
 	// The event loop owns the remaining fields.
@@ -71,6 +73,7 @@ func (r *replica) beginLeadership() {
 		current.recentCommits[index] = r.commitIndex
 	}
 	current.archiveProgress.startTime = time.Now()
+	current.backup = r.newBackupWriter(current.term)
 	r.updateReserveUse(current)
 	r.leadership.Store(current)
 	r.host.counters.leaderships.Add(1)
@@ -86,6 +89,9 @@ func (r *replica) beginLeadership() {
 		var writer sync.WaitGroup
 		defer writer.Wait()
 		writer.Go(func() { r.runArchiveWriter(current) })
+		if current.backup != nil {
+			writer.Go(func() { current.backup.Run(current.ctx) })
+		}
 		r.service.RunLeader(current.ctx)
 	})
 }

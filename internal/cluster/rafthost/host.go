@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/archive/continuous"
 	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/platform/pacing"
@@ -71,6 +72,8 @@ type HostConfig struct {
 	MaxVersion shard.Version
 	// OpenChain returns a shard's chain in the archive. It is called after Start, and must not block.
 	OpenChain func(shard.ID) archive.Chain
+	// NewBackupWriter, if set, adds the cluster's fields to its argument. It is called like OpenChain.
+	NewBackupWriter func(continuous.WriterConfig) *continuous.Writer
 	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
 	RepairMetadata func(*Host) error
 	// ListDataNodes, if set, returns the nodes that may store segments. It must not block.

@@ -34,7 +34,10 @@ type Import struct {
 	// ReadRows and FinishShard are called in that order for each shard, and concurrently for different shards.
 	ReadRows    func(id shard.ID, visit shard.RowFunc) error
 	FinishShard func(id shard.ID, store shard.Store)
-	// CopySegment passes output the file of a segment that the rows list.
+	// ReadEntries, if set, is called between those. NewMachine's result applies the entries.
+	ReadEntries func(id shard.ID, visit EntryFunc) error
+	NewMachine  func(id shard.ID) shard.StateMachine
+	// CopySegment, if set, passes output the file of a segment that the rows list.
 	CopySegment func(id shard.ID, segment shard.Segment, output io.Writer) error
 	// ReplacedNames are the caller's entries of the data directory that belong to the old data.
 	ReplacedNames []string
@@ -102,7 +105,7 @@ func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) e
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if segment, isSegment := shard.ParseSegmentRow(key, value); isSegment {
+		if segment, isSegment := shard.ParseSegmentRow(key, value); isSegment && source.CopySegment != nil {
 			segments = append(segments, segment)
 		}
 		return tables.writeRow(key, value)
@@ -112,6 +115,9 @@ func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) e
 	}
 	if err == nil {
 		err = s.db.Ingest(ctx, tables.paths)
+	}
+	if err == nil && source.ReadEntries != nil && id.Kind() != shard.KindPlacement {
+		err = s.replayEntries(ctx, id, source, state)
 	}
 	if err != nil {
 		_ = tables.closeTable() // err is the one to report

@@ -68,7 +68,7 @@ func (h *Host) handleMissingReport(_ shard.NodeID, message peer.Message, _ peer.
 // reconcile runs at each tick of a leader, and takes one step towards the
 // shard's target nodes and preferred leader.
 func (r *replica) reconcile(l *leadership) {
-	replicatedIndex := r.commitIndex
+	replicatedIndex := min(r.commitIndex, l.getBackedUpIndex())
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if !progress.IsLearner {
 			replicatedIndex = min(replicatedIndex, progress.Match)

@@ -62,7 +62,7 @@ type replica struct {
 	// emptyAppends holds the latest append to each follower if it has no entries. No client waits
 	// for one, and the next append supersedes it, so it is sent only at a tick.
 	emptyAppends map[ReplicaID]*raftpb.Message
-	// replicatedIndex is an index that every voter has stored. Followers retain the later
+	// replicatedIndex is an index that every voter and the backup have stored. Followers retain the later
 	// entries too, because any of them may be the leader when an absent voter returns.
 	// After a restart it is the base of the log, until a leader reports a higher index.
 	replicatedIndex uint64

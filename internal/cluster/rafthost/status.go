@@ -229,6 +229,8 @@ type Statistics struct {
 	CongestedDuration time.Duration
 	// ArchiveLag is the longest time since the archive of a led shard was known to be current.
 	ArchiveLag time.Duration
+	// BackupLag is the longest time since a recovery of a led shard would have lost nothing.
+	BackupLag time.Duration
 }
 
 // StoreStatistics describes the Pebble store that holds the state of a host's replicas.
@@ -275,6 +277,9 @@ func (h *Host) GetStatistics() Statistics {
 		statistics.ReplicaCount++
 		if l := r.leadership.Load(); l != nil {
 			statistics.ArchiveLag = max(statistics.ArchiveLag, l.archiveProgress.getLag())
+			if l.backup != nil {
+				statistics.BackupLag = max(statistics.BackupLag, l.backup.GetLag())
+			}
 		}
 		if leader, term := h.GetLeader(id); term != 0 {
 			statistics.LeaderCount++

@@ -271,9 +271,9 @@ func (r *replica) explainWait() string {
 		return "verifying the data files after a start"
 	}
 	if service, canWait := r.service.(interface{ ExplainWait() string }); canWait && r.explainFence() == "" {
-		return cmp.Or(r.explainArchiveWait(), service.ExplainWait())
+		return cmp.Or(r.explainArchiveWait(), service.ExplainWait(), r.explainBackupWait())
 	}
-	return cmp.Or(r.explainFence(), r.explainArchiveWait())
+	return cmp.Or(r.explainFence(), r.explainArchiveWait(), r.explainBackupWait())
 }
 
 // explainFence returns "" unless the replica leads a shard that refuses all requests after a rollback.

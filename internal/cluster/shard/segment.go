@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -96,3 +97,19 @@ func ParseSegmentRow(key, value []byte) (Segment, bool) {
 	_, err := binary.Decode(value, binary.BigEndian, &segment)
 	return segment, err == nil
 }
+
+// SegmentRange finds the lowest segment number that a state, or any successor of it, can list.
+type SegmentRange struct{ firstListed, lastAdded uint64 }
+
+// ObserveRow is the RowFunc that receives the state.
+func (r *SegmentRange) ObserveRow(key, value []byte) error {
+	if segment, isSegment := ParseSegmentRow(key, value); isSegment && r.firstListed == 0 {
+		r.firstListed = segment.Number
+	} else if bytes.Equal(key, []byte{SegmentKeyspace}) {
+		r.lastAdded, _ = binary.Uvarint(value)
+	}
+	return nil
+}
+
+// GetFirstNumber follows the last row.
+func (r *SegmentRange) GetFirstNumber() uint64 { return cmp.Or(r.firstListed, r.lastAdded+1) }
