@@ -31,11 +31,6 @@ A data node's certificate keeps every right, because that node has all keys and 
 - A gateway panicked at its start: it built the group service, which it never used, with the sender key.
 - With a gateway's certificate, `backup ledger` and `backup resume` retried the refusal for 15 to 30 s and then said that no ledger was reachable. The commands now refuse that file at once.
 
-## What remains
-
-A gateway vouches for the devices and administrators that it has authenticated. A compromised one can therefore make their requests, which includes revoking and
-deactivating. Closing that needs the shards to verify a signature or token for each request.
-
 ## A gateway could still obtain credentials
 
 A tester changed `signing_key` in an inner commit's request on its way through a gateway. The issuer certified that key, and the reply delivered the credential:
@@ -43,4 +38,27 @@ taking the issuer key from the gateways had gained little. I had reviewed which 
 
 A separate signature, required from devices of client version 4, would not do, because the gateway reports that version. The device instead puts the request's digest
 into its GroupInfo, which it signs anyway and which the shard verifies. The gateway cannot remove it. That costs one more signature for each inner commit.
-Devices of 0.3.0 stay exposed until they are upgraded.
+
+## The SDK of 0.3.0
+
+I had written that it sends nothing to verify. That was wrong for inner commits: for the sake of restored stores, it endorses each new signing key with its device key.
+The shard now requires that endorsement from a gateway, and refuses a key that it has certified before, since a thief holds the old ones.
+
+| What cannot be fixed | Why | Rule |
+|---|---|---|
+| Enrolment and recovery | The device signs only the GroupInfo, and the signing key derives from a secret that the service lacks. Any key that arrives fits the signed data | Refused through a gateway. A data node has the issuer key anyway, so it serves them |
+| The endorsement of a commit that lost its epoch | It names no epoch. A gateway can keep it, and a stolen sibling that is given the commit can derive the key | Open until the device is upgraded. It needs the thief, the gateway and a lost race |
+
+Holding the credential back until the device confirms it does not work: the reply passes through the gateway, and other devices accept the signature. Answering `UNAVAILABLE`
+does not either, because that SDK retries on the same node.
+
+## Administrators
+
+A gateway could put any name into `Caller.administrator`. It now forwards the token, outside `Caller` so that no log gets it, and the shard repeats the checks and takes the name
+and the organization from it. Reading the callers showed three more ways round that: a gateway could sign its own job grant for an old token, send a device's
+requests as an administrator, and store deactivations that lock out the help desk. Data nodes now sign the grants and copy the deactivations.
+
+## What remains
+
+- A token is a bearer token, so a gateway that has seen a recent one can reuse it. Binding it to a key of the client would not help the console, whose script the gateway serves.
+- A gateway vouches for devices, so it can make a device revoke itself or leave a group. The SDK of 0.3.0 signs neither request.

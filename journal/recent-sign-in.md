@@ -14,7 +14,7 @@ would have made the provider's outage block every revocation within five minutes
 | One call with the whole list | A node's failure would need a new sign-in in the middle of a recall. Not built |
 | The sign-in's nonce commits to the list | The devices are known only after a first sign-in, so each job needs two. Not built |
 | A job record, or a MAC, in an account shard | A revocation would depend on a second shard. Not built |
-| **A JWT for the token's hash, signed with the node's certificate** | Chosen. Any node verifies it against the authority. It needs no shard, and no secret that a gateway lacks |
+| **A JWT for the token's hash, signed with a data node's certificate** | Chosen. Any node verifies it against the authority, and it needs no shard |
 
 The grant permits only `RevokeDevice`, only with the same token, and for at most an hour. It exists only in the command's memory.
 

@@ -18,24 +18,15 @@ import (
 // firstEscrowKeyFormatVersion is the first store format whose links keep the escrow key.
 const firstEscrowKeyFormatVersion = 3
 
-func encodeEscrowKeyClaim(escrowKey []byte) []byte {
-	return append([]byte("korvel escrow key of this device "), escrowKey...)
-}
-
 // endorseEscrowKey returns escrowKey and its signature by the device key.
 func (d *Device) endorseEscrowKey(escrowKey []byte) []byte {
-	return slices.Concat(escrowKey, ed25519.Sign(d.key, encodeEscrowKeyClaim(escrowKey)))
+	return korvelv1.EndorseKey(d.key, escrowKey)
 }
 
 // adoptEscrowKeyEndorsement accepts the escrow key that a later copy of this store has named. The service cannot have
 // chosen it. The caller holds the mutex.
 func (a *account) adoptEscrowKeyEndorsement(listed *korvelv1.Device) {
-	endorsement := listed.EscrowKeyEndorsement
-	if len(endorsement) != korvelv1.EscrowKeyEndorsementBytes {
-		return
-	}
-	key, signature := endorsement[:ed25519.PublicKeySize], endorsement[ed25519.PublicKeySize:]
-	if ed25519.Verify(a.device.getPublicKey(), encodeEscrowKeyClaim(key), signature) {
+	if key := korvelv1.VerifyKeyEndorsement(a.device.getPublicKey(), listed.EscrowKeyEndorsement); key != nil {
 		a.stored.EndorsedEscrowKey = key
 	}
 }

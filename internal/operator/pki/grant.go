@@ -21,7 +21,7 @@ func (i *Identity) SignGrant(subject string, expiry time.Time) (string, error) {
 	return jwt.Signed(signer).Claims(jwt.Claims{Subject: subject, Expiry: jwt.NewNumericDate(expiry)}).Serialize()
 }
 
-// VerifyGrant checks that a data node or a gateway has signed grant for subject, and that it is valid at now.
+// VerifyGrant checks that a data node has signed grant for subject, and that it is valid at now.
 func (i *Identity) VerifyGrant(grant, subject string, now time.Time) error {
 	token, err := jwt.ParseSigned(grant, []jose.SignatureAlgorithm{jose.ES256})
 	if err != nil {
@@ -32,8 +32,8 @@ func (i *Identity) VerifyGrant(grant, subject string, now time.Time) error {
 		return err
 	}
 	certificate := chains[0][0]
-	if signer, err := ReadPrincipal(certificate); err != nil || signer.Role == RoleOperator {
-		return errors.Join(errors.New("the grant is not signed by a node"), err)
+	if signer, err := ReadPrincipal(certificate); err != nil || signer.Role != RoleDataNode {
+		return errors.Join(errors.New("the grant is not signed by a data node"), err)
 	}
 	var claims jwt.Claims
 	if err := token.Claims(certificate.PublicKey, &claims); err != nil {

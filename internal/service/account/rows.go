@@ -46,7 +46,8 @@ const (
 	tableReview       table = 'y' // device key: ReviewRow
 	tableLink         table = 'w' // device key: GetLinkResponse
 	tableGenerations  table = 'g' // device key: GenerationCounters
-	tableEpochID      table = 'e' // epoch ID that has been certified: empty
+	tableEpochID      table = 'e' // epoch ID that has been certified: empty, or one byte if tableCredential has its credential
+	tableCredential   table = 'l' // signing key: digest of its latest credential
 	tableInnerGroup   table = 'n' // InnerGroup
 	tableCatchUp      table = 'a' // device key: CatchUpRow
 	tableSealedEpoch  table = 'b' // recipient's device key, sequence: SealedEpoch

@@ -72,7 +72,7 @@ func (s *Server) callAccount(ctx context.Context, user string, request *korvelv1
 		return nil, err
 	}
 	response, err := servicepb.ServeDevice.Call(ctx, s.config.Router, s.locateAccount(caller.User),
-		&servicepb.DeviceRequest{Caller: caller, Request: request})
+		&servicepb.DeviceRequest{Caller: caller, Request: request, AdministratorProof: readProof(ctx)})
 	return response, checkResponse(response, err)
 }
 
@@ -157,12 +157,10 @@ func (s *Server) DeactivateAccount(
 	if err != nil {
 		return nil, err
 	}
-	if err := checkResponse(accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(caller.User), caller)); err != nil {
+	response, err := accountservice.DeactivateAccount.Call(ctx, s.config.Router, s.locateAccount(caller.User),
+		&servicepb.DeviceRequest{Caller: caller, AdministratorProof: readProof(ctx)})
+	if err := checkResponse(response, err); err != nil {
 		return nil, err
-	}
-	err = accountservice.CopyDeactivation(ctx, s.config.Router, caller.User)
-	if err != nil {
-		return nil, status.Errorf(codes.Unavailable, "user %q is deactivated, but not every account shard has stored that: %v", caller.User, err)
 	}
 	return s.readAccount(ctx, caller, &korvelv1.GetAccountRequest{}) // The account may be the administrator's own.
 }

@@ -51,7 +51,7 @@ func TestAdministratorsRevocationWaitsForNoFullLink(t *testing.T) {
 	token, err := issuer.IssueTokenWithClaims("ada", "", map[string]any{"role": []string{"help-desk"}})
 	requireSuccess(err)
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("authorization", "Bearer "+token))
-	server := NewServer(Config{Router: classRouter{t: t}, SignIn: providers})
+	server := NewServer(Config{Router: classRouter{t: t}, Authenticator: Authenticator{SignIn: providers}})
 	_, err = server.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: "kofi"})
 	requireSuccess(err)
 }

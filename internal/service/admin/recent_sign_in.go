@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -23,10 +24,16 @@ const (
 	maxJobDuration    = time.Hour
 )
 
-// JobSigner lets every node verify a job that one node has begun.
+// JobSigner lets every node verify a job that a data node has begun.
 type JobSigner interface {
 	SignJob(subject string, lifetime time.Duration) (grant string, _ error)
 	VerifyJob(grant, subject string) error
+}
+
+// Authenticator verifies administrators. The node that receives a call uses it, and after a gateway the account's shard too.
+type Authenticator struct {
+	SignIn signin.Providers
+	Jobs   JobSigner
 }
 
 // IsStaleSignIn reports whether err refuses a call, without any effect, until the administrator signs in again.
@@ -45,29 +52,71 @@ func needsRecentSignIn(request sizedRequest) bool {
 	case *korvelv1.ApproveAccountRecoveryRequest, *korvelv1.DeactivateAccountRequest, *korvelv1.BeginRevocationJobRequest:
 		return true
 	case *korvelv1.Request:
-		return request.GetRevoke() != nil || request.GetDecideReview() != nil || request.GetUndoMembershipChanges() != nil
+		return request.GetRevoke() != nil || request.GetDecideReview() != nil || request.GetUndoMembershipChanges() != nil ||
+			request.GetApproveRecovery() != nil
 	}
 	return false
 }
 
-// checkRecentSignIn applies the limit on auth_time of a user's sign-in, unless request is a revocation of a job.
-func (s *Server) checkRecentSignIn(ctx context.Context, idToken string, request sizedRequest) error {
-	if !needsRecentSignIn(request) {
-		return nil
+// authenticate returns the administrator whose proof permits request, or a gRPC status error. It applies the limit on
+// auth_time of a user's sign-in, unless request only reads or is a revocation of a job.
+func (a Authenticator) authenticate(ctx context.Context, proof *servicepb.AdministratorProof, request sizedRequest) (*signin.Identity, error) {
+	identity, err := a.SignIn.VerifyAdministrator(ctx, proof.GetIdToken())
+	if err != nil || !needsRecentSignIn(request) {
+		return identity, convertSignInError(err)
 	}
-	_, err := s.config.SignIn.VerifyToken(ctx, idToken)
+	_, err = a.SignIn.VerifyToken(ctx, proof.IdToken)
 	if !errors.Is(err, signin.ErrStaleSignIn) {
-		return convertSignInError(err)
+		return identity, convertSignInError(err)
 	}
-	grants := metadata.ValueFromIncomingContext(ctx, jobMetadataKey)
-	if body, _ := request.(*korvelv1.Request); body.GetRevoke() != nil && len(grants) == 1 {
-		jobErr := s.config.Jobs.VerifyJob(grants[0], buildJobSubject(idToken))
+	if body, _ := request.(*korvelv1.Request); body.GetRevoke() != nil && proof.JobGrant != "" {
+		jobErr := a.Jobs.VerifyJob(proof.JobGrant, buildJobSubject(proof.IdToken))
 		if jobErr == nil {
-			return nil
+			return identity, nil
 		}
 		err = fmt.Errorf("metadata %s: %w", jobMetadataKey, jobErr)
 	}
-	return status.Errorf(codes.Unauthenticated, "%s: %v", staleSignInPrefix, err)
+	return nil, status.Errorf(codes.Unauthenticated, "%s: %v", staleSignInPrefix, err)
+}
+
+// AuthenticateForAccount is accountservice.Config.AuthenticateAdministrator.
+func (a Authenticator) AuthenticateForAccount(
+	ctx context.Context, proof *servicepb.AdministratorProof, request *korvelv1.Request,
+) (*signin.Identity, error) {
+	var checked sizedRequest = request
+	if request == nil {
+		checked = &korvelv1.DeactivateAccountRequest{}
+	} else if !isHelpDeskRequest(request) {
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "an administrator cannot make the request %T", request.Body)
+	}
+	identity, err := a.authenticate(ctx, proof, checked)
+	if status.Code(err) == codes.Unavailable {
+		return nil, korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%s", status.Convert(err).Message())
+	} else if err != nil {
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "%s", status.Convert(err).Message())
+	}
+	return identity, nil
+}
+
+// isHelpDeskRequest reports whether Server sends request. An account would also accept a device's requests from it.
+func isHelpDeskRequest(request *korvelv1.Request) bool {
+	switch body := request.Body.(type) {
+	case *korvelv1.Request_Revoke:
+		return body.Revoke.GetInnerCommit() == nil
+	case *korvelv1.Request_GetRevocation, *korvelv1.Request_GetReview, *korvelv1.Request_ListMembershipChanges,
+		*korvelv1.Request_ListSentMessages:
+		return true
+	}
+	return needsRecentSignIn(request)
+}
+
+// BeginJob returns the grant of a job for a recent sign-in. Only a data node's grant is valid.
+func (a Authenticator) BeginJob(ctx context.Context, idToken string) (grant string, _ error) {
+	_, err := a.authenticate(ctx, &servicepb.AdministratorProof{IdToken: idToken}, &korvelv1.BeginRevocationJobRequest{})
+	if err != nil {
+		return "", err
+	}
+	return a.Jobs.SignJob(buildJobSubject(idToken), maxJobDuration)
 }
 
 func buildJobSubject(idToken string) string {
@@ -79,7 +128,12 @@ func (s *Server) BeginRevocationJob(ctx context.Context, request *korvelv1.Begin
 	if _, err := s.admitCall(ctx, request); err != nil {
 		return nil, err
 	}
-	idToken, _ := readToken(ctx) // admitCall has checked it.
-	grant, err := s.config.Jobs.SignJob(buildJobSubject(idToken), maxJobDuration)
-	return &korvelv1.RevocationJob{Grant: grant}, err
+	grant, err := s.config.BeginJob(ctx, readProof(ctx).IdToken)
+	if err != nil {
+		if _, refusal := s.admitCall(ctx, request); refusal != nil { // The sign-in has become too old meanwhile.
+			return nil, refusal
+		}
+		return nil, status.Errorf(codes.Unavailable, "no data node has begun the job: %v", err)
+	}
+	return &korvelv1.RevocationJob{Grant: grant}, nil
 }

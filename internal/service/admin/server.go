@@ -23,9 +23,10 @@ import (
 
 // Config holds what a Server needs from its node.
 type Config struct {
-	Router           shard.Router
-	SignIn           signin.Providers
-	Jobs             JobSigner
+	Router shard.Router
+	Authenticator
+	// BeginJob calls Authenticator.BeginJob on a data node.
+	BeginJob         func(ctx context.Context, idToken string) (grant string, _ error)
 	GetClusterStatus func(context.Context) cluster.Status
 	Metrics          prometheus.Gatherers
 }
@@ -69,15 +70,12 @@ func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.I
 	if size := request.SizeVT(); size > maxRequestBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "request has %d bytes, the limit is %d", size, maxRequestBytes)
 	}
-	idToken, err := readToken(ctx)
-	if err != nil {
-		return nil, err
+	proof := readProof(ctx)
+	if proof.IdToken == "" {
+		return nil, status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
 	}
-	identity, err := s.config.SignIn.VerifyAdministrator(ctx, idToken)
+	identity, err := s.config.authenticate(ctx, proof, request)
 	if err != nil {
-		return nil, convertSignInError(err)
-	}
-	if err := s.checkRecentSignIn(ctx, idToken, request); err != nil {
 		return nil, err
 	}
 	_, grantsAccess := request.(*korvelv1.ApproveAccountRecoveryRequest)
@@ -96,12 +94,16 @@ func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.I
 	return identity, nil
 }
 
-func readToken(ctx context.Context) (string, error) {
-	values := metadata.ValueFromIncomingContext(ctx, "authorization")
-	if len(values) != 1 || !strings.HasPrefix(values[0], "Bearer ") {
-		return "", status.Error(codes.Unauthenticated, "metadata authorization must hold one Bearer token")
+// readProof leaves a field empty unless the call's metadata has exactly one value for it.
+func readProof(ctx context.Context) *servicepb.AdministratorProof {
+	proof := &servicepb.AdministratorProof{}
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) == 1 && strings.HasPrefix(values[0], "Bearer ") {
+		proof.IdToken = strings.TrimPrefix(values[0], "Bearer ")
 	}
-	return strings.TrimPrefix(values[0], "Bearer "), nil
+	if values := metadata.ValueFromIncomingContext(ctx, jobMetadataKey); len(values) == 1 {
+		proof.JobGrant = values[0]
+	}
+	return proof
 }
 
 // isDiagnostic reports whether request concerns no user, and is needed most when no account shard is available.
@@ -134,6 +136,8 @@ func convertServiceError(err error) error {
 	switch {
 	case converted.Code.IsRetryable():
 		code = codes.Unavailable
+	case converted.Code == korvelv1.Error_PERMISSION_DENIED: // The shard's check of the token is later than this node's.
+		code = codes.Unauthenticated
 	case converted.Code == korvelv1.Error_NOT_FOUND:
 		code = codes.NotFound
 	case converted.Code == korvelv1.Error_INVALID_ARGUMENT || converted.Code == korvelv1.Error_TOO_LARGE,

@@ -258,6 +258,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 		ReadTime: n.clock.readTime, ObtainTime: n.clock.obtainTime,
+		AuthenticateAdministrator: n.buildAuthenticator().AuthenticateForAccount,
 	}
 	groups := groupservice.Config{
 		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
@@ -314,10 +315,11 @@ func (n *node) startServers(listener net.Listener) error {
 		Zone: n.member.GetZone(), ClientAddress: n.config.GetClientAddress(), IsGatewayOnly: n.config.GatewayOnly,
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})
+	n.serveJobs()
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
-	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), SignIn: n.signIn, GetClusterStatus: n.member.GetStatus,
-		Jobs: jobSigner{n}, Metrics: prometheus.Gatherers{n.buildRegistry()}})
+	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), GetClusterStatus: n.member.GetStatus,
+		Authenticator: n.buildAuthenticator(), BeginJob: n.beginJob, Metrics: prometheus.Gatherers{n.buildRegistry()}})
 	korvelgrpc.RegisterAdminServer(n.server.GRPC, adminServer)
 	reflection.Register(n.server.GRPC)
 	go n.server.Serve()

@@ -25,7 +25,7 @@ var (
 	helpDeskMethods = []shard.Method{
 		servicepb.LookUpAccounts.Method, accountservice.GetProviderKeys.Method,
 		accountservice.FindUsers.Method, accountservice.GetAccount.Method, accountservice.ReadAuditLog.Method,
-		accountservice.DeactivateAccount.Method, accountservice.SaveDeactivations.Method,
+		accountservice.DeactivateAccount.Method,
 	}
 	restoreMethods         = []shard.Method{servicepb.MethodControlLedger, servicepb.MethodRestore, servicepb.MethodCheckHistory}
 	operatorAccountMethods = []shard.Method{servicepb.LookUpAccounts.Method, servicepb.SetQuota.Method, accountservice.ServeOperator.Method}
@@ -38,7 +38,7 @@ var rolePermissions = map[pki.Role]cluster.Permissions{
 			shard.KindAccount: slices.Concat(deliveryMethods, gatewayAccountMethods, helpDeskMethods),
 			shard.KindGroup:   slices.Concat(deliveryMethods, gatewayGroupMethods),
 		},
-		NodeMethods: []shard.Method{servicepb.NodeMethodRetainUsers, servicepb.NodeMethodGetMetrics, nodeMethodGetIssuerList},
+		NodeMethods: []shard.Method{servicepb.NodeMethodRetainUsers, servicepb.NodeMethodGetMetrics, nodeMethodGetIssuerList, nodeMethodBeginJob},
 	},
 	pki.RoleOperator: {
 		ShardMethods: map[shard.Kind][]shard.Method{

@@ -71,7 +71,7 @@ func (x ExpediteResponse_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExpediteResponse_Verdict.Descriptor instead.
 func (ExpediteResponse_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Caller is the identity that a gateway authenticated.
@@ -212,9 +212,11 @@ type DeviceRequest struct {
 	Caller  *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	Request *v1.Request            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The shard serves the request only if its log has this receipt.
-	LogReceipt    []byte `protobuf:"bytes,60,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogReceipt []byte `protobuf:"bytes,60,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
+	// With Caller.administrator. It is not part of Caller, which enters the log.
+	AdministratorProof *AdministratorProof `protobuf:"bytes,170,opt,name=administrator_proof,json=administratorProof,proto3" json:"administrator_proof,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DeviceRequest) Reset() {
@@ -268,6 +270,67 @@ func (x *DeviceRequest) GetLogReceipt() []byte {
 	return nil
 }
 
+func (x *DeviceRequest) GetAdministratorProof() *AdministratorProof {
+	if x != nil {
+		return x.AdministratorProof
+	}
+	return nil
+}
+
+// AdministratorProof lets an account shard repeat a gateway's authentication of an administrator.
+type AdministratorProof struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IdToken string                 `protobuf:"bytes,1,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	// As in korvel.v1.RevocationJob, if the call has one.
+	JobGrant      string `protobuf:"bytes,2,opt,name=job_grant,json=jobGrant,proto3" json:"job_grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdministratorProof) Reset() {
+	*x = AdministratorProof{}
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdministratorProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdministratorProof) ProtoMessage() {}
+
+func (x *AdministratorProof) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdministratorProof.ProtoReflect.Descriptor instead.
+func (*AdministratorProof) Descriptor() ([]byte, []int) {
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdministratorProof) GetIdToken() string {
+	if x != nil {
+		return x.IdToken
+	}
+	return ""
+}
+
+func (x *AdministratorProof) GetJobGrant() string {
+	if x != nil {
+		return x.JobGrant
+	}
+	return ""
+}
+
 // JoinAttempt identifies one attempt to put a leaf of user into a group.
 type JoinAttempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -281,7 +344,7 @@ type JoinAttempt struct {
 
 func (x *JoinAttempt) Reset() {
 	*x = JoinAttempt{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[2]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +356,7 @@ func (x *JoinAttempt) String() string {
 func (*JoinAttempt) ProtoMessage() {}
 
 func (x *JoinAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[2]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +369,7 @@ func (x *JoinAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAttempt.ProtoReflect.Descriptor instead.
 func (*JoinAttempt) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JoinAttempt) GetUser() string {
@@ -356,7 +419,7 @@ type PrepareJoin struct {
 
 func (x *PrepareJoin) Reset() {
 	*x = PrepareJoin{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[3]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +431,7 @@ func (x *PrepareJoin) String() string {
 func (*PrepareJoin) ProtoMessage() {}
 
 func (x *PrepareJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[3]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +444,7 @@ func (x *PrepareJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareJoin.ProtoReflect.Descriptor instead.
 func (*PrepareJoin) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PrepareJoin) GetAttempt() *JoinAttempt {
@@ -438,7 +501,7 @@ type PrepareJoinRequest struct {
 
 func (x *PrepareJoinRequest) Reset() {
 	*x = PrepareJoinRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[4]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +513,7 @@ func (x *PrepareJoinRequest) String() string {
 func (*PrepareJoinRequest) ProtoMessage() {}
 
 func (x *PrepareJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[4]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +526,7 @@ func (x *PrepareJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareJoinRequest.ProtoReflect.Descriptor instead.
 func (*PrepareJoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{4}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrepareJoinRequest) GetJoins() []*PrepareJoin {
@@ -491,7 +554,7 @@ type PrepareJoinResponse struct {
 
 func (x *PrepareJoinResponse) Reset() {
 	*x = PrepareJoinResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[5]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +566,7 @@ func (x *PrepareJoinResponse) String() string {
 func (*PrepareJoinResponse) ProtoMessage() {}
 
 func (x *PrepareJoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[5]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +579,7 @@ func (x *PrepareJoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareJoinResponse.ProtoReflect.Descriptor instead.
 func (*PrepareJoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrepareJoinResponse) GetError() *v1.Error {
@@ -555,7 +618,7 @@ type MembershipReport struct {
 
 func (x *MembershipReport) Reset() {
 	*x = MembershipReport{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[6]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +630,7 @@ func (x *MembershipReport) String() string {
 func (*MembershipReport) ProtoMessage() {}
 
 func (x *MembershipReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[6]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +643,7 @@ func (x *MembershipReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReport.ProtoReflect.Descriptor instead.
 func (*MembershipReport) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MembershipReport) GetUser() string {
@@ -653,7 +716,7 @@ type UndoReport struct {
 
 func (x *UndoReport) Reset() {
 	*x = UndoReport{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[7]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +728,7 @@ func (x *UndoReport) String() string {
 func (*UndoReport) ProtoMessage() {}
 
 func (x *UndoReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[7]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +741,7 @@ func (x *UndoReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoReport.ProtoReflect.Descriptor instead.
 func (*UndoReport) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UndoReport) GetUndoId() []byte {
@@ -753,7 +816,7 @@ type MembershipReports struct {
 
 func (x *MembershipReports) Reset() {
 	*x = MembershipReports{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[8]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +828,7 @@ func (x *MembershipReports) String() string {
 func (*MembershipReports) ProtoMessage() {}
 
 func (x *MembershipReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[8]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +841,7 @@ func (x *MembershipReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReports.ProtoReflect.Descriptor instead.
 func (*MembershipReports) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MembershipReports) GetReports() []*MembershipReport {
@@ -798,7 +861,7 @@ type ResolveJoinRequest struct {
 
 func (x *ResolveJoinRequest) Reset() {
 	*x = ResolveJoinRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[9]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +873,7 @@ func (x *ResolveJoinRequest) String() string {
 func (*ResolveJoinRequest) ProtoMessage() {}
 
 func (x *ResolveJoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[9]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +886,7 @@ func (x *ResolveJoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveJoinRequest.ProtoReflect.Descriptor instead.
 func (*ResolveJoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveJoinRequest) GetAttempts() []*JoinAttempt {
@@ -847,7 +910,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[10]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +922,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[10]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +935,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EvictRequest) GetUser() string {
@@ -922,7 +985,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +997,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[11]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1010,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SealRequest) GetUser() string {
@@ -1007,7 +1070,7 @@ type OfferRequest struct {
 
 func (x *OfferRequest) Reset() {
 	*x = OfferRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1082,7 @@ func (x *OfferRequest) String() string {
 func (*OfferRequest) ProtoMessage() {}
 
 func (x *OfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[12]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1095,7 @@ func (x *OfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRequest.ProtoReflect.Descriptor instead.
 func (*OfferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OfferRequest) GetUser() string {
@@ -1074,7 +1137,7 @@ type UnattendedGroups struct {
 
 func (x *UnattendedGroups) Reset() {
 	*x = UnattendedGroups{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1149,7 @@ func (x *UnattendedGroups) String() string {
 func (*UnattendedGroups) ProtoMessage() {}
 
 func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[13]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1162,7 @@ func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnattendedGroups.ProtoReflect.Descriptor instead.
 func (*UnattendedGroups) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnattendedGroups) GetUser() string {
@@ -1131,7 +1194,7 @@ type ExpediteRequest struct {
 
 func (x *ExpediteRequest) Reset() {
 	*x = ExpediteRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1206,7 @@ func (x *ExpediteRequest) String() string {
 func (*ExpediteRequest) ProtoMessage() {}
 
 func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1219,7 @@ func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteRequest.ProtoReflect.Descriptor instead.
 func (*ExpediteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExpediteRequest) GetGroupId() []byte {
@@ -1197,7 +1260,7 @@ type ExpediteResponse struct {
 
 func (x *ExpediteResponse) Reset() {
 	*x = ExpediteResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1272,7 @@ func (x *ExpediteResponse) String() string {
 func (*ExpediteResponse) ProtoMessage() {}
 
 func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1285,7 @@ func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteResponse.ProtoReflect.Descriptor instead.
 func (*ExpediteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExpediteResponse) GetVerdicts() []ExpediteResponse_Verdict {
@@ -1253,7 +1316,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1328,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1341,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupEvent) GetGroupId() []byte {
@@ -1344,7 +1407,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1419,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1432,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaseRequest) GetGatewayId() uint64 {
@@ -1405,7 +1468,7 @@ type RevokedDevice struct {
 
 func (x *RevokedDevice) Reset() {
 	*x = RevokedDevice{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1480,7 @@ func (x *RevokedDevice) String() string {
 func (*RevokedDevice) ProtoMessage() {}
 
 func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1493,7 @@ func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedDevice.ProtoReflect.Descriptor instead.
 func (*RevokedDevice) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokedDevice) GetUser() string {
@@ -1474,7 +1537,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1549,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1562,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseGrant) GetCursor() uint64 {
@@ -1553,7 +1616,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1628,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1641,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeviceState) GetError() *v1.Error {
@@ -1654,7 +1717,7 @@ type HeadsRequest struct {
 
 func (x *HeadsRequest) Reset() {
 	*x = HeadsRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1729,7 @@ func (x *HeadsRequest) String() string {
 func (*HeadsRequest) ProtoMessage() {}
 
 func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1742,7 @@ func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
 func (*HeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeadsRequest) GetUsers() []string {
@@ -1725,7 +1788,7 @@ type HeadsResponse struct {
 
 func (x *HeadsResponse) Reset() {
 	*x = HeadsResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1800,7 @@ func (x *HeadsResponse) String() string {
 func (*HeadsResponse) ProtoMessage() {}
 
 func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1813,7 @@ func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
 func (*HeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
@@ -1790,7 +1853,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1865,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1878,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -1833,7 +1896,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1908,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1921,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{25}
 }
 
 // ChunkedResponse is an encoded korvel.v1.Response: the concatenation of its chunks.
@@ -1871,7 +1934,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1946,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1959,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -1917,7 +1980,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1992,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2005,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1978,12 +2041,16 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x0eclient_version\x18\f \x01(\rR\rclientVersion\x12D\n" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
 	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x126\n" +
-	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"\x8e\x01\n" +
+	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"\xe4\x01\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\x12\x1f\n" +
 	"\vlog_receipt\x18< \x01(\fR\n" +
-	"logReceipt\"s\n" +
+	"logReceipt\x12T\n" +
+	"\x13administrator_proof\x18\xaa\x01 \x01(\v2\".korvel.service.AdministratorProofR\x12administratorProof\"L\n" +
+	"\x12AdministratorProof\x12\x19\n" +
+	"\bid_token\x18\x01 \x01(\tR\aidToken\x12\x1b\n" +
+	"\tjob_grant\x18\x02 \x01(\tR\bjobGrant\"s\n" +
 	"\vJoinAttempt\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x14\n" +
@@ -2138,73 +2205,75 @@ func file_internal_service_servicepb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_service_servicepb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_service_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_service_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_service_servicepb_service_proto_goTypes = []any{
 	(ExpediteResponse_Verdict)(0), // 0: korvel.service.ExpediteResponse.Verdict
 	(*Caller)(nil),                // 1: korvel.service.Caller
 	(*DeviceRequest)(nil),         // 2: korvel.service.DeviceRequest
-	(*JoinAttempt)(nil),           // 3: korvel.service.JoinAttempt
-	(*PrepareJoin)(nil),           // 4: korvel.service.PrepareJoin
-	(*PrepareJoinRequest)(nil),    // 5: korvel.service.PrepareJoinRequest
-	(*PrepareJoinResponse)(nil),   // 6: korvel.service.PrepareJoinResponse
-	(*MembershipReport)(nil),      // 7: korvel.service.MembershipReport
-	(*UndoReport)(nil),            // 8: korvel.service.UndoReport
-	(*MembershipReports)(nil),     // 9: korvel.service.MembershipReports
-	(*ResolveJoinRequest)(nil),    // 10: korvel.service.ResolveJoinRequest
-	(*EvictRequest)(nil),          // 11: korvel.service.EvictRequest
-	(*SealRequest)(nil),           // 12: korvel.service.SealRequest
-	(*OfferRequest)(nil),          // 13: korvel.service.OfferRequest
-	(*UnattendedGroups)(nil),      // 14: korvel.service.UnattendedGroups
-	(*ExpediteRequest)(nil),       // 15: korvel.service.ExpediteRequest
-	(*ExpediteResponse)(nil),      // 16: korvel.service.ExpediteResponse
-	(*GroupEvent)(nil),            // 17: korvel.service.GroupEvent
-	(*LeaseRequest)(nil),          // 18: korvel.service.LeaseRequest
-	(*RevokedDevice)(nil),         // 19: korvel.service.RevokedDevice
-	(*LeaseGrant)(nil),            // 20: korvel.service.LeaseGrant
-	(*DeviceState)(nil),           // 21: korvel.service.DeviceState
-	(*HeadsRequest)(nil),          // 22: korvel.service.HeadsRequest
-	(*HeadsResponse)(nil),         // 23: korvel.service.HeadsResponse
-	(*RenewalRequest)(nil),        // 24: korvel.service.RenewalRequest
-	(*Empty)(nil),                 // 25: korvel.service.Empty
-	(*ChunkedResponse)(nil),       // 26: korvel.service.ChunkedResponse
-	(*Chunk)(nil),                 // 27: korvel.service.Chunk
-	(*v1.HistoryReceipt)(nil),     // 28: korvel.v1.HistoryReceipt
-	(*v1.Request)(nil),            // 29: korvel.v1.Request
-	(*Inviter)(nil),               // 30: korvel.service.Inviter
-	(*v1.Error)(nil),              // 31: korvel.v1.Error
-	(*v1.Membership)(nil),         // 32: korvel.v1.Membership
-	(*v1.Replacement)(nil),        // 33: korvel.v1.Replacement
-	(*v1.Record)(nil),             // 34: korvel.v1.Record
-	(v1.Device_State)(0),          // 35: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),      // 36: korvel.v1.AccountUpdate
+	(*AdministratorProof)(nil),    // 3: korvel.service.AdministratorProof
+	(*JoinAttempt)(nil),           // 4: korvel.service.JoinAttempt
+	(*PrepareJoin)(nil),           // 5: korvel.service.PrepareJoin
+	(*PrepareJoinRequest)(nil),    // 6: korvel.service.PrepareJoinRequest
+	(*PrepareJoinResponse)(nil),   // 7: korvel.service.PrepareJoinResponse
+	(*MembershipReport)(nil),      // 8: korvel.service.MembershipReport
+	(*UndoReport)(nil),            // 9: korvel.service.UndoReport
+	(*MembershipReports)(nil),     // 10: korvel.service.MembershipReports
+	(*ResolveJoinRequest)(nil),    // 11: korvel.service.ResolveJoinRequest
+	(*EvictRequest)(nil),          // 12: korvel.service.EvictRequest
+	(*SealRequest)(nil),           // 13: korvel.service.SealRequest
+	(*OfferRequest)(nil),          // 14: korvel.service.OfferRequest
+	(*UnattendedGroups)(nil),      // 15: korvel.service.UnattendedGroups
+	(*ExpediteRequest)(nil),       // 16: korvel.service.ExpediteRequest
+	(*ExpediteResponse)(nil),      // 17: korvel.service.ExpediteResponse
+	(*GroupEvent)(nil),            // 18: korvel.service.GroupEvent
+	(*LeaseRequest)(nil),          // 19: korvel.service.LeaseRequest
+	(*RevokedDevice)(nil),         // 20: korvel.service.RevokedDevice
+	(*LeaseGrant)(nil),            // 21: korvel.service.LeaseGrant
+	(*DeviceState)(nil),           // 22: korvel.service.DeviceState
+	(*HeadsRequest)(nil),          // 23: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),         // 24: korvel.service.HeadsResponse
+	(*RenewalRequest)(nil),        // 25: korvel.service.RenewalRequest
+	(*Empty)(nil),                 // 26: korvel.service.Empty
+	(*ChunkedResponse)(nil),       // 27: korvel.service.ChunkedResponse
+	(*Chunk)(nil),                 // 28: korvel.service.Chunk
+	(*v1.HistoryReceipt)(nil),     // 29: korvel.v1.HistoryReceipt
+	(*v1.Request)(nil),            // 30: korvel.v1.Request
+	(*Inviter)(nil),               // 31: korvel.service.Inviter
+	(*v1.Error)(nil),              // 32: korvel.v1.Error
+	(*v1.Membership)(nil),         // 33: korvel.v1.Membership
+	(*v1.Replacement)(nil),        // 34: korvel.v1.Replacement
+	(*v1.Record)(nil),             // 35: korvel.v1.Record
+	(v1.Device_State)(0),          // 36: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),      // 37: korvel.v1.AccountUpdate
 }
 var file_internal_service_servicepb_service_proto_depIdxs = []int32{
-	28, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
+	29, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
 	1,  // 1: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	29, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
-	3,  // 3: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
-	4,  // 4: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	30, // 5: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
-	31, // 6: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	32, // 7: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
-	3,  // 8: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
-	8,  // 9: korvel.service.MembershipReport.undo:type_name -> korvel.service.UndoReport
-	7,  // 10: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
-	3,  // 11: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	33, // 12: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
-	0,  // 13: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
-	34, // 14: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
-	19, // 15: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	31, // 16: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	35, // 17: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	28, // 18: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	36, // 19: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	27, // 20: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	30, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	3,  // 3: korvel.service.DeviceRequest.administrator_proof:type_name -> korvel.service.AdministratorProof
+	4,  // 4: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
+	5,  // 5: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
+	31, // 6: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
+	32, // 7: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	33, // 8: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	4,  // 9: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
+	9,  // 10: korvel.service.MembershipReport.undo:type_name -> korvel.service.UndoReport
+	8,  // 11: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
+	4,  // 12: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
+	34, // 13: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
+	0,  // 14: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
+	35, // 15: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	20, // 16: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
+	32, // 17: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	36, // 18: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	29, // 19: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	37, // 20: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	28, // 21: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_servicepb_service_proto_init() }
@@ -2219,7 +2288,7 @@ func file_internal_service_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_servicepb_service_proto_rawDesc), len(file_internal_service_servicepb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1675,7 +1675,8 @@ type CredentialRequest struct {
 	// Optional: the escrow key of the device's latest credential, or signing_key if it has none. The device has its
 	// private key. Once all devices have named the same key, each credential has it, whatever the request says.
 	EscrowKey []byte `protobuf:"bytes,3,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
-	// Optional: signing_key and its signature by the device key, 96 bytes. Only a restored store of that device verifies it.
+	// Optional: signing_key and its signature by the device key, 96 bytes. A restored store of that device verifies it,
+	// and so does the service if a gateway forwards an inner commit without CredentialRequestExtension.
 	EscrowKeyEndorsement []byte `protobuf:"bytes,4,opt,name=escrow_key_endorsement,json=escrowKeyEndorsement,proto3" json:"escrow_key_endorsement,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

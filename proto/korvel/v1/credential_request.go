@@ -1,7 +1,9 @@
 package korvelv1
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -18,4 +20,25 @@ func (x *CredentialRequest) ComputeDigest() []byte {
 	}
 	digest := sha256.Sum256(encoded)
 	return digest[:]
+}
+
+func encodeKeyClaim(key []byte) []byte {
+	return append([]byte("korvel escrow key of this device "), key...)
+}
+
+// EndorseKey returns an escrow_key_endorsement: key and its signature by deviceKey.
+func EndorseKey(deviceKey ed25519.PrivateKey, key []byte) []byte {
+	return slices.Concat(key, ed25519.Sign(deviceKey, encodeKeyClaim(key)))
+}
+
+// VerifyKeyEndorsement returns the key that deviceKey has endorsed, or nil.
+func VerifyKeyEndorsement(deviceKey ed25519.PublicKey, endorsement []byte) []byte {
+	if len(endorsement) != EscrowKeyEndorsementBytes || len(deviceKey) != ed25519.PublicKeySize {
+		return nil
+	}
+	key, signature := endorsement[:ed25519.PublicKeySize], endorsement[ed25519.PublicKeySize:]
+	if !ed25519.Verify(deviceKey, encodeKeyClaim(key), signature) {
+		return nil
+	}
+	return key
 }

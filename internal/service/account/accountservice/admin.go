@@ -1,7 +1,9 @@
 package accountservice
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/account"
@@ -15,9 +17,10 @@ import (
 var (
 	FindUsers = servicepb.NewStub[servicepb.UserQuery, korvelv1.FindUsersResponse](servicepb.FirstServiceMethod)
 	// GetAccount returns an empty summary for an unknown user.
-	GetAccount        = servicepb.NewStub[korvelv1.GetAccountRequest, korvelv1.AccountSummary](servicepb.FirstServiceMethod + 1)
-	ReadAuditLog      = servicepb.NewStub[servicepb.AuditQuery, korvelv1.ReadAuditLogResponse](servicepb.FirstServiceMethod + 2)
-	DeactivateAccount = servicepb.NewStub[servicepb.Caller, korvelv1.Response](servicepb.FirstServiceMethod + 3)
+	GetAccount   = servicepb.NewStub[korvelv1.GetAccountRequest, korvelv1.AccountSummary](servicepb.FirstServiceMethod + 1)
+	ReadAuditLog = servicepb.NewStub[servicepb.AuditQuery, korvelv1.ReadAuditLogResponse](servicepb.FirstServiceMethod + 2)
+	// DeactivateAccount takes no Request, and returns once every account shard has stored the deactivation.
+	DeactivateAccount = servicepb.NewStub[servicepb.DeviceRequest, korvelv1.Response](servicepb.FirstServiceMethod + 3)
 )
 
 func (s *service) findUsers(ctx context.Context, query *servicepb.UserQuery) (*korvelv1.FindUsersResponse, error) {
@@ -52,12 +55,31 @@ func readAuditLog(reader shard.Reader, query *servicepb.AuditQuery) (*korvelv1.R
 	return &korvelv1.ReadAuditLogResponse{Entries: account.ReadAuditLog(reader, query)}, nil
 }
 
-func (s *service) deactivateAccount(ctx context.Context, caller *servicepb.Caller) (*korvelv1.Response, error) {
-	result, err := s.proposeCommand(ctx, &accountpb.Command{
-		Caller: caller, Body: &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}},
+func (s *service) serveDeactivation(request shard.Request) {
+	DeactivateAccount.ServeInGoroutine(request, func(ctx context.Context, input *servicepb.DeviceRequest) (*korvelv1.Response, error) {
+		input.Request = nil
+		err := deviceCall{s, ctx, input.Caller, request.Deadline, isFromGateway(request)}.deactivateAccount(input)
+		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
+			return servicepb.NewErrorResponse(refusal), nil
+		}
+		return &korvelv1.Response{}, err
 	})
-	if result != nil && err != nil {
-		return servicepb.NewErrorResponse(err), nil
+}
+
+func (c deviceCall) deactivateAccount(input *servicepb.DeviceRequest) error {
+	if c.caller.GetAdministrator() == "" {
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "only an administrator deactivates an account")
 	}
-	return &korvelv1.Response{}, err
+	if err := cmp.Or(account.CheckUser(c.caller.User), c.verifyAdministrator(input)); err != nil {
+		return err
+	}
+	body := &accountpb.Command_Deactivate{Deactivate: &accountpb.Deactivate{}}
+	if _, err := c.proposeCommand(c.ctx, &accountpb.Command{Caller: c.caller, Body: body}); err != nil {
+		return err
+	}
+	if err := c.copyDeactivation(c.ctx, c.caller.User); err != nil {
+		return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE,
+			"user %q is deactivated, but not every account shard has stored that: %v", c.caller.User, err)
+	}
+	return nil
 }

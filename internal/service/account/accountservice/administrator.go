@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
@@ -20,6 +21,41 @@ const (
 	failedShardLookupTimeout = 200 * time.Millisecond
 	unavailableShardDelay    = 5 * time.Second
 )
+
+// verifyAdministrator takes the administrator and the organization of a gateway's request from the token.
+func (c deviceCall) verifyAdministrator(input *servicepb.DeviceRequest) error {
+	if !c.isFromGateway || c.caller.GetAdministrator() == "" {
+		return nil
+	}
+	identity, err := c.config.AuthenticateAdministrator(c.ctx, input.AdministratorProof, input.Request)
+	if err != nil {
+		return err
+	}
+	response, err := c.lookUpAccounts(c.ctx, buildDeactivationLookup(identity))
+	if err != nil {
+		return err
+	} else if listsDeactivation(response, identity) {
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the account of administrator %q is deactivated", identity.User)
+	}
+	c.caller.Administrator, c.caller.Organization, c.caller.DeviceKey = identity.User, identity.Organization, nil
+	return nil
+}
+
+func buildDeactivationLookup(identity *signin.Identity) *servicepb.LookupRequest {
+	request := &servicepb.LookupRequest{
+		SubjectDigests: account.ListSubjectDigests(buildVerifiedSignIn(identity)), IncludesDeactivations: true,
+	}
+	if account.CheckUser(identity.User) == nil { // An account that is not bound yet has only its name.
+		request.Name = identity.User
+	}
+	return request
+}
+
+func listsDeactivation(response *servicepb.LookupResponse, identity *signin.Identity) bool {
+	return slices.ContainsFunc(response.Entries, func(entry *servicepb.DirectoryEntry) bool {
+		return entry.IsDeactivated && account.IsOwner(entry, buildVerifiedSignIn(identity), false)
+	})
+}
 
 // DeactivationChecker finds out whether an administrator's own account is deactivated.
 type DeactivationChecker struct {
@@ -51,11 +87,7 @@ func (c *DeactivationChecker) WaitForAnyShard(ctx context.Context, identity *sig
 func (c *DeactivationChecker) queryShards(
 	ctx context.Context, identity *signin.Identity, isRequired bool, onAnswer func(),
 ) (isDeactivated bool, answerCount int) {
-	signIn := buildVerifiedSignIn(identity)
-	request := &servicepb.LookupRequest{SubjectDigests: account.ListSubjectDigests(signIn), IncludesDeactivations: true}
-	if account.CheckUser(identity.User) == nil { // An account that is not bound yet has only its name.
-		request.Name = identity.User
-	}
+	request := buildDeactivationLookup(identity)
 	ctx = traffic.WithClass(ctx, traffic.Revocation)
 	var lookups sync.WaitGroup
 	var isFound atomic.Bool
@@ -66,9 +98,7 @@ func (c *DeactivationChecker) queryShards(
 			if err != nil {
 				return
 			}
-			if slices.ContainsFunc(response.Entries, func(entry *servicepb.DirectoryEntry) bool {
-				return entry.IsDeactivated && account.IsOwner(entry, signIn, false)
-			}) {
+			if listsDeactivation(response, identity) {
 				isFound.Store(true)
 			}
 			count.Add(1)

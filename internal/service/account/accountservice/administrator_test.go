@@ -26,7 +26,9 @@ func TestLeaderCopiesDeactivationsToOtherShards(t *testing.T) {
 		ownShard := servicepb.LocateAccount(checker.Router.Layout(), testUser)
 		otherShard := shard.NewID(shard.KindAccount, 1-ownShard.Index())
 		f.cluster.SetAvailable(otherShard, false)
-		mustSucceed(DeactivateAccount.Call(f.Context(), checker.Router, ownShard, &servicepb.Caller{User: testUser, Administrator: "admin"}))
+		mustSucceed(DeactivateAccount.Call(f.Context(), checker.Router, ownShard, &servicepb.DeviceRequest{
+			Caller: &servicepb.Caller{User: testUser, Administrator: "admin"},
+		}))
 		f.cluster.ChangeLeader(ownShard)
 		f.cluster.SetAvailable(otherShard, true)
 		advanceClock(time.Second)

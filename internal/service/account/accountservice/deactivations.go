@@ -15,23 +15,26 @@ import (
 
 const (
 	maxDeactivationsPerCall = 256
+	deactivationCopyTimeout = 4 * time.Second
 	// deactivationCopyInterval bounds the time for which a rolled-back shard lacks the deactivations of the others.
 	deactivationCopyInterval = 10 * time.Minute
 	// minDeactivationScanInterval lets many deactivations share one scan of the accounts.
 	minDeactivationScanInterval = 10 * time.Second
 )
 
-// SaveDeactivations is the method behind CopyDeactivation.
+// SaveDeactivations is the method behind copyDeactivation.
 var SaveDeactivations = servicepb.NewStub[servicepb.LookupResponse, servicepb.Empty](servicepb.FirstServiceMethod + 4)
 
-// CopyDeactivation returns once every account shard has stored the deactivation of user.
-func CopyDeactivation(ctx context.Context, router shard.Router, user string) error {
-	source := servicepb.LocateAccount(router.Layout(), user)
-	response, err := lookUp.Call(ctx, router, source, &servicepb.LookupRequest{User: user})
+// copyDeactivation returns once every account shard has stored the deactivation of user. It ends after
+// deactivationCopyTimeout, so that the administrator gets the cause.
+func (s *service) copyDeactivation(ctx context.Context, user string) error {
+	ctx, cancel := context.WithTimeout(ctx, deactivationCopyTimeout)
+	defer cancel()
+	response, err := s.lookUpAccounts(ctx, &servicepb.LookupRequest{User: user})
 	if err != nil {
-		return newShardError(source, err)
+		return err
 	}
-	return sendDeactivations(ctx, router, source, response.Entries)
+	return sendDeactivations(ctx, s.router, s.replica.ShardID(), response.Entries)
 }
 
 func sendDeactivations(ctx context.Context, router shard.Router, source shard.ID, entries []*servicepb.DirectoryEntry) error {
@@ -53,7 +56,7 @@ func sendDeactivations(ctx context.Context, router shard.Router, source shard.ID
 	return calls.Wait()
 }
 
-// runDeactivationCopies covers the deactivations of earlier releases, and those whose CopyDeactivation has failed.
+// runDeactivationCopies covers the deactivations of earlier releases, and those whose copyDeactivation has failed.
 func (s *service) runDeactivationCopies(ctx context.Context, deactivated notifier) {
 	for ctx.Err() == nil {
 		entries, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) ([]*servicepb.DirectoryEntry, error) {

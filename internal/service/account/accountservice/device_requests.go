@@ -54,6 +54,10 @@ func (c deviceCall) enrolDevice(request *korvelv1.EnrolRequest) (*korvelv1.Respo
 	if request.Recover {
 		action = korvelv1.SignIn_RECOVER
 	}
+	if c.isFromGateway && !account.IsCredentialRequestSigned(request.GroupInfo) {
+		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"group_info does not sign credential, so a gateway could replace it: use the SDK of 0.4.0, or the address of a data node")
+	}
 	signIn, err := c.verifySignIn(request.SignIn, action, c.caller.DeviceKey)
 	if err != nil {
 		result := &account.Result{}
@@ -126,6 +130,22 @@ func (c deviceCall) prepareLink(request *korvelv1.PrepareLinkRequest) (*korvelv1
 	return &korvelv1.Response{}, err
 }
 
+// admitInnerCommit certifies no key that a gateway may have chosen. The retry of an applied commit gets no credential.
+func (c deviceCall) admitInnerCommit(
+	snapshot *account.InnerSnapshot, request *korvelv1.InnerCommitRequest, revokedKey []byte,
+) (*accountpb.InnerTransition, error) {
+	transition, err := c.admitter.AdmitInnerCommit(snapshot, request, revokedKey)
+	if err != nil || !c.isFromGateway || len(transition.Credential) == 0 || account.IsCredentialRequestSigned(request.GroupInfo) {
+		return transition, err
+	}
+	return readThrough(c.replica.ViewSnapshot, func(reader shard.Reader) (*accountpb.InnerTransition, error) {
+		if account.GetAccount(reader, c.caller.User).GetCredentialEpoch() >= transition.CredentialEpoch {
+			return &accountpb.InnerTransition{Body: request.Commit}, nil // A copy or another commit has ended the epoch.
+		}
+		return transition, account.CheckEndorsedRequest(reader, c.caller.User, c.caller.DeviceKey, request.Credential)
+	})
+}
+
 func (c deviceCall) commitInner(request *korvelv1.InnerCommitRequest) (*korvelv1.Response, error) {
 	// The barrier keeps a deposed leader from refusing a valid commit for good.
 	snapshot, err := readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*account.InnerSnapshot, error) {
@@ -134,7 +154,7 @@ func (c deviceCall) commitInner(request *korvelv1.InnerCommitRequest) (*korvelv1
 	if err != nil {
 		return nil, err
 	}
-	transition, err := c.admitter.AdmitInnerCommit(snapshot, request, nil)
+	transition, err := c.admitInnerCommit(snapshot, request, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +201,7 @@ func (c deviceCall) revokeDevice(request *korvelv1.RevokeRequest) (*korvelv1.Res
 			return nil, err
 		}
 		// A refused commit must not delay the revocation. Submitted alone, it reports the cause.
-		if transition, err := c.admitter.AdmitInnerCommit(snapshot, request.InnerCommit, request.DeviceKey); err == nil {
+		if transition, err := c.admitInnerCommit(snapshot, request.InnerCommit, request.DeviceKey); err == nil {
 			command.InnerCommit = transition
 		}
 	}

@@ -125,8 +125,8 @@ func TestEvictionDelaySurvivesLeaderChange(t *testing.T) {
 		requireEqual(f, "may_rejoin", f.evictions.takeValues()[0].MayRejoin, true)
 		requireEqual(f, "reason", f.getStatus().Pending[0].Reason, korvelv1.PendingGroup_EVICTION_PROPOSED)
 
-		mustSucceed(DeactivateAccount.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.Caller{
-			User: testUser, Administrator: "admin",
+		mustSucceed(DeactivateAccount.Call(f.Context(), f.cluster.Router(1), accountShard, &servicepb.DeviceRequest{
+			Caller: &servicepb.Caller{User: testUser, Administrator: "admin"},
 		}))
 		advanceClock(0)
 		requireEqual(f, "may_rejoin after deactivation", f.evictions.takeValues()[0].MayRejoin, false)

@@ -32,7 +32,7 @@ func (s *service) serveOperator(request shard.Request) {
 		caller := &servicepb.Caller{
 			User: input.GetCaller().GetUser(), Administrator: fmt.Sprintf("%s (certificate %s)", sender, sender.SerialNumber),
 		}
-		response, err := deviceCall{s, ctx, caller, request.Deadline}.dispatchRequest(body)
+		response, err := deviceCall{s, ctx, caller, request.Deadline, false}.dispatchRequest(body)
 		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
 			return servicepb.NewErrorResponse(refusal), nil
 		}

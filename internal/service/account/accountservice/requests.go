@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -27,13 +28,24 @@ type deviceCall struct {
 	ctx      context.Context
 	caller   *servicepb.Caller
 	deadline traffic.Deadline
+	// isFromGateway is set if a gateway-only node has sent the request. No shard trusts it for a credential or an administrator.
+	isFromGateway bool
+}
+
+func isFromGateway(request shard.Request) bool {
+	return request.Sender != nil && request.Sender.Role == pki.RoleGateway
 }
 
 // serveDevice replies with a refusal as a Response, and with an error of the shard as an error.
 func (s *service) serveDevice(request shard.Request) {
 	request.Reply = ledger.AttachLogReceipt(s.replica, request.Reply)
 	servicepb.ServeDevice.ServeInGoroutine(request, func(ctx context.Context, input *servicepb.DeviceRequest) (*korvelv1.Response, error) {
-		response, err := deviceCall{s, ctx, input.Caller, request.Deadline}.dispatchRequest(input.Request)
+		var response *korvelv1.Response
+		c := deviceCall{s, ctx, input.Caller, request.Deadline, isFromGateway(request)}
+		err := c.verifyAdministrator(input)
+		if err == nil {
+			response, err = c.dispatchRequest(input.Request)
+		}
 		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
 			return servicepb.NewErrorResponse(refusal), nil
 		}

@@ -38,6 +38,9 @@ type Config struct {
 	Issuer account.CredentialIssuer
 	KeySet account.CredentialVerifier
 	SignIn TokenVerifier
+	// AuthenticateAdministrator returns the administrator whose proof permits request, which is nil for a deactivation.
+	// It may block, and is needed only with gateway-only nodes.
+	AuthenticateAdministrator func(context.Context, *servicepb.AdministratorProof, *korvelv1.Request) (*signin.Identity, error)
 	// PublishUpdate receives the changes of an account, coalesced and in order, on the leader.
 	PublishUpdate func(id shard.ID, user string, update *korvelv1.AccountUpdate)
 	// IsOnline reports whether any gateway has a session of user. The default is always true.
@@ -237,7 +240,7 @@ func (s *service) HandleRequest(request shard.Request) {
 	case ReadAuditLog.Method:
 		ReadAuditLog.ServeInGoroutine(request, newSnapshotHandler(s, readAuditLog))
 	case DeactivateAccount.Method:
-		DeactivateAccount.ServeInGoroutine(request, s.deactivateAccount)
+		s.serveDeactivation(request)
 	default:
 		request.Reply(nil, fmt.Errorf("account shard has no method %d", request.Method))
 	}
