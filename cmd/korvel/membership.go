@@ -85,6 +85,9 @@ func printMembershipStatus(output io.Writer, status cluster.Status) error {
 			member.ID, member.Address, member.Zone, state, member.ReplicaCount, member.LeaderCount, member.Version)
 	}
 	fmt.Fprintf(table, "\nThe cluster version is %d\n", status.ClusterVersion)
+	if len(status.Nodes) > 0 && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Versions.Max <= status.ClusterVersion }) {
+		fmt.Fprintln(table, `All nodes support a higher one; "korvel membership finalize" raises it, and ends the possibility of a rollback`)
+	}
 	waiting := slices.DeleteFunc(slices.Clone(status.Shards), func(s cluster.ShardStatus) bool { return s.WaitReason == "" })
 	fmt.Fprintf(table, "%d of %d shards are healthy\n", len(status.Shards)-len(waiting), len(status.Shards))
 	for _, s := range waiting {

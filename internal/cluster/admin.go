@@ -161,11 +161,18 @@ func (n *Node) RemoveNode(ctx context.Context, id shard.NodeID) error {
 		return err
 	}
 	// A node that has just stopped counts as live for suspectReportCount intervals.
+	return n.repeatWhileRefused(ctx, stillReportingText, func() error {
+		return n.repeatEditUntilDrained(ctx, nodeEdit{ID: id, Draining: true, Remove: true})
+	})
+}
+
+// repeatWhileRefused repeats call while its error contains refusalText, until the placement leader's view of the nodes has settled.
+func (n *Node) repeatWhileRefused(ctx context.Context, refusalText string, call func() error) error {
 	interval := n.config.getReportInterval()
 	for deadline := time.Now().Add(3 * suspectReportCount * interval); ; {
-		err := n.repeatEditUntilDrained(ctx, nodeEdit{ID: id, Draining: true, Remove: true})
-		isReporting := err != nil && strings.Contains(err.Error(), stillReportingText)
-		if !isReporting || time.Now().After(deadline) || !shard.SleepContext(ctx, interval/2) {
+		err := call()
+		isRefused := err != nil && strings.Contains(err.Error(), refusalText)
+		if !isRefused || time.Now().After(deadline) || !shard.SleepContext(ctx, interval/2) {
 			return err
 		}
 	}

@@ -50,9 +50,13 @@ func (r VersionRange) checkSupport(topology *Topology) error {
 // FinalizeUpgrade raises the cluster version to the highest that the nodes support, and returns it.
 // Afterwards no node starts with a program that lacks that version.
 func (n *Node) FinalizeUpgrade(ctx context.Context) (version shard.Version, err error) {
-	err = n.callPlacement(ctx, placementFinalize, nil, &version)
+	// A new placement leader, as after the restart of the last node, has yet to receive the reports.
+	err = n.repeatWhileRefused(ctx, notReportingText, func() error { return n.callPlacement(ctx, placementFinalize, nil, &version) })
 	return version, err
 }
+
+// notReportingText identifies a refusal of placementFinalize.
+const notReportingText = "is not reporting; start or remove it"
 
 // finalizeUpgrade requires a current report of every node, since a stopped one may return with any program.
 func (l *placementLeader) finalizeUpgrade(any) (any, error) {
@@ -66,7 +70,7 @@ func (l *placementLeader) finalizeUpgrade(any) (any, error) {
 		var refusals []error
 		for _, id := range next.listNodeIDs() {
 			if liveness := observed.liveness[id]; liveness != LivenessLive && liveness != LivenessDiskFull {
-				refusals = append(refusals, fmt.Errorf("node %d is not reporting; start or remove it", id))
+				refusals = append(refusals, fmt.Errorf("node %d %s", id, notReportingText))
 			} else if supported := reports[id].Versions; supported.Max < version {
 				refusals = append(refusals, fmt.Errorf("node %d supports version %s, expected %d; upgrade it", id, supported, version))
 			}

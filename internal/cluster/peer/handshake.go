@@ -18,6 +18,7 @@ import (
 )
 
 const (
+	// protocolVersion must not rise again, since that prevents a rolling upgrade. The cluster version gates new messages.
 	protocolVersion  = 5
 	dialTimeout      = time.Second
 	handshakeTimeout = 3 * time.Second
