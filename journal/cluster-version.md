@@ -16,7 +16,20 @@ The placement shard stores one version. Nodes report the range that they support
 | A node of the new release starts beside old ones | Convert and fail to join; ask the peers first | Ask first. It helps only if one of them answers |
 
 The account's `format_version` and the group's `rules_version` stay inside the commands, because old entries have them. The session's capability flags stay too: the SDK of 0.3.0 sends them, and other MLS implementations omit them.
-0.4.0 supports only version 4, so `finalize` has run only in tests, with nodes that claim version 5.
+
+## The first rolling upgrade
+0.4.0 supports only version 4. `TestRollingUpgrade` therefore builds its own next release with `go build -overlay`: version 5, and an `Apply` of accounts and groups that writes one more row.
+A build tag or an environment variable would have put a test-only version into the product.
+
+It found one fault. A node can log entries of version 5 before it stores the finalized topology. The old program then starts on it, and stopped with `storage failed`, for which
+the manual says to repair or empty the disk. It now says that the directory is intact. We had expected failed calls during the handovers, and saw none.
+
+A later release keeps the upgrade rolling only if, until the version has risen, it:
+- keeps `peer.protocolVersion` and `diskFormatVersion`, and sends no new method;
+- writes no new field of `Topology`, which an old placement leader would drop;
+- applies an entry by its stamp, and proposes no new kind of command.
+
+The test's next release changes only `Apply`, so it does not check these. The next release must run it with 0.4.0 as the old program.
 
 ## What guards it
 `version3-traces.gob.gz` has 112 traces of 0.3.0, chosen for statement coverage from 8,800. It costs 1.6 MB. The fault tests that need a store written by 0.2.0 use a build of it that announces version 3.

@@ -160,7 +160,7 @@ func runRollingUpgrade(t *testing.T, shardCount, groupCount, ownerCount, revocat
 		c.signalNodes(syscall.SIGTERM, id)
 		output, err := c.runCommand("node", "--config", c.getConfigPath(id),
 			"--data-directory", c.getDataDirectory(id), "--runtime-directory", c.buildPath("%s/runtime-%d", c.site, id))
-		if err == nil || !strings.Contains(output, "start a later release") {
+		if err == nil || !strings.Contains(output, "start a later release") || strings.Contains(output, "storage failed") {
 			t.Errorf("the previous program of node %d printed %q with error %v, expected a refusal", id, output, err)
 		}
 		u.replacePrograms(next, syscall.SIGTERM, id)

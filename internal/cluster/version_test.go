@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -117,7 +118,7 @@ func TestNodeStopsAtAnEntryOfALaterVersion(t *testing.T) {
 	}
 	c.proposeAndReadStamp()
 	c.template.Versions = VersionRange{}
-	if err := <-c.startNode(3).Failed(); !strings.Contains(err.Error(), "needs cluster version") {
+	if err := <-c.startNode(3).Failed(); !regexp.MustCompile("needs cluster version.*start a later release").MatchString(err.Error()) {
 		t.Fatalf("node 3 failed with %v, expected the entry's version", err)
 	}
 }

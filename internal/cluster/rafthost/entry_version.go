@@ -2,6 +2,7 @@ package rafthost
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"korvel.example/korvel/internal/cluster/shard"
@@ -14,6 +15,9 @@ const entryHeader = "\x80\x00"
 
 // highestStampKey is the row of the highest stamp that a shard has applied. It is absent up to shard.Version4.
 var highestStampKey = []byte{shard.ReservedPrefix, 'V'}
+
+// errOutdatedProgram stops a node that has logged entries of a later version before it has learnt of the finalization.
+var errOutdatedProgram = errors.New("start a later release on this data directory, which is intact")
 
 // cutEntryVersion splits the data of an entry into its encoded commands and its stamp.
 func cutEntryVersion(data []byte) (commands []byte, version shard.Version) {
@@ -39,8 +43,8 @@ func (r *replica) applyStamp(stamp shard.Version) error {
 		highest = shard.Version(stored[0])
 	}
 	if required := max(stamp, highest); required > r.host.config.MaxVersion {
-		return fmt.Errorf("entry %d of shard %s needs cluster version %d, but this program supports at most %d",
-			r.applier.state.Applied.Index, r.id, required, r.host.config.MaxVersion)
+		return fmt.Errorf("entry %d of shard %s needs cluster version %d, but this program supports at most %d; %w",
+			r.applier.state.Applied.Index, r.id, required, r.host.config.MaxVersion, errOutdatedProgram)
 	}
 	if stamp > highest {
 		store.Set(highestStampKey, []byte{byte(stamp)})

@@ -306,7 +306,9 @@ func (h *Host) Failed() <-chan error { return h.failure }
 func (h *Host) fail(err error) {
 	h.failMutex.Lock()
 	defer h.failMutex.Unlock()
-	h.config.Logger.Error("storage failed; stopping all replicas", "error", errors.Join(err, recordCorruption(h.config, err)))
+	if !errors.Is(err, errOutdatedProgram) {
+		h.config.Logger.Error("storage failed; stopping all replicas", "error", errors.Join(err, recordCorruption(h.config, err)))
+	}
 	select {
 	case h.failure <- err:
 	default:
