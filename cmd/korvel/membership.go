@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,10 +38,11 @@ func newMembershipCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of the operator or of a data node")
 	command.AddCommand(
 		options.newStatusCommand(),
-		options.newEditCommand("drain", "Move all replicas off a node", (*cluster.Node).DrainNode),
+		options.newEvacuationCommand("drain", "Move all replicas off a node", (*cluster.Node).DrainNode),
 		options.newEditCommand("resume", "Let a drained node hold replicas again", (*cluster.Node).ResumeNode),
-		options.newEditCommand("remove", "Rebuild a stopped node's replicas elsewhere and delete it from the cluster",
+		options.newEvacuationCommand("remove", "Rebuild a stopped node's replicas elsewhere and delete it from the cluster",
 			(*cluster.Node).RemoveNode),
+		options.newMaintenanceCommand(),
 		options.newRecoverCommand(),
 		options.newFinalizeCommand(),
 	)
@@ -81,6 +83,9 @@ func printMembershipStatus(output io.Writer, status cluster.Status) error {
 		if member.Draining {
 			state += ", draining"
 		}
+		if member.MaintenanceEndUnixMs != 0 {
+			state += ", maintenance until " + time.UnixMilli(member.MaintenanceEndUnixMs).UTC().Format(time.RFC3339)
+		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n",
 			member.ID, member.Address, member.Zone, state, member.ReplicaCount, member.LeaderCount, member.Version)
 	}
@@ -110,9 +115,9 @@ func parseNodeID(text string) (shard.NodeID, error) {
 	return shard.NodeID(id), nil
 }
 
-func (o *membershipOptions) newEditCommand(
-	name, description string, edit func(*cluster.Node, context.Context, shard.NodeID) error,
-) *cobra.Command {
+type nodeEdit func(*cluster.Node, context.Context, shard.NodeID) error
+
+func (o *membershipOptions) newEditCommand(name, description string, edit nodeEdit) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " NODE_ID", Short: description, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -80,6 +80,8 @@ type nodeEdit struct {
 	ID       shard.NodeID `json:"id"`
 	Draining bool         `json:"draining"`
 	Remove   bool         `json:"remove"`
+	// AllowsZoneMajority stays in effect until the drain is cancelled.
+	AllowsZoneMajority bool `json:"allows_zone_majority,omitempty"`
 }
 
 // editNode returns the number of shards that still depend on the node.
@@ -92,11 +94,16 @@ func (l *placementLeader) editNode(edit nodeEdit) (any, error) {
 		} else if !found {
 			return fmt.Errorf("the cluster has no node %d", edit.ID)
 		}
-		record.Draining = edit.Draining
+		record.Draining, record.AllowsZoneMajority = edit.Draining, edit.Draining && (record.AllowsZoneMajority || edit.AllowsZoneMajority)
 		next.Nodes[edit.ID], shardCount = record, countDependentShards(next, observed, edit.ID)
 		if remaining := countStorageNodes(next, observed); edit.Draining && shardCount > 0 && remaining < next.ReplicationFactor {
 			return fmt.Errorf("draining node %d would leave %d data nodes for %d replicas of each shard; add a node first",
 				edit.ID, remaining, next.ReplicationFactor)
+		}
+		if edit.Draining {
+			if err := checkDrainZones(next, observed, edit.ID); err != nil {
+				return err
+			}
 		}
 		if shardCount == 0 && observed.liveness[edit.ID] != LivenessDead {
 			shardCount = countSegmentDependents(l.copyReports(), observed, edit.ID)
@@ -148,6 +155,11 @@ func countStorageNodes(topology *Topology, observed observations) (count int) {
 // drain continues if ctx ends.
 func (n *Node) DrainNode(ctx context.Context, id shard.NodeID) error {
 	return n.repeatEditUntilDrained(ctx, nodeEdit{ID: id, Draining: true})
+}
+
+// StartDrainAcrossZones starts a drain that may give one zone a majority of a shard. DrainNode waits for it.
+func (n *Node) StartDrainAcrossZones(ctx context.Context, id shard.NodeID) error {
+	return n.callPlacement(ctx, placementEditNode, nodeEdit{ID: id, Draining: true, AllowsZoneMajority: true}, new(int))
 }
 
 // ResumeNode cancels DrainNode, so that the node receives replicas again.

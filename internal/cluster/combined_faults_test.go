@@ -149,7 +149,8 @@ func (c *testCluster) startWithoutReplicas(id shard.NodeID) {
 
 func (c *testCluster) setDraining(id shard.NodeID, isDraining bool) {
 	waitUntil(c.t, "the edit of the node", func() (bool, any) {
-		err := c.gateway.callPlacement(c.t.Context(), placementEditNode, nodeEdit{ID: id, Draining: isDraining}, new(int))
+		edit := nodeEdit{ID: id, Draining: isDraining, AllowsZoneMajority: true}
+		err := c.gateway.callPlacement(c.t.Context(), placementEditNode, edit, new(int))
 		return err == nil, err
 	})
 }

@@ -240,6 +240,9 @@ func (n *Node) publishTopology(topology *Topology) {
 
 func (n *Node) runMembership() {
 	err := n.joinCluster()
+	if err == nil && n.host != nil {
+		n.goroutines.Go(n.findMovedPeers)
+	}
 	for err == nil && n.ctx.Err() == nil {
 		err = n.refreshTopology()
 		shard.SleepContext(n.ctx, n.config.getReportInterval())

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,6 +43,14 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	if topology := n.topology.Load(); topology != nil {
 		emit("shards_without_zone_redundancy", "Shards of the cluster with a majority in one zone, although it has enough zones.",
 			float64(len(topology.findMajorityZones())))
+		emit("cluster_version", "The cluster version that the node knows.", float64(topology.GetClusterVersion()))
+		emit("maintenance_end_timestamp_seconds", "End of the node's maintenance, or 0.",
+			float64(topology.Nodes[n.config.NodeID].MaintenanceEndUnixMs)/1000)
+	}
+	emit("max_cluster_version", "The highest cluster version that the node's program supports.", float64(n.config.Versions.Max))
+	if leader := n.placementLeader.Load(); leader != nil && leader.ctx.Err() == nil {
+		emit("shards_with_dead_replicas", "Shards with a replica on a dead node. Only the placement leader reports it.",
+			float64(leader.countShardsWithDeadReplicas()))
 	}
 	if n.host == nil {
 		return
@@ -75,6 +84,17 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("store_cache_hits_total", "Blocks found in the block cache.", float64(store.CacheHitCount))
 	emit("store_cache_misses_total", "Blocks read from files.", float64(store.CacheMissCount))
 	emit("store_write_stalls_total", "Times that writes waited for a flush or a compaction.", float64(store.WriteStallCount))
+}
+
+func (l *placementLeader) countShardsWithDeadReplicas() (count int) {
+	topology := l.getTopology()
+	observed := l.summarizeReports(topology, l.copyReports())
+	for _, targets := range topology.Targets {
+		if slices.ContainsFunc(targets, func(id shard.NodeID) bool { return observed.liveness[id] == LivenessDead }) {
+			count++
+		}
+	}
+	return count
 }
 
 // IsLeaderless reports whether the node stores data and knows no established leader of the shard from a replica of its own.

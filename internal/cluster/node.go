@@ -61,10 +61,13 @@ type Node struct {
 	// earlierOfferedIDs are those of the processes that stopped before they had created their replicas.
 	earlierOfferedIDs []rafthost.ReplicaID
 
+	placementLeader     atomic.Pointer[placementLeader] // of the latest term in which this node has led
 	isCheckingSuccessor atomic.Bool
 	clockCorrection     atomic.Pointer[clockCorrection]
 
 	generation directoryGeneration
+	// publishedAddresses maps a shard.NodeID to the address that findMovedPeers has read.
+	publishedAddresses sync.Map
 
 	topologyMutex sync.Mutex               // serializes updates
 	topology      atomic.Pointer[Topology] // nil until the node has joined
@@ -173,6 +176,9 @@ func (n *Node) listAddresses(id shard.NodeID, announced string) (addresses []str
 	}
 	if topology := n.topology.Load(); topology != nil && topology.Nodes[id].Address != "" {
 		addresses = append(addresses, topology.Nodes[id].Address)
+	}
+	if address, found := n.publishedAddresses.Load(id); found && !slices.Contains(addresses, address.(string)) {
+		addresses = append(addresses, address.(string))
 	}
 	for _, member := range slices.Concat(n.config.SeedMembers, n.config.InitialMembers) {
 		if member.ID == id && !slices.Contains(addresses, member.Address) {

@@ -18,10 +18,11 @@ import (
 
 // The methods of the placement shard. Requests and replies are JSON.
 const (
-	placementReport    shard.Method = iota + 1 // nodeReport to topologyUpdate
-	placementEditNode                          // nodeEdit to null
-	placementGetStatus                         // null to placementStatus
-	placementFinalize                          // null to shard.Version
+	placementReport         shard.Method = iota + 1 // nodeReport to topologyUpdate
+	placementEditNode                               // nodeEdit to null
+	placementGetStatus                              // null to placementStatus
+	placementFinalize                               // null to shard.Version
+	placementSetMaintenance                         // maintenanceEdit to []shard.NodeID
 )
 
 // suspectReportCount is the number of missed reports that makes a node suspect.
@@ -81,6 +82,7 @@ func (s *placementService) ObserveApplied([]any) {}
 func (s *placementService) RunLeader(ctx context.Context) {
 	leader := &placementLeader{
 		config: &s.node.config, replica: s.replica, ctx: ctx, startTime: time.Now(), reports: map[shard.NodeID]nodeReport{},
+		readTime: s.node.ReadMajorityTime,
 	}
 	err := s.replica.View(func(reader shard.Reader) error {
 		if encoded, found := reader.Get(topologyKey); found {
@@ -94,6 +96,7 @@ func (s *placementService) RunLeader(ctx context.Context) {
 		return
 	}
 	s.leader.Store(leader)
+	s.node.placementLeader.Store(leader)
 	leader.runPlanner()
 }
 
@@ -132,6 +135,8 @@ func (s *placementService) HandleRequest(request shard.Request) {
 		serveJSON(request, func(any) (any, error) { return leader.buildStatus(), nil })
 	case request.Method == placementFinalize:
 		serveJSON(request, leader.finalizeUpgrade)
+	case request.Method == placementSetMaintenance:
+		serveJSON(request, leader.setMaintenance)
 	default:
 		request.Reply(nil, fmt.Errorf("unknown placement method %d", request.Method))
 	}
@@ -158,6 +163,7 @@ type placementLeader struct {
 	replica     shard.Replica
 	ctx         context.Context
 	startTime   time.Time
+	readTime    func() time.Time
 	updateMutex iolock.Mutex // serializes updateTopology
 
 	mutex    sync.Mutex
@@ -202,8 +208,11 @@ func (l *placementLeader) updateTopology(edit func(next *Topology, observed obse
 	defer l.updateMutex.Unlock()
 	current, reports := l.getTopology(), l.copyReports()
 	next := current.buildNextVersion()
+	next.expireMaintenance(l.readTime())
 	for id, report := range reports {
-		next.Nodes[id] = NodeRecord{report.Member, report.GatewayOnly, next.Nodes[id].Draining}
+		record := next.Nodes[id]
+		record.Member, record.GatewayOnly = report.Member, report.GatewayOnly
+		next.Nodes[id] = record
 		// A node is ahead only after an unsafe recovery of the placement shard.
 		next.Version = max(next.Version, report.TopologyVersion+1)
 		next.ClusterVersion = max(next.ClusterVersion, report.ClusterVersion)
@@ -230,11 +239,11 @@ func (l *placementLeader) updateTopology(edit func(next *Topology, observed obse
 
 func (l *placementLeader) summarizeReports(topology *Topology, reports map[shard.NodeID]nodeReport) observations {
 	observed := observations{map[shard.NodeID]Liveness{}, map[shard.ID]rafthost.Membership{}, map[shard.ID]shard.NodeID{}}
-	for id := range topology.Nodes {
+	for id, record := range topology.Nodes {
 		report, hasReported := reports[id]
 		silence := min(time.Since(report.receiveTime), time.Since(l.startTime))
 		switch {
-		case silence > l.config.DeadNodeTimeout:
+		case silence > l.config.DeadNodeTimeout && (record.MaintenanceEndUnixMs == 0 || record.Draining):
 			observed.liveness[id] = LivenessDead
 			continue
 		case !hasReported || silence > suspectReportCount*l.config.getReportInterval():

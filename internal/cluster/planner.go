@@ -60,7 +60,7 @@ type plannedNode struct {
 }
 
 func (n *plannedNode) isEligible() bool {
-	return n.liveness == LivenessLive && !n.GatewayOnly && !n.Draining
+	return n.liveness == LivenessLive && !n.GatewayOnly && !n.Draining && n.MaintenanceEndUnixMs == 0
 }
 
 func (n *plannedNode) isReporting() bool {
@@ -81,13 +81,14 @@ func (n *plannedNode) mustBeEvacuated() bool {
 
 // planner updates Topology.Targets. It is deterministic and does no I/O.
 type planner struct {
-	topology *Topology
-	nodes    map[shard.NodeID]*plannedNode
-	eligible []*plannedNode // in ID order
+	topology       *Topology
+	nodes          map[shard.NodeID]*plannedNode
+	eligible       []*plannedNode // in ID order
+	hasEnoughZones bool
 }
 
 func newPlanner(topology *Topology, getLiveness func(shard.NodeID) Liveness) *planner {
-	p := &planner{topology: topology, nodes: map[shard.NodeID]*plannedNode{}}
+	p := &planner{topology: topology, nodes: map[shard.NodeID]*plannedNode{}, hasEnoughZones: topology.hasEnoughZones()}
 	for _, id := range topology.listNodeIDs() {
 		p.nodes[id] = &plannedNode{NodeRecord: topology.Nodes[id], liveness: getLiveness(id), sharedCounts: map[shard.NodeID]int{}}
 		if p.nodes[id].isEligible() {
@@ -130,7 +131,7 @@ func placeInitialReplicas(topology *Topology) {
 	p := newPlanner(topology, func(shard.NodeID) Liveness { return LivenessLive })
 	for _, id := range listAllShards(topology.Layout) {
 		for range topology.ReplicationFactor {
-			destination, _ := p.selectDestination(id, p.listZones(topology.Targets[id]))
+			destination, _ := p.selectDestination(id, p.listZones(topology.Targets[id]), nil)
 			p.setTargets(id, append(topology.Targets[id], destination.ID))
 		}
 		p.balanceLeader(id)
@@ -168,16 +169,30 @@ func planMoves(topology *Topology, observed observations) {
 	p.balanceLeaders()
 }
 
-// evacuateReplica replaces the first of sources that must be evacuated, and
-// reports whether there is one.
-func (p *planner) evacuateReplica(id shard.ID, sources []shard.NodeID) bool {
-	index := slices.IndexFunc(sources, func(node shard.NodeID) bool { return p.nodes[node].mustBeEvacuated() })
-	if index >= 0 {
-		if destination, _ := p.selectDestination(id, p.listOtherZones(id, sources[index])); destination != nil {
-			p.moveReplica(id, sources[index], destination)
+// evacuateReplica replaces the first of sources that must be evacuated and has a destination. It reports whether any must be.
+func (p *planner) evacuateReplica(id shard.ID, sources []shard.NodeID) (found bool) {
+	for _, node := range sources {
+		if !p.nodes[node].mustBeEvacuated() {
+			continue
 		}
+		if destination, _ := p.selectDestination(id, p.listOtherZones(id, node), p.nodes[node]); destination != nil {
+			p.moveReplica(id, node, destination)
+			return true
+		}
+		found = true
 	}
-	return index >= 0
+	return found
+}
+
+// permitsMove reports whether a replica may move from source to a zone that has overlap other replicas of its shard.
+// Unasked, it enters only a zone without one, so the loss of one of three zones or regions copies nothing.
+func (p *planner) permitsMove(source *plannedNode, zone string, overlap int) bool {
+	if !p.hasEnoughZones || zone == source.Zone || source.AllowsZoneMajority {
+		return true
+	} else if source.liveness == LivenessDead && !source.Draining {
+		return overlap == 0
+	}
+	return overlap < p.topology.getMaxReplicasPerZone()
 }
 
 // findMinimumReplicas returns the lowest count of each kind on an eligible node.
@@ -196,7 +211,9 @@ func (p *planner) findMinimumReplicas() (minimum nodeLoad) {
 // keeps it and evens out the replica counts.
 func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 	sources := slices.Clone(p.topology.Targets[id])
-	if slices.ContainsFunc(sources, func(node shard.NodeID) bool { return !p.nodes[node].isReporting() }) {
+	if slices.ContainsFunc(sources, func(node shard.NodeID) bool {
+		return !p.nodes[node].isReporting() || p.nodes[node].MaintenanceEndUnixMs != 0
+	}) {
 		return
 	}
 	slices.SortStableFunc(sources, func(a, b shard.NodeID) int { return p.nodes[b].rankAsSource(id) - p.nodes[a].rankAsSource(id) })
@@ -205,7 +222,7 @@ func (p *planner) rebalanceReplica(id shard.ID, minimum nodeLoad) {
 		if countZone(zones, source.Zone) == 0 && computeGain(id, source.replicas, minimum) <= 0 {
 			continue // no destination can be better, which saves a search of all nodes
 		}
-		destination, overlap := p.selectDestination(id, zones)
+		destination, overlap := p.selectDestination(id, zones, source)
 		if destination != nil &&
 			cmp.Or(countZone(zones, source.Zone)-overlap, computeGain(id, source.replicas, destination.replicas)) > 0 {
 			p.moveReplica(id, node, destination)
@@ -227,9 +244,10 @@ func (p *planner) moveReplica(id shard.ID, source shard.NodeID, destination *pla
 
 // selectDestination returns the node, or nil, whose zone occurs least in zones
 // and that has the fewest replicas. overlap is that number of occurrences.
+// source is nil for a new replica.
 // A tie goes to the node that shares most shards with id's other nodes. Nodes thus form fixed
 // sets, in which one frame carries a Raft round of all shards. See journal/scale-out.md.
-func (p *planner) selectDestination(id shard.ID, zones []string) (best *plannedNode, overlap int) {
+func (p *planner) selectDestination(id shard.ID, zones []string, source *plannedNode) (best *plannedNode, overlap int) {
 	targets := p.topology.Targets[id]
 	countShared := func(node *plannedNode) (count int) {
 		for _, target := range targets {
@@ -242,6 +260,9 @@ func (p *planner) selectDestination(id shard.ID, zones []string) (best *plannedN
 			continue
 		}
 		count := countZone(zones, node.Zone)
+		if source != nil && !p.permitsMove(source, node.Zone, count) {
+			continue
+		}
 		order := -1
 		if best != nil {
 			order = cmp.Or(count-overlap, node.replicas[id.Kind()]-best.replicas[id.Kind()], node.replicas[0]-best.replicas[0])

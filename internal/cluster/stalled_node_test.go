@@ -103,5 +103,5 @@ func TestStalledRecipientOfSnapshotsDoesNotDelayItsReplacement(t *testing.T) {
 	c.waitUntilStatus("the new node", func(s Status) bool { return s.Nodes[3].ID == 4 && s.Nodes[3].Liveness == LivenessLive })
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
-	requireNoError(t, c.gateway.DrainNode(ctx, 3))
+	requireNoError(t, c.gateway.StartDrainAcrossZones(ctx, 3), c.gateway.DrainNode(ctx, 3))
 }

@@ -17,6 +17,10 @@ type NodeRecord struct {
 	GatewayOnly bool `json:"gateway_only,omitempty"`
 	// Draining means that the operator has asked for the replicas to be moved off.
 	Draining bool `json:"draining,omitempty"`
+	// AllowsZoneMajority lets a drain give one zone a majority of a shard.
+	AllowsZoneMajority bool `json:"allows_zone_majority,omitempty"`
+	// MaintenanceEndUnixMs is set during a planned outage. The placement leader clears it.
+	MaintenanceEndUnixMs int64 `json:"maintenance_end_unix_ms,omitempty"`
 }
 
 // Topology is the state of the placement shard. It is immutable once published.

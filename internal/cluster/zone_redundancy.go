@@ -2,25 +2,54 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 
 	"korvel.example/korvel/internal/cluster/shard"
 )
 
-// findMajorityZones returns the zone of each shard that has most of its targets in one. It returns none if the zones of
-// the data nodes allow no better placement. Dead and draining nodes count until they are removed, because their
-// replicas are rebuilt in other zones.
-func (t *Topology) findMajorityZones() map[shard.ID]string {
-	maxPerZone, placeableCount, nodeCounts := t.ReplicationFactor/2, 0, map[string]int{}
+func (t *Topology) getMaxReplicasPerZone() int { return t.ReplicationFactor / 2 }
+
+// hasEnoughZones reports whether the data nodes allow a placement that survives the loss of any zone. Dead and draining
+// nodes count until they are removed.
+func (t *Topology) hasEnoughZones() bool {
+	maxPerZone, placeableCount, nodeCounts := t.getMaxReplicasPerZone(), 0, map[string]int{}
 	for _, node := range t.Nodes {
 		if !node.GatewayOnly && nodeCounts[node.Zone] < maxPerZone {
 			nodeCounts[node.Zone]++
 			placeableCount++
 		}
 	}
-	if placeableCount < t.ReplicationFactor {
+	return placeableCount >= t.ReplicationFactor
+}
+
+// checkDrainZones refuses the drain of a node if a shard of it has no destination outside a zone's majority.
+func checkDrainZones(topology *Topology, observed observations, id shard.NodeID) error {
+	p := newPlanner(topology, observed.getLiveness)
+	source := p.nodes[id]
+	for _, shardID := range listAllShards(topology.Layout) {
+		targets := topology.Targets[shardID]
+		if !slices.Contains(targets, id) {
+			continue
+		}
+		zones := p.listOtherZones(shardID, id)
+		isDestination := func(candidate shard.NodeID) bool {
+			node := p.nodes[candidate]
+			return !node.mustBeEvacuated() && !slices.Contains(targets, candidate) && p.permitsMove(source, node.Zone, countZone(zones, node.Zone))
+		}
+		if !slices.ContainsFunc(topology.listNodeIDs(), isDestination) {
+			return fmt.Errorf("draining node %d would give one zone a majority of shard %s; add a node to zone %q first, "+
+				"or pass --allow-zone-majority", id, shardID, source.Zone)
+		}
+	}
+	return nil
+}
+
+// findMajorityZones returns the zone of each shard that has most of its targets in one, unless the cluster has too few zones.
+func (t *Topology) findMajorityZones() map[shard.ID]string {
+	if !t.hasEnoughZones() {
 		return nil
 	}
-	majorityZones := map[shard.ID]string{}
+	maxPerZone, majorityZones, nodeCounts := t.getMaxReplicasPerZone(), map[shard.ID]string{}, map[string]int{}
 	for id, targets := range t.Targets {
 		clear(nodeCounts)
 		for _, node := range targets {
