@@ -128,6 +128,8 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [cluster-version](cluster-version.md): Leaders stamp each entry with the cluster's version.
 - [old-log-entries](old-log-entries.md): An old log entry is applied as its release applied it.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3.0 cost in speed.
+- [placement](placement.md): A replica leaves its zone only when asked, and moved nodes meet in the archive.
+- [monitoring](monitoring.md): A revocation is late by the time for which it has had a connected sibling.
 
 ## Disks and restores
 

@@ -13,7 +13,7 @@ The planner also left a zone for no reason: once a zone's spare node had `maxMov
 | A `region` above the zone | A second hierarchy in every file and command |
 | **Move unasked only within the zone, or to a zone without a replica** | Chosen. It covers both cases with one rule |
 
-The cost: during the outage a shard has two replicas, so one more failure or reboot stops it. `KorvelReplicasNotRebuilt` pages, and `--allow-zone-majority` is the operator's choice.
+The cost: during the outage a shard has two replicas, so one more failure or reboot stops it. `KorvelReplicasNotRebuilt` reports that, and `--allow-zone-majority` is the operator's choice.
 
 Maintenance is an end time in the node's record, so a forgotten one expires. A node that misses more log than its peers retain still gets snapshots.
 

@@ -49,8 +49,8 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	emit("max_cluster_version", "The highest cluster version that the node's program supports.", float64(n.config.Versions.Max))
 	if leader := n.placementLeader.Load(); leader != nil && leader.ctx.Err() == nil {
-		emit("shards_with_dead_replicas", "Shards with a replica on a dead node. Only the placement leader reports it.",
-			float64(leader.countShardsWithDeadReplicas()))
+		emit("shards_with_absent_replicas", "Shards with a replica on a silent node that is not in maintenance. Only the placement leader reports it.",
+			float64(leader.countShardsWithAbsentReplicas()))
 	}
 	if n.host == nil {
 		return
@@ -86,11 +86,15 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("store_write_stalls_total", "Times that writes waited for a flush or a compaction.", float64(store.WriteStallCount))
 }
 
-func (l *placementLeader) countShardsWithDeadReplicas() (count int) {
+func (l *placementLeader) countShardsWithAbsentReplicas() (count int) {
 	topology := l.getTopology()
 	observed := l.summarizeReports(topology, l.copyReports())
+	isAbsent := func(id shard.NodeID) bool { // Each new placement leader takes a dead node for suspect at first.
+		liveness := observed.liveness[id]
+		return liveness == LivenessDead || liveness == LivenessSuspect && topology.Nodes[id].MaintenanceEndUnixMs == 0
+	}
 	for _, targets := range topology.Targets {
-		if slices.ContainsFunc(targets, func(id shard.NodeID) bool { return observed.liveness[id] == LivenessDead }) {
+		if slices.ContainsFunc(targets, isAbsent) {
 			count++
 		}
 	}

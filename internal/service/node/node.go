@@ -92,6 +92,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	if n.signIn, err = config.buildProviders(environment.HTTPClient); err != nil {
 		return err
 	}
+	n.signIn.SetLogger(n.logger)
 	stopTracing, err := n.startTracing()
 	if err != nil {
 		return err

@@ -25,8 +25,9 @@ type Status struct {
 }
 
 func (n *node) buildOperationsHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.buildRegistry(), promhttp.HandlerOpts{}))
+	mux, registry := http.NewServeMux(), n.buildRegistry()
+	registry.MustRegister(n.signIn.Collector())
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if err := n.checkReadiness(r.Context()); err != nil {

@@ -86,6 +86,7 @@ func (v *Verifier) getProvider(ctx context.Context) (*provider, error) {
 func (v *Verifier) startDownload() <-chan singleflight.Result {
 	return v.discovery.DoChan("download", func() (any, error) {
 		next, err := v.downloadProvider()
+		v.health.recordDownload(err)
 		if err == nil {
 			v.provider.Store(next)
 			v.archive.saveProvider(next)

@@ -98,6 +98,7 @@ type Verifier struct {
 	discovery singleflight.Group
 	provider  atomic.Pointer[provider]
 	archive   providerArchive
+	health    providerHealth
 	// clientMetadata is set by a BrowserFlow, which verifies no token and so needs no keys.
 	clientMetadata *providerMetadata
 	clock          atomic.Pointer[func() time.Time]

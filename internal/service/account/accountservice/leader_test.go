@@ -149,3 +149,21 @@ func TestPushesAreCoalescedWithoutHoles(t *testing.T) {
 		requireEqual(f, "at most two pushes", len(updates) <= 2, true)
 	})
 }
+
+func TestMetricsCountOnlyTheTimeWithAConnectedSibling(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.joinGroup("first")
+		f.isOffline.Store(true)
+		f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
+		advanceClock(2 * time.Minute)
+		gauges := f.metrics.computeGauges()
+		requireEqual(f, "revocations that await a sibling", gauges[awaitsSiblingMetric], 1)
+		requireEqual(f, "attended seconds without a sibling", gauges[oldestAttendedMetric], 0)
+		f.isOffline.Store(false)
+		requireEqual(f, "attended seconds at its return", f.metrics.computeGauges()[oldestAttendedMetric], 0)
+		advanceClock(70 * time.Second)
+		gauges = f.metrics.computeGauges()
+		requireEqual(f, "revocations that await a refresh", gauges[awaitsRefreshMetric], 1)
+		requireEqual(f, "attended seconds", gauges[oldestAttendedMetric], 70)
+	})
+}

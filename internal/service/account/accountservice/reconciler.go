@@ -36,7 +36,7 @@ func (r *reconciler) runWorkers(ctx context.Context) {
 		return r.replica.ViewSnapshot(func(reader shard.Reader) error {
 			for _, user := range account.ListPendingUsers(reader) {
 				state := account.GetAccount(reader, user)
-				r.observeAccount(ctx, user, state)
+				r.observeAccount(ctx, user, state, true)
 				r.startSealer(ctx, user, false)
 				r.startOffers(ctx, user, state)
 			}
@@ -53,11 +53,13 @@ func (r *reconciler) runWorkers(ctx context.Context) {
 	r.goroutines.Wait()
 }
 
-func (r *reconciler) observeAccount(ctx context.Context, user string, state *accountpb.Account) {
+func (r *reconciler) observeAccount(ctx context.Context, user string, state *accountpb.Account, isSnapshot bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	worker := r.workers[user]
 	switch {
+	case worker != nil && isSnapshot: // The worker has seen a later state.
+		return
 	case worker != nil:
 		worker.changed.notify()
 	case account.IsPending(state) && ctx.Err() == nil:
@@ -68,9 +70,11 @@ func (r *reconciler) observeAccount(ctx context.Context, user string, state *acc
 		return
 	}
 	worker.activity.observeAccount(state, time.Now())
+	worker.progress.observeAccount(state, r.config.ReadTime(), r.config.Metrics.stages)
 }
 
 func (r *reconciler) runWorker(ctx context.Context, worker *revocationWorker) {
+	r.config.Metrics.addWorker(worker)
 	defer r.config.Metrics.removeWorker(worker)
 	backoff := retryInterval
 	for ctx.Err() == nil {
@@ -107,10 +111,13 @@ type revocationWorker struct {
 	evictionTimes map[uint64]time.Time
 	// hasEvicted is false in each new term, which repeats a deactivation's requests: release 0.2.0 left some unfinished.
 	hasEvicted bool
+	progress   revocationProgress
 	// The remaining fields are guarded by the reconciler's mutex.
 	activity siblingActivity
 	offers   *offerRun
 }
+
+func (w *revocationWorker) isOnline() bool { return w.config.IsOnline(w.replica.ShardID(), w.user) }
 
 // reconcileAccount does the work that is due and returns the time until more can be due.
 func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool, timeout time.Duration, err error) {
@@ -120,7 +127,7 @@ func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool
 	if err != nil || !account.IsPending(state) {
 		return false, 0, err
 	}
-	w.config.Metrics.observeWorker(w, state.Revocations)
+	w.progress.samplePresence(w.isOnline())
 	if account.CountBelow(state.Intents, state.RevocationCount) > 0 {
 		err = w.resolveStaleIntents(ctx, state.RevocationCount)
 	}

@@ -164,7 +164,7 @@ func (s *service) ObserveApplied(results []any) {
 				leader.publisher.enqueueChange(change)
 			}
 			if len(change.Account.Revocations) > 0 {
-				leader.reconciler.observeAccount(leader.ctx, change.User, change.Account)
+				leader.reconciler.observeAccount(leader.ctx, change.User, change.Account, false)
 			}
 			if change.HasReplacement {
 				leader.reconciler.startOffers(leader.ctx, change.User, change.Account)

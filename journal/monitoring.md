@@ -1,0 +1,20 @@
+# Monitoring the revocation promise
+
+## The problem
+A revocation was pending for 158 s without an alert, and no metric told an absent sibling from a stalled one. An unreachable sign-in provider left no trace on a node.
+
+## When is a revocation late?
+| Option | Result |
+|---|---|
+| Its age, if a sibling is connected now | Pages whenever a phone returns after an hour, although it finishes in seconds |
+| The same with `for: 60s` | Overlapping returns of different users add up, and one reconnect restarts the timer |
+| **The sum of the intervals with a connected sibling** | Chosen. The leader samples presence at each change of the account and at each scrape |
+
+The sum is not replicated, because a metric should not write to the log. A new leader starts it at zero, which delays a page by up to 60 s.
+The histogram has `done` and `done_after_absence`, so that the first is the promise and can be an objective.
+
+## The provider
+A node with cached keys contacts no provider for ten minutes, so counting failed downloads would miss an outage. A timer in each node would send requests that nobody looks at.
+A scrape starts the probe instead, and reports the previous result.
+
+Runbooks are annotations of the rules. They arrive with the page, and cannot lose their alert as a separate document could.
