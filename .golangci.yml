@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [faulttest]
+  build-tags: [faulttest, browsertest]
   allow-parallel-runners: true
 linters:
   default: standard

@@ -75,6 +75,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [idempotent-sends](idempotent-sends.md): An application can repeat a send after a restart.
 - [sender-key-limits](sender-key-limits.md): A sender must not outrun the keys that its receivers keep.
 - [mobile-binding](mobile-binding.md): The SDK for Android and iOS.
+- [shared-binding](shared-binding.md): One list of calls for Android, iOS and browsers.
 - [browser-sdk](browser-sdk.md): Building the SDK for WebAssembly.
 - [browser-package](browser-package.md): The SDK in a browser's worker, with a durable store.
 

@@ -1,6 +1,6 @@
 # The browser package
 
-This binding was removed before its release: it was a feature that no fix depended on.
+This binding was removed before 0.3.0, and returned in 0.4.0 on a [shared list of calls](shared-binding.md).
 
 A page ran the SDK on its main thread with a store in memory. Each reload was a new device, and with 3,000 groups the page froze.
 

@@ -1,6 +1,6 @@
 # The mobile binding
 
-This binding was removed before its release: it was a feature that no fix depended on.
+This binding was removed before 0.3.0, and returned in 0.4.0 on a [shared list of calls](shared-binding.md).
 
 `gobind` skipped most of package `device`, and `Disconnect` left the store locked against a notification extension.
 

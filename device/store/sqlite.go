@@ -30,15 +30,6 @@ const (
 	defaultPageBytes, smallPageBytes = 4096, 1024
 )
 
-var (
-	// ErrWrongKey means that the store was created with another key.
-	ErrWrongKey = errors.New("the key does not decrypt the store")
-	// ErrInUse means that the store is already open, in this process or another.
-	ErrInUse = errors.New("the store is already open")
-	// ErrClosed is returned by Write after Close.
-	ErrClosed = errors.New("store: closed")
-)
-
 // SQLite is a Store in one SQLite file. Values are encrypted and bound to their keys; keys are not
 // encrypted. A replaced or deleted value leaves the files about a second later, and at Close.
 type SQLite struct {
@@ -122,9 +113,10 @@ func buildWriteParameters(lockingMode string, newPageBytes int) url.Values {
 	// On Apple systems fsync leaves data in the drive's cache, and fullfsync flushes it. Others ignore it.
 	// Each write empties the page caches of the other connections, so more than 256 KiB only costs memory.
 	// Only the writer makes checkpoints, because it reads the log before each.
+	// Android has no directory that SQLite can find for temporary files, such as the journal of a large statement.
 	// The driver sorts separate pragmas, and locking_mode must precede the first read.
 	pragmas := fmt.Sprintf("locking_mode(%s); PRAGMA page_size(%d);", lockingMode, newPageBytes) + `
-		PRAGMA journal_mode(WAL); PRAGMA synchronous(FULL);
+		PRAGMA journal_mode(WAL); PRAGMA synchronous(FULL); PRAGMA temp_store(MEMORY);
 		PRAGMA fullfsync(ON); PRAGMA secure_delete(ON); PRAGMA cache_size(-256); PRAGMA wal_autocheckpoint(0)`
 	return url.Values{"_pragma": {"busy_timeout(10000)", pragmas}}
 }

@@ -8,6 +8,15 @@ import "errors"
 // that value held, so a Store must not use it for a failure that may be temporary.
 var ErrCorrupt = errors.New("a stored value is corrupt")
 
+var (
+	// ErrWrongKey means that the store was created with another key.
+	ErrWrongKey = errors.New("the key does not decrypt the store")
+	// ErrInUse means that the store is already open, in this process or another.
+	ErrInUse = errors.New("the store is already open")
+	// ErrClosed is returned by Write after Close.
+	ErrClosed = errors.New("store: closed")
+)
+
 // Change sets Key to Value, or deletes Key when Value is nil.
 type Change struct {
 	Key   string

@@ -1,0 +1,127 @@
+import { openSession } from "@korvel/web";
+import { cluster } from "./cluster.js"; // serve.js derives it from the cluster's profile.
+import { createElement, findElement, formatGroup, handleSubmit, showError, showText } from "./page.js";
+import { signIn } from "./sign_in.js";
+import { showDevices } from "./theft.js";
+
+const groupSelect = findElement("#groups");
+const listedGroups = new Set();
+const shownKeys = new Set();
+let session, device, userName;
+
+function startNewDevice() {
+  showText("#status", "This browser has no device yet");
+  findElement("#start").hidden = false;
+  const onCode = (code) => showText("#status", `Approve this code on your other device: ${code}`);
+  return new Promise((resolve) => {
+    handleSubmit("#start", async ({ user, name }, { submitter, target }) => {
+      userName = user;
+      await session.writeItems([["user", user]]); // The account's ID can differ from this name.
+      resolve(await session[submitter.value]({ user, name: name || "browser", onCode }));
+      target.hidden = true;
+    });
+  });
+}
+
+function listGroup(group) {
+  if (!listedGroups.has(group)) groupSelect.append(new Option(formatGroup(group), group));
+  listedGroups.add(group);
+}
+
+function showHistoryItem([key, text]) {
+  if (shownKeys.has(key) || !key.startsWith(`history/${groupSelect.value}/`)) return;
+  shownKeys.add(key);
+  findElement("#messages").append(createElement("li", {}, text));
+  findElement("#messages").scrollTop = findElement("#messages").scrollHeight;
+}
+
+async function showHistory() {
+  const items = await session.listItems(`history/${groupSelect.value}/`);
+  shownKeys.clear();
+  findElement("#messages").replaceChildren();
+  items.forEach(showHistoryItem);
+}
+
+function describeEvent({ kind, sender, plaintext, changes }) {
+  if (kind === "message") return `${sender}: ${new TextDecoder().decode(plaintext)}`;
+  return `(${changes.map((change) => `${change.user} ${change.kind.replaceAll("_", " ")}`).join(", ") || kind})`;
+}
+
+// After a crash between writeItems and acknowledge, the event is received again and overwrites its own item.
+async function receiveEvents() {
+  for (;;) {
+    const event = await device.receive();
+    const position = `${event.groupId}/${String(event.sequence).padStart(20, "0")}`;
+    const [change] = event.changes; // One commit can give several members_changed events.
+    const item = [`history/${position}/${event.kind}${change ? `/${change.kind}/${change.user}` : ""}`, describeEvent(event)];
+    await session.writeItems([item]);
+    listGroup(event.groupId);
+    showHistoryItem(item);
+    device.acknowledge([event]).catch(showError);
+  }
+}
+
+// The item's key is the idempotency key, so sending again after a crash logs one message.
+async function sendOutboxItem([key, value]) {
+  const { group, text } = JSON.parse(value);
+  try {
+    await device.sendWithKey(group, text, key);
+  } catch (error) {
+    if (error.code !== "invalid_argument" && error.code !== "not_member") throw error;
+    findElement("#send input").value ||= text;
+    showError(error);
+  }
+  await session.writeItems([[key, null]]);
+}
+
+groupSelect.onchange = () => showHistory().catch(showError);
+handleSubmit("#send", async ({ text }, { target }) => {
+  const item = [`outbox/${Date.now()}/${crypto.randomUUID()}`, JSON.stringify({ group: groupSelect.value, text })];
+  await session.writeItems([item]);
+  target.reset();
+  await sendOutboxItem(item);
+});
+handleSubmit("#create", async ({ user }, { target }) => {
+  const group = await device.createGroup();
+  await device.addMembers(group, [user]);
+  listGroup(group);
+  groupSelect.value = group;
+  await showHistory();
+  target.reset();
+});
+handleSubmit("#add", async ({ user }, { target }) => {
+  await device.addMembers(groupSelect.value, [user]);
+  target.reset();
+});
+handleSubmit("#approve", async ({ code }, { target }) => {
+  await device.approveLink(code);
+  target.reset();
+  await showDevices(device);
+});
+
+async function runChat() {
+  const onWaiting = () => showText("#status", "Open in another tab");
+  session = await openSession({ ...cluster, signIn: (nonce) => signIn(userName, nonce), onWaiting });
+  device = await session.openDevice().catch((error) => {
+    if (error.code !== "not_enrolled") throw error;
+    return startNewDevice();
+  });
+  [[, userName]] = await session.listItems("user");
+  (await device.listGroups()).forEach(listGroup);
+  await showHistory();
+  for (const item of await session.listItems("outbox/")) sendOutboxItem(item).catch(showError);
+  showDevices(device).catch(showError);
+  onfocus = () => showDevices(device).catch(showError);
+  showText("#status", `Signed in as ${userName}`);
+  findElement("main").hidden = false;
+  await receiveEvents();
+}
+
+async function eraseIfRevoked(error) {
+  if (error.code !== "revoked" && error.code !== "deactivated") throw error;
+  findElement("main").remove();
+  await session.erase();
+  showText("#status", `This device was ${error.code}, and its data is erased`);
+}
+
+runChat().catch(eraseIfRevoked).catch(showError);
