@@ -31,7 +31,7 @@ The rule binds the owner's own devices too, which had the same power as the help
 
 **What remains.** If a theft happens in a group whose other members all belong to the partner, and the partnership ends before the undo, one of those members must remove the accomplice. The list and the review show that user.
 That log is identical to the former partner's. A membership from before 0.4.0 has no organization until the user joins again. An undo looks such users up, first those whom the
-owner added, and the members only if one of those is foreign. A lost account with only such memberships is treated as in 0.3.0.
+owner added, and the members only if one of those is foreign. For a lost account with only such memberships, [an operator decides](bugs/default-help-desk-deactivates-a-lost-account.md).
 
 **Cost.** The organization's name and 3 bytes in each member row and each join of a command. Where the owner is out of a group, a list or an undo replays the group's whole change log once more.
 

@@ -120,7 +120,7 @@ func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
 
 func (s *adminSession) newApproveRecoveryCommand() *cobra.Command {
 	const description = "Let the new device that shows CODE recover the account; verify who is asking first"
-	return s.newSubcommand("approve-recovery USER CODE", description, cobra.ExactArgs(2),
+	command := s.newSubcommand("approve-recovery USER CODE", description, cobra.ExactArgs(2),
 		func(ctx context.Context, arguments []string) error {
 			request := &korvelv1.ApproveAccountRecoveryRequest{User: arguments[0], RecoveryCode: arguments[1]}
 			summary, err := s.client.ApproveRecovery(ctx, request)
@@ -130,6 +130,9 @@ func (s *adminSession) newApproveRecoveryCommand() *cobra.Command {
 			message := fmt.Sprintf("Approved. User %q must sign in again on that device within an hour.", summary.User)
 			return s.printResult(summary, [][]any{{message}})
 		})
+	command.Flags().StringVar(&s.operatorConfigPath, "operator-config", "",
+		"authenticate with the certificate of this operator.toml; only for an account whose organization a restore has lost")
+	return command
 }
 
 func (s *adminSession) newDeactivateCommand() *cobra.Command {

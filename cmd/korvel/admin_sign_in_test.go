@@ -46,9 +46,9 @@ func TestOldTokenSignsInAgainAndOperatorRevokesDuringAnOutage(t *testing.T) {
 	h.runAdmin(0, `ama#1 .* locked out`, "revoke", "ama#1", "phone\u202e", "--operator-config", operatorPath)
 	h.runAdmin(0, `operator \(certificate [0-9A-F]+\)`, "audit", "kofi")
 
-	approval := &korvelv1.Request{Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{}}}
+	decision := &korvelv1.Request{Body: &korvelv1.Request_DecideReview{DecideReview: &korvelv1.DecideReviewRequest{}}}
 	revocation := &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{}}}
-	for path, request := range map[string]*korvelv1.Request{operatorPath: approval, h.Cluster.Nodes()[1].ConfigPath: revocation} {
+	for path, request := range map[string]*korvelv1.Request{operatorPath: decision, h.Cluster.Nodes()[1].ConfigPath: revocation} {
 		err := node.RunWithAnyRole(h.ctx, path, func(client *cluster.Node) error {
 			id := servicepb.LocateAccount(client.Router().Layout(), "kofi")
 			input := &servicepb.DeviceRequest{Caller: &servicepb.Caller{User: "kofi"}, Request: request}

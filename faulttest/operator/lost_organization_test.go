@@ -100,7 +100,8 @@ func TestFaultDefaultHelpDeskDeactivatesALostAccount(t *testing.T) {
 	harness.ExpectSuccess(t, "deactivate as the help desk of home", deactivateAs("home"))
 }
 
-// Release 0.3.0 records no organization at a join, and loses the account. In the control this release does both.
+// Release 0.3.0 records no organization at a join, and loses the account. No help desk then has rights over it, until an
+// operator has approved its recovery. In the control this release does both, and the operator has no such right.
 func TestFaultDefaultHelpDeskDeactivatesALostAccountOfTheThirdRelease(t *testing.T) {
 	run := func(t *testing.T, isThirdRelease bool) {
 		options := clusterOptions{shardCount: 1, replicationFactor: 1}
@@ -123,13 +124,48 @@ func TestFaultDefaultHelpDeskDeactivatesALostAccountOfTheThirdRelease(t *testing
 			c.upgradeNodes()
 		}
 		deactivateAs := func(organization string) error {
-			t.Setenv("KORVEL_ADMIN_TOKEN", c.provider.SignClaims(map[string]any{"sub": "admin", "email": organization}))
+			t.Setenv("KORVEL_ADMIN_TOKEN", c.provider.SignClaims(map[string]any{"sub": "admin", "name": "admin", "email": organization}))
 			output, err := c.runAdmin("deactivate", "kofi", "--yes")
 			t.Logf("the help desk of %s: %v: %s", organization, err, output)
 			return err
 		}
 		if deactivateAs("default") == nil {
 			t.Fatal("the help desk of default has deactivated a user of another organization")
+		}
+		const operator = "the operator"
+		approve := func(organization string, arguments ...string) (string, error) {
+			if organization == operator {
+				return c.runCommand(append(append([]string{"admin"}, arguments...), "--operator-config", c.buildPath("config/operator/operator.toml"))...)
+			}
+			t.Setenv("KORVEL_ADMIN_TOKEN", c.provider.SignClaims(map[string]any{"sub": "admin", "name": "admin", "email": organization}))
+			return c.runAdmin(arguments...)
+		}
+		for _, id := range c.listNodes() { // With a changeable name, a recovery needs an approval.
+			c.replaceConfigText(id, `user_claim = 'sub'`, "user_claim = 'name'")
+		}
+		c.stopAllNodes()
+		c.startNodes(c.listNodes()...)
+		c.waitUntilHealthy()
+		tablet := c.installApplication("kofi", "tablet")
+		tablet.config.SignIn = func(_ context.Context, nonce string) (string, error) {
+			return c.provider.SignClaims(map[string]any{"sub": "owner", "name": "kofi", "email": "kofi", "nonce": nonce}), nil
+		}
+		approvalCount := 0
+		harness.RequireSuccess(t, "Recover", tablet.startDevice(func(ctx context.Context, config device.Config) (*device.Device, error) {
+			config.ShowRecoveryCode = func(code string) {
+				for _, organization := range []string{"default", "acme", "kofi", operator} {
+					isAllowed := organization == operator && isThirdRelease || organization == "kofi" && !isThirdRelease
+					output, err := approve(organization, "approve-recovery", "kofi", code)
+					if (err == nil) != isAllowed {
+						t.Errorf("the approval of %q returned %v, expected success: %t: %s", organization, err, isAllowed, output)
+					}
+				}
+				approvalCount++
+			}
+			return device.Recover(ctx, config)
+		}))
+		if approvalCount == 0 {
+			t.Error("the recovery has asked for no approval")
 		}
 		harness.ExpectSuccess(t, "deactivate as the user's help desk", deactivateAs("kofi"))
 	}

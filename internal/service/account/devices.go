@@ -99,7 +99,7 @@ func checkCaller(reader shard.Reader, account *accountpb.Account, caller *servic
 		if caller.Organization != "" && caller.Organization != GetOrganization(account) {
 			return NewNoAccountError(caller.User)
 		}
-		return checkAccountExists(account, caller.User)
+		return cmp.Or(checkAccountExists(account, caller.User), checkKnownOrganization(account, caller))
 	}
 	state := classifyCaller(reader, account, caller)
 	if state.Error != nil {

@@ -23,6 +23,15 @@ func hasKnownOrganization(account *accountpb.Account) bool {
 	return account.GetCredentialEpoch() > 0 || account.GetOrganization() != ""
 }
 
+// checkKnownOrganization refuses an administrator if account may belong to another organization (S14).
+func checkKnownOrganization(account *accountpb.Account, caller *servicepb.Caller) error {
+	if !caller.HasOtherOrganizations || hasKnownOrganization(account) {
+		return nil
+	}
+	return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+		"a restore has lost the organization of user %q, so only an operator can approve the recovery", caller.User)
+}
+
 // Partners maps an organization to those with which it allows invitations.
 type Partners map[string][]string
 

@@ -90,8 +90,11 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 		err = cmp.Or[error](err, newDeactivatedError(e.user))
 	} else if e.caller.Administrator == "" {
 		err = cmp.Or(err, e.checkSignInCount(command.SignInRevocationCount))
+	} else if command.IsByOperator && hasKnownOrganization(e.Account) {
+		err = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
+			"an operator's certificate does not permit an approval for user %q, whose help desk gives it", e.user)
 	} else if command.AcceptsUnknownOrganization && !hasKnownOrganization(e.Account) {
-		err = checkAccountExists(e.Account, e.user)
+		err = cmp.Or(checkAccountExists(e.Account, e.user), checkKnownOrganization(e.Account, e.caller))
 		if command.RecordsOrganization {
 			organization = e.caller.Organization
 		}

@@ -34,7 +34,10 @@ func (s *Server) authorizeCaller(ctx context.Context, name string, request sized
 	if err != nil {
 		return nil, err
 	}
-	caller := &servicepb.Caller{Administrator: administrator.User, Organization: administrator.Organization}
+	caller := &servicepb.Caller{
+		Administrator: administrator.User, Organization: administrator.Organization,
+		HasOtherOrganizations: s.config.SignIn.HasSeveralOrganizations(),
+	}
 	caller.User, err = s.resolveUser(ctx, caller.Organization, name)
 	return caller, err
 }

@@ -15,15 +15,16 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// OperatorConnection is a grpc.ClientConnInterface for the Admin calls of a revocation. It makes them on the peer
-// port with an operator's certificate, and so without the sign-in provider.
+// OperatorConnection is a grpc.ClientConnInterface for the Admin calls of a revocation, and for the recovery of an
+// account whose organization is lost. It makes them on the peer port with an operator's certificate,
+// and so without the sign-in provider.
 type OperatorConnection struct {
 	Router shard.Router
 	// users maps each name to the user ID that it meant at its first use.
 	users sync.Map
 }
 
-var errNeedsAdministrator = status.Error(codes.PermissionDenied, "an operator's certificate permits only revocations")
+var errNeedsAdministrator = status.Error(codes.PermissionDenied, "an operator's certificate does not permit this call")
 
 // NewStream implements grpc.ClientConnInterface.
 func (*OperatorConnection) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -40,6 +41,8 @@ func (c *OperatorConnection) Invoke(ctx context.Context, _ string, request, repl
 		result, err = c.revokeDevice(ctx, request)
 	case *korvelv1.GetDeviceRevocationRequest:
 		result, err = c.getRevocation(ctx, request)
+	case *korvelv1.ApproveAccountRecoveryRequest:
+		result, err = c.approveRecovery(ctx, request)
 	default:
 		err = errNeedsAdministrator
 	}
@@ -90,4 +93,20 @@ func (c *OperatorConnection) getRevocation(
 ) (*korvelv1.RevocationStatus, error) {
 	response, err := c.callAccount(ctx, request.User, buildRevocationQuery(request))
 	return response.GetRevocation(), err
+}
+
+func (c *OperatorConnection) approveRecovery(
+	ctx context.Context, request *korvelv1.ApproveAccountRecoveryRequest,
+) (*korvelv1.AccountSummary, error) {
+	user, err := c.resolveUser(ctx, request.User)
+	if err != nil {
+		return nil, convertServiceError(err)
+	}
+	fingerprint, err := korvelv1.ParseRecoveryCode(user, request.RecoveryCode)
+	if err != nil {
+		return nil, convertServiceError(err)
+	}
+	body := &korvelv1.Request_ApproveRecovery{ApproveRecovery: &korvelv1.ApproveRecoveryRequest{KeyFingerprint: fingerprint}}
+	_, err = c.callAccount(ctx, request.User, &korvelv1.Request{Body: body})
+	return &korvelv1.AccountSummary{User: user}, err
 }

@@ -141,7 +141,8 @@ func convertServiceError(err error) error {
 	case converted.Code == korvelv1.Error_NOT_FOUND:
 		code = codes.NotFound
 	case converted.Code == korvelv1.Error_INVALID_ARGUMENT || converted.Code == korvelv1.Error_TOO_LARGE,
-		converted.Code == korvelv1.Error_ACCOUNT_DEACTIVATED:
+		converted.Code == korvelv1.Error_ACCOUNT_DEACTIVATED,
+		converted.Code == korvelv1.Error_PERMISSION_DENIED: // With codes.PermissionDenied, clients ask for another sign-in.
 		code = codes.InvalidArgument
 	}
 	return status.Error(code, converted.Message)

@@ -48,6 +48,11 @@ func (p Providers) SetClock(readTime func() time.Time) {
 	}
 }
 
+// HasSeveralOrganizations reports whether the providers can sign in users of more than one organization.
+func (p Providers) HasSeveralOrganizations() bool {
+	return len(p) > 1 || p[0].config.OrganizationClaim != ""
+}
+
 // findVerifier returns the first provider if none matches.
 func (p Providers) findVerifier(matches func(*Verifier) bool) *Verifier {
 	return p[max(0, slices.IndexFunc(p, matches))]

@@ -2428,12 +2428,15 @@ type ApproveRecovery struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
 	KeyFingerprint        []byte                 `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
-	// Any help desk may give an approval if a restore has lost the account's creation, and with it the organization.
+	// If a restore has lost the account's creation, and with it the organization, any help desk may give an approval unless
+	// Caller.has_other_organizations is set.
 	AcceptsUnknownOrganization bool `protobuf:"varint,3,opt,name=accepts_unknown_organization,json=acceptsUnknownOrganization,proto3" json:"accepts_unknown_organization,omitempty"`
 	// Such an approval sets RecoveryApproval.organization.
 	RecordsOrganization bool `protobuf:"varint,4,opt,name=records_organization,json=recordsOrganization,proto3" json:"records_organization,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The caller is an operator, who may approve only for such an account.
+	IsByOperator  bool `protobuf:"varint,5,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApproveRecovery) Reset() {
@@ -2490,6 +2493,13 @@ func (x *ApproveRecovery) GetAcceptsUnknownOrganization() bool {
 func (x *ApproveRecovery) GetRecordsOrganization() bool {
 	if x != nil {
 		return x.RecordsOrganization
+	}
+	return false
+}
+
+func (x *ApproveRecovery) GetIsByOperator() bool {
+	if x != nil {
+		return x.IsByOperator
 	}
 	return false
 }
@@ -3685,12 +3695,13 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12B\n" +
-	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\xe8\x01\n" +
+	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\x8e\x02\n" +
 	"\x0fApproveRecovery\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12@\n" +
 	"\x1caccepts_unknown_organization\x18\x03 \x01(\bR\x1aacceptsUnknownOrganization\x121\n" +
-	"\x14records_organization\x18\x04 \x01(\bR\x13recordsOrganization\"\x8a\x01\n" +
+	"\x14records_organization\x18\x04 \x01(\bR\x13recordsOrganization\x12$\n" +
+	"\x0eis_by_operator\x18\x05 \x01(\bR\fisByOperator\"\x8a\x01\n" +
 	"\fDecideReview\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12!\n" +

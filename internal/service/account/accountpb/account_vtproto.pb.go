@@ -1154,6 +1154,7 @@ func (m *ApproveRecovery) CloneVT() *ApproveRecovery {
 	r.SignInRevocationCount = m.SignInRevocationCount
 	r.AcceptsUnknownOrganization = m.AcceptsUnknownOrganization
 	r.RecordsOrganization = m.RecordsOrganization
+	r.IsByOperator = m.IsByOperator
 	if rhs := m.KeyFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4279,6 +4280,16 @@ func (m *ApproveRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsByOperator {
+		i--
+		if m.IsByOperator {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RecordsOrganization {
 		i--
 		if m.RecordsOrganization {
@@ -6468,6 +6479,9 @@ func (m *ApproveRecovery) SizeVT() (n int) {
 		n += 2
 	}
 	if m.RecordsOrganization {
+		n += 2
+	}
+	if m.IsByOperator {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13141,6 +13155,26 @@ func (m *ApproveRecovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordsOrganization = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsByOperator", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsByOperator = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -99,6 +99,7 @@ func (c deviceCall) approveRecovery(request *korvelv1.ApproveRecoveryRequest) (*
 		}
 	}
 	if err == nil {
+		approval.IsByOperator = c.caller.Administrator != "" && c.caller.Organization == ""
 		_, err = c.proposeAsCaller(command)
 	}
 	return &korvelv1.Response{}, err

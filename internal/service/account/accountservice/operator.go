@@ -15,7 +15,8 @@ import (
 )
 
 // ServeOperator revokes a device without the sign-in provider. Its request is Revoke, or ListDevices or GetRevocation,
-// which select the device and follow the revocation. Of the Caller, only User counts.
+// which select the device and follow the revocation. It also takes ApproveRecovery for an account of unknown organization.
+// Of the Caller, only User counts.
 var ServeOperator = servicepb.NewStub[servicepb.DeviceRequest, korvelv1.Response](servicepb.FirstServiceMethod + 10).
 	WithClass(traffic.Revocation)
 
@@ -23,7 +24,8 @@ var ServeOperator = servicepb.NewStub[servicepb.DeviceRequest, korvelv1.Response
 func (s *service) serveOperator(request shard.Request) {
 	ServeOperator.ServeInGoroutine(request, func(ctx context.Context, input *servicepb.DeviceRequest) (*korvelv1.Response, error) {
 		body, sender := input.GetRequest(), request.Sender
-		if sender == nil || body.GetRevoke() == nil && body.GetListDevices() == nil && body.GetGetRevocation() == nil {
+		isRevocation := body.GetRevoke() != nil || body.GetListDevices() != nil || body.GetGetRevocation() != nil
+		if sender == nil || !isRevocation && body.GetApproveRecovery() == nil {
 			return nil, fmt.Errorf("an operator's certificate does not permit the request %T", body.GetBody())
 		}
 		if revoke := body.GetRevoke(); revoke != nil {
