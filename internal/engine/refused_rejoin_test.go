@@ -7,7 +7,7 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// Release 0.3.0 could fill the leaf of an evicted user, whose rejoin is then refused.
+// Release 0.3.0 could overfill a group so far that an evicted user's rejoin is refused.
 func TestRefusedRejoinFailsNeitherSyncNorLink(t *testing.T) {
 	h := newHarness(t)
 	p, colleague, laptop := h.startProxy(), h.enrolUser(), h.enrolUser()

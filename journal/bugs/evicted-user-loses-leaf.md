@@ -7,6 +7,7 @@
 
 - Exempting rejoins from the member limit was rejected: repeated evictions and additions would grow a tree without bound, and it must fit in a frame.
 - A counter in the group's row would lack the evictions of earlier releases. The leader instead reads the member rows for a commit that adds a leaf, unless the group has never removed anybody.
-- An account that an earlier release has overfilled accepts the rejoin. Such a group cannot, so the calls for the whole account skip it until a member leaves.
+- An account that an earlier release has overfilled accepts the rejoin. So does such a group, up to 16,384 leaves, since it takes no addition meanwhile.
+  Beyond that, the calls for the whole account skip it until a member leaves.
 
-**Tests.** `TestFaultEvictedUserCannotRejoinAFullGroup`, `TestEvictionKeepsItsSlot`, `TestRefusedRejoinFailsNeitherSyncNorLink`.
+**Tests.** `TestFaultEvictedUserCannotRejoinAFullGroup`, `TestEvictionKeepsItsSlot`, `TestEvictedUserRejoinsAFullGroupThatTakesNoAddition`, `TestRefusedRejoinFailsNeitherSyncNorLink`.

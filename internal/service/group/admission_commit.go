@@ -165,11 +165,10 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, ErrConflict
 	case err != nil:
 		return nil, convertValidationError("commit", err)
-	case public.Tree().MemberCount() > korvelv1.MaxGroupMembers:
-		return nil, korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the group would have %d members, the limit is %d",
-			public.Tree().MemberCount(), korvelv1.MaxGroupMembers)
 	}
-	if err := checkSigner("the committer", summary.CommitterLeaf, h.User); err != nil {
+	err = cmp.Or(checkLeafCount(epoch.Public.Tree().MemberCount(), public.Tree().MemberCount(), summary.External),
+		checkSigner("the committer", summary.CommitterLeaf, h.User))
+	if err != nil {
 		return nil, err
 	}
 	groupInfo, err := admitGroupInfo(public, summary.Committer, h)

@@ -63,6 +63,31 @@ func (g *testGroup) loadEpoch(reader shard.Reader) (epoch *group.Epoch, err erro
 	return epoch, err
 }
 
+// Release 0.3.0 let an addition take the leaf of an evicted user.
+func TestEvictedUserRejoinsAFullGroupThatTakesNoAddition(t *testing.T) {
+	g := newTestGroup(korvelv1.MaxGroupMembers)
+	evicted := g.authority.NewMember("evicted")
+	state := &korvelv1.GetGroupInfoResponse{GroupInfo: g.creator.SignGroupInfo(), Tree: grouptest.Must(g.epoch.Public.Tree().Marshal())}
+	admitCommit := func(request *korvelv1.CommitRequest) (*group.Admission, error) {
+		return g.admitter.AdmitCommit(g.epoch, grouptest.Must(group.ParseCommit(g.id, evicted.User, request)), nil, nil)
+	}
+	request := evicted.BuildExternalCommit(state)
+	rejoin, err := admitCommit(request)
+	if err != nil {
+		t.Fatalf("the rejoin returned %v, expected success", err)
+	}
+	g.epoch = rejoin.Next
+	evicted.ProcessRecords([]*korvelv1.Record{{Sequence: evicted.Cursor + 1, Kind: korvelv1.Record_COMMIT, Body: request.Commit}})
+	_, err = admitCommit(evicted.BuildCommit(nil))
+	if err != nil {
+		t.Errorf("a later update returned %v, expected success", err)
+	}
+	_, err = admitCommit(evicted.BuildCommit(nil, g.authority.NewMember("newcomer").BuildAdd()))
+	if korvelv1.GetErrorCode(err) != korvelv1.Error_TOO_LARGE {
+		t.Errorf("an addition returned %v, expected TOO_LARGE", err)
+	}
+}
+
 // FuzzAdmission replaces a byte range in one field of otherwise valid requests. Each must get a
 // typed refusal, or yield an epoch that can be stored and loaded.
 func FuzzAdmission(f *testing.F) {

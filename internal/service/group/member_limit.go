@@ -7,6 +7,22 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// maxLeavesAfterRejoin serves a group in which release 0.3.0 has given evicted users' leaves to others (P7). Such a tree
+// still fits in a frame, and CheckMemberLimit keeps the sum of the members and the evicted users from rising.
+const maxLeavesAfterRejoin = 2 * korvelv1.MaxGroupMembers
+
+// checkLeafCount takes the number of leaves before and after a commit. Only an evicted user adds one by external commit.
+func checkLeafCount(previousCount, count int, isExternal bool) error {
+	limit := korvelv1.MaxGroupMembers
+	if isExternal {
+		limit = maxLeavesAfterRejoin
+	}
+	if count > max(limit, previousCount) {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the group would have %d members, the limit is %d", count, limit)
+	}
+	return nil
+}
+
 // AddsLeaf reports whether the commit gives a leaf to a user who had none, other than by external commit.
 func (a *Admission) AddsLeaf() bool {
 	return !a.summary.External && slices.ContainsFunc(a.Command.Changes, (*grouppb.MemberChange).GetIsNewLeaf)
