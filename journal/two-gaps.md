@@ -20,6 +20,8 @@ and an undo lists it, while a hijack is silent. The argument shows only that a f
 |---|---|
 | A zero-knowledge proof that each leaf derives from the inner group | It breaks no promise, but is impractical at 2,000 commits a second |
 | Senders deposit each epoch's keys for every user whose latest leaf no sibling has verified | Those epochs lose forward secrecy for every user with an offline sibling, and a node with a former device would read them with no visible eviction |
+| Leaf keys that anybody can derive from a public key of the derivation epoch | That epoch's secret would then yield every leaf key, used or not. The thief could still choose a commit secret that siblings cannot derive |
+| Encrypt each commit secret to the siblings' [catch-up keys](catch-up-keys.md) | Nobody else can check the thief's ciphertext. If colleagues encrypt instead, each device is in effect a leaf, and a backup opens every later epoch |
 | A sibling countersigns each leaf | No device could commit while its siblings are offline |
 
 So this gap is a trade-off against forward secrecy, and we keep the secrecy.

@@ -85,6 +85,8 @@ type Caller struct {
 	Administrator string `protobuf:"bytes,4,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// That of the administrator, or of a user who claims a KeyPackage. Empty for the service itself.
 	Organization string `protobuf:"bytes,10,opt,name=organization,proto3" json:"organization,omitempty"`
+	// Only for an administrator: the cluster's providers can sign in users of other organizations.
+	HasOtherOrganizations bool `protobuf:"varint,80,opt,name=has_other_organizations,json=hasOtherOrganizations,proto3" json:"has_other_organizations,omitempty"`
 	// The request waited so long in the gateway that the device has probably advanced beyond its cursor.
 	IsDelayed bool `protobuf:"varint,15,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`
 	// As in AuthenticateRequest.
@@ -163,6 +165,13 @@ func (x *Caller) GetOrganization() string {
 		return x.Organization
 	}
 	return ""
+}
+
+func (x *Caller) GetHasOtherOrganizations() bool {
+	if x != nil {
+		return x.HasOtherOrganizations
+	}
+	return false
 }
 
 func (x *Caller) GetIsDelayed() bool {
@@ -2026,7 +2035,7 @@ var File_internal_service_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	"(internal/service/servicepb/service.proto\x12\x0ekorvel.service\x1a&internal/service/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xca\x03\n" +
+	"(internal/service/servicepb/service.proto\x12\x0ekorvel.service\x1a&internal/service/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\x82\x04\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -2034,7 +2043,8 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x10revocation_count\x18\x03 \x01(\x04R\x0frevocationCount\x12$\n" +
 	"\radministrator\x18\x04 \x01(\tR\radministrator\x12\"\n" +
 	"\forganization\x18\n" +
-	" \x01(\tR\forganization\x12\x1d\n" +
+	" \x01(\tR\forganization\x126\n" +
+	"\x17has_other_organizations\x18P \x01(\bR\x15hasOtherOrganizations\x12\x1d\n" +
 	"\n" +
 	"is_delayed\x18\x0f \x01(\bR\tisDelayed\x12)\n" +
 	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\x12%\n" +

@@ -30,6 +30,7 @@ func (m *Caller) CloneVT() *Caller {
 	r.RevocationCount = m.RevocationCount
 	r.Administrator = m.Administrator
 	r.Organization = m.Organization
+	r.HasOtherOrganizations = m.HasOtherOrganizations
 	r.IsDelayed = m.IsDelayed
 	r.HandlesDeposits = m.HandlesDeposits
 	r.ClientVersion = m.ClientVersion
@@ -874,6 +875,18 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOtherOrganizations {
+		i--
+		if m.HasOtherOrganizations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AccountSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccountSequence))
@@ -2874,6 +2887,9 @@ func (m *Caller) SizeVT() (n int) {
 	if m.AccountSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccountSequence))
 	}
+	if m.HasOtherOrganizations {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3934,6 +3950,26 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherOrganizations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherOrganizations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,8 +3,12 @@ package compatibility
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const version3Path = "testdata/version3.zip"
@@ -40,5 +44,25 @@ func TestVersion3MessagesAcknowledgedUnderLoadAreDelivered(t *testing.T) {
 		if actual := received[group][:len(expected)]; !slices.Equal(actual, expected) { // One more may be unacknowledged.
 			t.Errorf("group %s has the messages %q, expected %q", group, actual, expected)
 		}
+	}
+}
+
+func TestVersion3StoreAnnouncesACatchUpKey(t *testing.T) {
+	a := startArchive(t, version3Path, 0)
+	config := a.buildConfig("kofi-phone")
+	secrets, err := engine.ReadSecrets(config.Store)
+	a.requireNoError(err)
+	session := a.buildConfig("yaw-desktop").Client.OpenSession(secrets.User, secrets.DeviceKey, transport.Handler{})
+	hasKey := func() bool {
+		response, err := session.Call(a.ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: &korvelv1.SyncAccountRequest{}}})
+		a.requireNoError(err)
+		return len(response.GetAccount().GetCatchUpKeys()) > 0
+	}
+	if hasKey() {
+		t.Fatal("the account has a catch-up key before the store is opened")
+	}
+	a.requireDevice(device.Open(config))
+	for !hasKey() {
+		time.Sleep(50 * time.Millisecond)
 	}
 }
