@@ -86,7 +86,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Leaders have been changing for 30 minutes."
-          runbook: "Unless nodes are being restarted, compare their korvel_slow_* metrics and log sync times. Repair or drain the outlier."
+          runbook: "Unless nodes are being restarted, compare their waits and log sync times on the dashboard. Repair or drain the outlier."
       - alert: KorvelShardsFenced
         expr: korvel_fenced_shards > 0
         labels: { severity: page }

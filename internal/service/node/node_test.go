@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -171,8 +172,12 @@ func TestHealthAndReflection(t *testing.T) {
 
 func TestAlertsUseExportedMetrics(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
-	metrics, err := f.Cluster.Nodes()[0].FetchEndpoint(ctx, "/metrics")
-	requireNoError(t, err)
+	var metrics []byte
+	for !bytes.Contains(metrics, []byte("korvel_sign_in_provider_up")) { // The first scrape only starts the probe.
+		var err error
+		metrics, err = f.Cluster.Nodes()[0].FetchEndpoint(ctx, "/metrics")
+		requireNoError(t, err)
+	}
 	alerts, err := os.ReadFile("../../../deploy/alerts.yml")
 	requireNoError(t, err)
 	for _, name := range regexp.MustCompile(`korvel_\w+`).FindAllString(string(alerts), -1) {
