@@ -130,6 +130,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [old-log-entries](old-log-entries.md): An old log entry is applied as its release applied it.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3.0 cost in speed.
 - [placement](placement.md): A replica leaves its zone only when asked, and moved nodes meet in the archive.
+- [installation](installation.md): Nodes get their files through ssh, or from a Secret each.
 - [monitoring](monitoring.md): A revocation is late by the time for which it has had a connected sibling.
 
 ## Disks and restores

@@ -17,12 +17,14 @@ func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
 		Short: "Create and rotate a cluster's configuration, certificates and keys",
-		Long:  "Create and rotate a cluster's configuration, certificates and keys. These commands only write files in DIRECTORY.",
+		Long:  "Create and rotate a cluster's configuration, certificates and keys. Only install and --install contact a host.",
 		Args:  cobra.NoArgs,
 		RunE:  printHelp,
 	}
 	command.AddCommand(
 		newClusterCreateCommand(),
+		newClusterInstallCommand(),
+		newKubernetesCommand(),
 		newAddNodeCommand(),
 		newRemoveNodeCommand(),
 		newSetInitialMembersCommand(),
@@ -38,7 +40,8 @@ func newClusterCommand() *cobra.Command {
 func newClusterCreateCommand() *cobra.Command {
 	template := node.Config{DataDirectory: "/var/lib/korvel", RuntimeDirectory: "/run/korvel"}
 	var isLoadTest bool
-	var archiveLocation string
+	var archiveLocation, provider string
+	var userCount int
 	command := &cobra.Command{
 		Use:   "create DIRECTORY HOST[:PORT][@ZONE]...",
 		Short: "Write the secrets of a new cluster and the files of its nodes",
@@ -58,6 +61,20 @@ func newClusterCreateCommand() *cobra.Command {
 			if template.Archive, err = parseArchiveLocation(archiveLocation); err != nil {
 				return err
 			}
+			accountShardCount, groupShardCount, err := deployment.ComputeShardCounts(userCount)
+			if err != nil {
+				return fmt.Errorf("--users: %w", err)
+			} else if command.Flags().Changed("users") {
+				template.Cluster.AccountShards, template.Cluster.GroupShards = accountShardCount, groupShardCount
+			}
+			if provider == "keycloak" {
+				err = deployment.ApplyKeycloakDefaults(&template.SignIn)
+			} else if provider != "" {
+				err = fmt.Errorf(`--provider is %q, expected "keycloak" or none`, provider)
+			}
+			if err != nil {
+				return err
+			}
 			if isLoadTest {
 				template.Quotas = node.LoadTestQuotas
 			}
@@ -69,13 +86,19 @@ func newClusterCreateCommand() *cobra.Command {
 			if err := directory.Create(hosts, template); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Install each %s as /etc/korvel on its host. Back up %s.\n",
+			fmt.Fprintf(command.OutOrStdout(), "Install each %s as /etc/korvel on its host, as \"korvel cluster install\" does. Back up %s.\n",
 				filepath.Join(arguments[0], "node-N"), directory.GetSecrets())
-			return nil
+			if provider == "" {
+				return nil
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Import %s into Keycloak.\n", directory.GetKeycloakRealmPath())
+			return directory.WriteKeycloakRealm(hosts, template.SignIn)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&template.SignIn.IssuerURL, "issuer-url", "", "`URL` of the OIDC provider (required)")
+	flags.StringVar(&provider, "provider", "", `"keycloak" sets the client ID, claims, group and level, and writes a realm that has them`)
+	flags.IntVar(&userCount, "users", 300_000, "expected number of users, which sets the shard counts")
 	flags.StringVar(&template.SignIn.ClientID, "client-id", "", "OIDC client ID (required)")
 	flags.StringVar(&template.SignIn.UserClaim, "user-claim", "",
 		`claim that holds the user's name: "sub" (default), or "preferred_username" for Keycloak and Entra ID`)
@@ -91,6 +114,8 @@ func newClusterCreateCommand() *cobra.Command {
 	flags.IntVar(&template.Cluster.AccountShards, "account-shards", 0, "number of account shards, which cannot change (default 8)")
 	flags.IntVar(&template.Cluster.GroupShards, "group-shards", 0, "number of group shards, which cannot change (default 16)")
 	flags.IntVar(&template.Cluster.ReplicationFactor, "replication-factor", 0, "replicas of each shard (default 3)")
+	command.MarkFlagsMutuallyExclusive("users", "account-shards")
+	command.MarkFlagsMutuallyExclusive("users", "group-shards")
 	return command
 }
 
@@ -99,6 +124,7 @@ func newAddNodeCommand() *cobra.Command {
 		Use: "add-node DIRECTORY HOST[:PORT][@ZONE]", Short: "Write the files of one more node", Args: cobra.ExactArgs(2),
 	}
 	gatewayOnly := command.Flags().Bool("gateway-only", false, "serve devices but store no data")
+	install := addInstallFlags(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		host, err := deployment.ParseHost(arguments[1])
 		if err != nil {
@@ -106,7 +132,9 @@ func newAddNodeCommand() *cobra.Command {
 		}
 		directory := deployment.Directory(arguments[0])
 		id, err := directory.AddNode(host, *gatewayOnly)
-		if err == nil {
+		if err == nil && install.isEnabled {
+			return install.installNodes(command, directory, id)
+		} else if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Install %s as /etc/korvel on the host. The node joins when it starts.\n",
 				filepath.Dir(directory.GetConfigPath(id)))
 		}
@@ -116,15 +144,18 @@ func newAddNodeCommand() *cobra.Command {
 }
 
 func newRotateCommand(name, description string, rotate func(pki.Directory) error) *cobra.Command {
-	return &cobra.Command{
-		Use: name + " DIRECTORY", Short: description, Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			err := deployment.Directory(arguments[0]).RenewSecrets(rotate)
-			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(),
-					"Install each node's *.pem files and send it SIGHUP. Finish on all nodes before the next rotation.")
-			}
-			return err
-		},
+	command := &cobra.Command{Use: name + " DIRECTORY", Short: description, Args: cobra.ExactArgs(1)}
+	install := addInstallFlags(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		directory := deployment.Directory(arguments[0])
+		err := directory.RenewSecrets(rotate)
+		if err == nil && install.isEnabled {
+			return install.installNodes(command, directory)
+		} else if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), "Install each node's *.pem files and send it SIGHUP, as \"korvel cluster install\" does. "+
+				"Finish on all nodes before the next rotation.")
+		}
+		return err
 	}
+	return command
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/operator/deployment"
 )
 
@@ -31,15 +30,11 @@ func newSetInitialMembersCommand() *cobra.Command {
 		Use: "set-initial-members DIRECTORY NODE_ID...", Args: cobra.MinimumNArgs(2),
 		Short: "Choose the data nodes that found the cluster of a restore",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var ids []shard.NodeID
-			for _, argument := range arguments[1:] {
-				id, err := parseNodeID(argument)
-				if err != nil {
-					return err
-				}
-				ids = append(ids, id)
+			ids, err := parseNodeIDs(arguments[1:])
+			if err != nil {
+				return err
 			}
-			err := deployment.Directory(arguments[0]).SetInitialMembers(ids)
+			err = deployment.Directory(arguments[0]).SetInitialMembers(ids)
 			if err == nil {
 				fmt.Fprintln(command.OutOrStdout(), `Install each node.toml, and then run "korvel backup restore" on these nodes.`)
 			}

@@ -115,6 +115,17 @@ func parseNodeID(text string) (shard.NodeID, error) {
 	return shard.NodeID(id), nil
 }
 
+func parseNodeIDs(texts []string) (ids []shard.NodeID, _ error) {
+	for _, text := range texts {
+		id, err := parseNodeID(text)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}
+
 type nodeEdit func(*cluster.Node, context.Context, shard.NodeID) error
 
 func (o *membershipOptions) newEditCommand(name, description string, edit nodeEdit) *cobra.Command {

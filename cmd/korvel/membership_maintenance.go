@@ -22,13 +22,9 @@ func (o *membershipOptions) newMaintenanceCommand() *cobra.Command {
 	isEnd := command.Flags().Bool("end", false, "end the maintenance now")
 	command.MarkFlagsMutuallyExclusive("duration", "end")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		var ids []shard.NodeID
-		for _, argument := range arguments {
-			id, err := parseNodeID(argument)
-			if err != nil {
-				return err
-			}
-			ids = append(ids, id)
+		ids, err := parseNodeIDs(arguments)
+		if err != nil {
+			return err
 		}
 		if len(ids)+len(*zones) == 0 {
 			return errors.New("expected a NODE_ID or --zone")

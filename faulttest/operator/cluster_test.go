@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,6 +39,8 @@ const (
 type clusterOptions struct {
 	// nodeCount is 3 by default. shardCount, for each kind of shard, is 2.
 	nodeCount, shardCount, replicationFactor int
+	// zoneCount is the number of zones, to which the nodes are assigned in turn. The default is none.
+	zoneCount int
 	// extraConfig is appended to each node.toml.
 	extraConfig string
 	// binary replaces KORVEL_BINARY.
@@ -66,9 +69,14 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		c.addresses = append(c.addresses, reserveAddress(t))
 	}
 	shardCount := strconv.Itoa(cmp.Or(options.shardCount, 2))
-	arguments := c.addresses
+	arguments := slices.Clone(c.addresses)
+	for index := range arguments {
+		if options.zoneCount > 0 {
+			arguments[index] += fmt.Sprint("@zone-", index%options.zoneCount)
+		}
+	}
 	if c.binary == os.Getenv("KORVEL_BINARY") { // Earlier releases have no such value.
-		arguments = append([]string{"--required-acr", "any"}, c.addresses...)
+		arguments = append([]string{"--required-acr", "any"}, arguments...)
 	}
 	c.requireCommand(append([]string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
 		"--administrator-group", harness.AdministratorGroup, "--account-shards", shardCount, "--group-shards", shardCount,

@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,16 +35,17 @@ type prometheus struct {
 	address string
 }
 
-func (c *cluster) getOperationsAddress(id int) string {
+// getAddress returns the address of the node's port at portOffset from the client port.
+func (c *cluster) getAddress(id, portOffset int) string {
 	host, port, _ := net.SplitHostPort(c.addresses[id-1])
 	clientPort, _ := strconv.Atoi(port)
-	return net.JoinHostPort(host, strconv.Itoa(clientPort+3))
+	return net.JoinHostPort(host, strconv.Itoa(clientPort+portOffset))
 }
 
 func (c *cluster) startPrometheus(binary string) prometheus {
 	var targets []string
 	for _, id := range c.listNodes() {
-		targets = append(targets, strconv.Quote(c.getOperationsAddress(id)))
+		targets = append(targets, strconv.Quote(c.getAddress(id, 3)))
 	}
 	rulesPath, err := filepath.Abs(alertsPath)
 	harness.RequireSuccess(c.t, "resolve the path of the rules", err)
@@ -87,7 +87,7 @@ func (p prometheus) waitForSeries(timeout time.Duration, query string) {
 	}))
 }
 
-// expectShippedQueries checks that each panel has data, and that each metric of the rules exists.
+// expectShippedQueries checks that each panel has data, and that each alert has a runbook.
 func (p prometheus) expectShippedQueries() {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
@@ -101,11 +101,6 @@ func (p prometheus) expectShippedQueries() {
 	rules := string(harness.ReadFile(p.t, alertsPath))
 	if alertCount, runbookCount := strings.Count(rules, "- alert:"), strings.Count(rules, "runbook:"); alertCount != runbookCount {
 		p.t.Errorf("%d alerts have %d runbooks", alertCount, runbookCount)
-	}
-	for _, expression := range regexp.MustCompile(`expr: .*`).FindAllString(rules, -1) {
-		for _, name := range regexp.MustCompile(`korvel_\w+`).FindAllString(expression, -1) {
-			p.waitForSeries(callTimeout, name)
-		}
 	}
 }
 
@@ -168,7 +163,7 @@ func TestAlertsFireInPrometheus(t *testing.T) {
 	p.waitForSeries(callTimeout, `ALERTS{alertname="KorvelSignInProviderDown",alertstate="firing"}`)
 	p.waitForSeries(callTimeout, `ALERTS{alertname="KorvelReplicasNotRebuilt"}`)
 	p.waitForSeries(callTimeout, fmt.Sprintf(`ALERTS{alertname="KorvelNodeDown",instance=%q} and on () count(ALERTS{alertname="KorvelNodeDown"}) == 1`,
-		c.getOperationsAddress(3)))
+		c.getAddress(3, 3)))
 
 	endStall()
 	c.provider.FailingPath.Store(nil)

@@ -18,7 +18,7 @@ import (
 
 func (c *cluster) enrolDistantUser(user string, delay time.Duration) *application {
 	a := c.createApplication(user, "phone")
-	a.transport.DialContext = dialWithDelay(delay)
+	a.transport.DialContext = harness.DialWithDelay(delay)
 	harness.RequireSuccess(c.t, "enrol "+user, a.startDevice(device.Enrol))
 	return a
 }

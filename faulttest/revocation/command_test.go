@@ -46,7 +46,7 @@ func TestFaultRecoverExitsBeforeRejoin(t *testing.T) {
 
 // handleWake is the procedure of docs/mobile-push.md, with a round trip of 40 ms.
 func (a *application) handleWake(extraOnlineTime time.Duration) {
-	a.transport.DialContext = dialWithDelay(40 * time.Millisecond)
+	a.transport.DialContext = harness.DialWithDelay(40 * time.Millisecond)
 	a.openDevice()
 	defer a.closeDevice()
 	harness.RequireSuccess(a.t, "sync", a.Sync(a.createContext()))

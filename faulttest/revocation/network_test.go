@@ -5,7 +5,6 @@ package revocation
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -15,48 +14,6 @@ import (
 )
 
 type dialFunction = func(context.Context, string, string) (net.Conn, error)
-
-// dialWithDelay returns connections whose outgoing bytes arrive after delay.
-func dialWithDelay(delay time.Duration) dialFunction {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		remote, err := (&net.Dialer{}).DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		socket, local := net.Pipe()
-		relayWithDelay(local, remote, delay)
-		return socket, nil
-	}
-}
-
-func relayWithDelay(local, remote net.Conn, delay time.Duration) {
-	type segment struct {
-		data    []byte
-		dueTime time.Time
-	}
-	segments := make(chan segment, 1024)
-	go func() {
-		defer local.Close()
-		_, _ = io.Copy(local, remote)
-	}()
-	go func() {
-		defer close(segments)
-		for buffer := make([]byte, 32<<10); ; {
-			count, err := local.Read(buffer)
-			if err != nil {
-				return
-			}
-			segments <- segment{slices.Clone(buffer[:count]), time.Now().Add(delay)}
-		}
-	}()
-	go func() {
-		defer remote.Close()
-		for next := range segments {
-			time.Sleep(time.Until(next.dueTime))
-			_, _ = remote.Write(next.data)
-		}
-	}()
-}
 
 type throttledConnection struct {
 	net.Conn

@@ -87,7 +87,7 @@ func TestHeldMembershipCallsDuringEviction(t *testing.T) {
 		}
 		c.revokeAsAdministrator(laptop)
 		time.Sleep(1200 * time.Millisecond) // The service proposes the evictions.
-		ama.transport.DialContext, phone.transport.DialContext = dialWithDelay(rand.N(30*time.Millisecond)), dialWithDelay(rand.N(60*time.Millisecond))
+		ama.transport.DialContext, phone.transport.DialContext = harness.DialWithDelay(rand.N(30*time.Millisecond)), harness.DialWithDelay(rand.N(60*time.Millisecond))
 		ama.openDevice()
 		phone.openDevice()
 

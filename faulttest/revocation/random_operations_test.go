@@ -116,7 +116,7 @@ func (h *history) createDevice(user string) *application {
 	a.memoryStore, a.config.KeyPackageCount, a.config.TakeoverTimeout = store.NewMemory(), 4, 300*time.Millisecond
 	a.config.DeliverOwnMessages = true
 	if maxDelayMs := readSetting("RANDOM_DELAY_MS", 0); maxDelayMs > 0 {
-		a.transport.DialContext = dialWithDelay(time.Duration(h.random.IntN(maxDelayMs)) * time.Millisecond)
+		a.transport.DialContext = harness.DialWithDelay(time.Duration(h.random.IntN(maxDelayMs)) * time.Millisecond)
 	}
 	a.config.Observe = func(observation device.Observation) { h.checkObservation(a, observation) }
 	return a

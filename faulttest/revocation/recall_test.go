@@ -34,7 +34,7 @@ func TestFaultRemoveMembersSucceedsWithoutRemoval(t *testing.T) {
 		for index, phone := range phones {
 			laptops[index].closeDevice()
 			phone.syncAndClose(groups...)
-			phone.transport.DialContext = dialWithDelay(40 * time.Millisecond)
+			phone.transport.DialContext = harness.DialWithDelay(40 * time.Millisecond)
 			if hasTrigger {
 				c.revokeAsAdministrator(laptops[index])
 			}

@@ -48,7 +48,7 @@ func TestFaultRecoveredDeviceSkipsReplacement(t *testing.T) {
 		}
 		lost.syncAndClose(groups...)
 		phone := c.createApplication("kofi", "phone")
-		phone.transport.DialContext = dialWithDelay(20 * time.Millisecond)
+		phone.transport.DialContext = harness.DialWithDelay(20 * time.Millisecond)
 		harness.RequireSuccess(t, "Recover", phone.startDevice(device.Recover))
 		_, err := phone.WatchRevocation(phone.createContext(), lost.id, func(*korvelv1.RevocationStatus) {})
 		harness.RequireSuccess(t, "WatchRevocation", err)

@@ -34,6 +34,7 @@ type Config struct {
 	RuntimeDirectory string       `toml:"runtime_directory,omitempty"`
 	LedgerDirectory  string       `toml:"ledger_directory,omitempty"`
 	SecretsDirectory string       `toml:"secrets_directory,omitempty"`
+	WatchSecrets     bool         `toml:"watch_secrets,omitempty"`
 	LogLevel         slog.Level   `toml:"log_level,omitempty"`
 
 	Listen  ListenConfig   `toml:"listen"`

@@ -80,6 +80,9 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	reloads := make(chan os.Signal, 1)
 	stopReloads := environment.NotifyReloads(reloads)
 	defer stopReloads()
+	if config.WatchSecrets {
+		config.startSecretsWatch(ctx, reloads)
+	}
 	n := &node{
 		config: config, environment: environment, accountMetrics: accountservice.NewMetrics(),
 		serveErrors: make(chan error, 3),
