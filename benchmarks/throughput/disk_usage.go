@@ -13,7 +13,7 @@ import (
 
 const expirySampleInterval, expirySampleCount = 30 * time.Second, 8
 
-// diskUsage is that of one node, without its write-ahead log.
+// diskUsage is that of one node's state, and of the segments in the archive.
 type diskUsage struct {
 	StateBytes   int64 `json:"state_bytes"`
 	SegmentBytes int64 `json:"segment_bytes"`
@@ -25,10 +25,10 @@ type expiryReport struct {
 	diskUsage
 }
 
-func measureDiskUsage(node *localcluster.Node) diskUsage {
+func (s *korvelSystem) measureDiskUsage(node *localcluster.Node) diskUsage {
 	return diskUsage{
 		StateBytes:   measureDirectory(filepath.Join(node.DataDirectory, "state")),
-		SegmentBytes: measureDirectory(filepath.Join(node.DataDirectory, "segments")),
+		SegmentBytes: measureDirectory(s.cluster.GetSegmentDirectory()),
 	}
 }
 
@@ -45,7 +45,7 @@ func measureDirectory(directory string) (byteCount int64) {
 // measureExpiry prints the first node's disk usage until expirySampleCount samples after expiryTime.
 func (s *korvelSystem) measureExpiry(ctx context.Context, expiryTime time.Time) error {
 	for time.Since(expiryTime) < expirySampleCount*expirySampleInterval {
-		line := expiryReport{int(time.Since(expiryTime).Seconds()), measureDiskUsage(s.cluster.Nodes()[0])}
+		line := expiryReport{int(time.Since(expiryTime).Seconds()), s.measureDiskUsage(s.cluster.Nodes()[0])}
 		if err := report.PrintLine(line); err != nil || !shard.SleepContext(ctx, expirySampleInterval) {
 			return err
 		}

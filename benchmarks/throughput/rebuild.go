@@ -28,7 +28,7 @@ func (s *korvelSystem) measureRebuild(ctx context.Context) error {
 	shard.SleepContext(ctx, s.rebuildDelay)
 	nodes := s.cluster.Nodes()
 	erased := nodes[len(nodes)-1]
-	report := rebuildReport{diskUsage: measureDiskUsage(erased)}
+	report := rebuildReport{diskUsage: s.measureDiskUsage(erased)}
 	if err := errors.Join(erased.Kill(), erased.EraseDisk(), erased.Restart()); err != nil {
 		return err
 	}

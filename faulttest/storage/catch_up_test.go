@@ -4,6 +4,7 @@ package storage
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -11,8 +12,8 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// TestFaultReturningNodeDownloadsRecordsTwice shows that a node which has replayed the records of its outage from the
-// log is unhealthy until it has also copied their segments. That copy is made too slow to finish.
+// TestFaultReturningNodeDownloadsRecordsTwice expects a node to be healthy once it has replayed the records of its
+// outage from the log. A copy of their segments would be too slow to finish.
 func TestFaultReturningNodeDownloadsRecordsTwice(t *testing.T) {
 	c := startCluster(t, clusterOptions{storageKeys: `segment_age = "1s"`})
 	sender := c.enrolUser("alice")
@@ -20,8 +21,8 @@ func TestFaultReturningNodeDownloadsRecordsTwice(t *testing.T) {
 	c.stopNode(3, syscall.SIGTERM)
 	sender.sendMessages(group, "message", 20, 200_000)
 	harness.RequireSuccess(t, "wait for a large segment", retryCall(2*time.Minute, func() error {
-		for _, path := range c.listSegments(1) {
-			if len(harness.ReadFile(t, path)) > 3<<20 {
+		for _, path := range c.listSegments() {
+			if strings.HasSuffix(path, "-0001") && len(harness.ReadFile(t, path)) > 1<<20 { // The first part has 2 MiB.
 				return nil
 			}
 		}

@@ -29,8 +29,9 @@ import (
 )
 
 const (
-	portsPerNode = 4
-	callTimeout  = 20 * time.Second
+	portsPerNode     = 4
+	callTimeout      = 20 * time.Second
+	segmentDirectory = "config/archive/objects/segments"
 )
 
 var portBlockCount atomic.Int32
@@ -279,8 +280,9 @@ func (c *cluster) waitForPreferredLeader(name string) (leader int) {
 	return leader
 }
 
-func (c *cluster) listSegments(id int) []string {
-	paths, _ := filepath.Glob(c.buildPath("disk-%d/data/segments/*/*.segment", id))
+// listSegments returns the objects of the segments in the archive.
+func (c *cluster) listSegments() []string {
+	paths, _ := filepath.Glob(c.buildPath(segmentDirectory + "/*/*/*/[^.]*"))
 	return paths
 }
 

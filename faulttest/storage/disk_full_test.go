@@ -3,7 +3,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -19,38 +18,26 @@ log_retention_bytes = 2097152
 memtable_bytes = 2097152
 block_cache_bytes = 16777216`
 
-// TestFaultFullNodeNeverExpiresSegments fills the smallest of three disks with ordinary messages, and waits until
-// they have all expired. The node must delete its segments and become healthy, as it does in the control.
-func TestFaultFullNodeNeverExpiresSegments(t *testing.T) {
-	for name, messageCount := range map[string]int{"below half the reserve": 300, "control": 120} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := createCluster(t, clusterOptions{storageKeys: smallDiskKeys, serviceKeys: `retention = "50s"`})
-			c.mountDisk(3, "size=48m")
-			c.startNodes()
-			sender := c.enrolUser("alice")
-			group := sender.createGroup()
-			for range messageCount {
-				sender.sendMessages(group, "message", 1, 150_000)
-				time.Sleep(130 * time.Millisecond)
-			}
-			sender.closeDevice() // Its first self-update, 60 to 135 s after createGroup, would add an unexpired record.
-			describeDisks := func() string {
-				return fmt.Sprintf("nodes 1 to 3 have %d, %d and %d segments; node 3 has %d KiB free",
-					len(c.listSegments(1)), len(c.listSegments(2)), len(c.listSegments(3)), c.getFreeBytes(3)>>10)
-			}
-			t.Log("after the last message:", describeDisks())
-			harness.RequireSuccess(t, "wait for expiry on node 1", retryCall(90*time.Second, func() error {
-				if len(c.listSegments(1)) > 0 {
-					return errors.New(describeDisks())
-				}
-				return nil
-			}))
-			if err := c.waitUntilHealthy(90 * time.Second); err != nil {
-				t.Errorf("90 s after every record expired, %s; %v", describeDisks(), err)
-			}
-		})
+// TestHeldHistoryLargerThanADisk sends as many bytes as the smallest of three disks has, of which 32 MiB are its
+// reserve. The node must be healthy before any record expires, and an offline reader must receive every message.
+func TestHeldHistoryLargerThanADisk(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, clusterOptions{storageKeys: smallDiskKeys})
+	c.mountDisk(3, "size=48m")
+	c.startNodes()
+	sender, reader := c.enrolUser("alice"), c.enrolUser("bob")
+	group := sender.createGroup(reader)
+	reader.closeDevice()
+	var texts []string
+	for index := range 340 {
+		texts = append(texts, sender.sendMessages(group, fmt.Sprint("message ", index), 1, 150_000)...)
+		time.Sleep(130 * time.Millisecond)
 	}
+	if err := c.waitUntilHealthy(90 * time.Second); err != nil {
+		t.Errorf("node 3 has %d KiB free: %v", c.getFreeBytes(3)>>10, err)
+	}
+	reader.openDevice()
+	reader.expectMessages(time.Minute, group, texts)
 }
 
 // TestFaultAddedNodesGetNoReplicasWhileADiskIsLow adds three empty nodes to a cluster in which one disk is below its reserve.

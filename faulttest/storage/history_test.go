@@ -14,8 +14,8 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// runWhileSegmentsAreLost lets a returning device call runOperation while no replica has the segments. After the files
-// are copied back to one node, the device must receive every message. If isWelcomeLost is set, it has yet to join.
+// runWhileSegmentsAreLost lets a returning device call runOperation while the archive lacks the segments. After the objects
+// are copied back, the device must receive every message. If isWelcomeLost is set, it has yet to join.
 func runWhileSegmentsAreLost(t *testing.T, isWelcomeLost bool, runOperation func(reader *application, group device.GroupID, laptopID device.ID)) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{storageKeys: `segment_age = "2s"`})
@@ -42,8 +42,8 @@ func runWhileSegmentsAreLost(t *testing.T, isWelcomeLost bool, runOperation func
 	time.Sleep(10 * time.Second)
 	for id := range c.nodes {
 		c.stopNode(id, syscall.SIGTERM)
-		harness.RequireSuccess(t, "move the segments", os.Rename(c.buildPath("disk-%d/data/segments/group-0", id), c.buildPath("saved-%d", id)))
 	}
+	harness.RequireSuccess(t, "move the segments", os.Rename(c.buildPath(segmentDirectory), c.buildPath("saved")))
 	for id := range c.nodes {
 		c.startNode(id)
 	}
@@ -52,13 +52,13 @@ func runWhileSegmentsAreLost(t *testing.T, isWelcomeLost bool, runOperation func
 	runOperation(reader, group, laptopID)
 	texts = append(texts, sender.sendMessages(group, "after the operation", 3, 100)...)
 	time.Sleep(5 * time.Second)
-	runProgram(t, "cp", "-aT", c.buildPath("saved-1"), c.buildPath("disk-1/data/segments/group-0"))
+	runProgram(t, "cp", "-aT", c.buildPath("saved"), c.buildPath(segmentDirectory))
 	harness.RequireSuccess(t, "wait for the repair", c.waitUntilHealthy(callTimeout))
 	reader.expectMessages(time.Minute, group, texts)
 }
 
-// TestHeldSegmentLostOnEveryReplica checks O7.
-func TestHeldSegmentLostOnEveryReplica(t *testing.T) {
+// TestHeldSegmentLostInTheArchive checks O7.
+func TestHeldSegmentLostInTheArchive(t *testing.T) {
 	for _, isWelcomeLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("isWelcomeLost=", isWelcomeLost), func(t *testing.T) {
 			runWhileSegmentsAreLost(t, isWelcomeLost, func(reader *application, group device.GroupID, _ device.ID) {

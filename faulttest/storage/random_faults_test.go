@@ -54,7 +54,7 @@ func (c *cluster) injectRandomFault(random *rand.Rand, id int, names []string) s
 		pause(8 * time.Second)
 		c.signalNode(id, syscall.SIGCONT)
 	case "flip":
-		paths, _ := filepath.Glob(data + []string{"/state/*", "/log/*.wal", "/segments/*/*", "/*.json"}[random.IntN(4)])
+		paths, _ := filepath.Glob(data + []string{"/state/*", "/log/*.wal", "/staging/*", "/*.json"}[random.IntN(4)])
 		if len(paths) > 0 {
 			path := paths[random.IntN(len(paths))]
 			_ = flipBit(path, random.Int64N, 1<<random.IntN(8))

@@ -13,8 +13,8 @@ import (
 )
 
 // TestFaultSuccessiveOutagesDeleteSegments checks B3, P1, P7 and D13. The three nodes of a shard are down one at a time,
-// each for longer than dead_node_timeout, and return with intact disks. Copying the segments takes longer than the
-// outages, as it does with real amounts of data. In the control it does not.
+// each for longer than dead_node_timeout, and return with intact disks. At the low rate, a copy of the history would take
+// longer than the outages.
 // For the default timeout, set DEAD_NODE_TIMEOUT_SECONDS=60 and PASS_COUNT=2.
 func TestFaultSuccessiveOutagesDeleteSegments(t *testing.T) {
 	for name, bytesPerSecond := range map[string]int{"slow copy": 64 << 10, "control": 64 << 20} {
@@ -42,19 +42,7 @@ func TestFaultSuccessiveOutagesDeleteSegments(t *testing.T) {
 				c.startNode(id)
 				harness.RequireSuccess(t, "restart with the rate", c.waitUntilHealthy(callTimeout))
 			}
-			countSegments := func() (counts []int) {
-				for id := 1; id <= len(c.nodes); id++ {
-					counts = append(counts, len(c.listSegments(id)))
-				}
-				return counts
-			}
-			t.Logf("segment files on each node at the start: %v", countSegments())
-			segmentCount := slices.Max(countSegments())
-			// A node keeps its files if the planner has selected it again by the time that it returns.
 			for _, id := range slices.Repeat(c.getStatus().findShard("group-0").Replicas, harness.ReadIntegerVariable("PASS_COUNT", 1)) {
-				if len(c.listSegments(id)) < segmentCount {
-					continue
-				}
 				c.stopNode(id, syscall.SIGKILL)
 				start := time.Now()
 				_ = retryCall(90*time.Second, func() error {
@@ -66,7 +54,7 @@ func TestFaultSuccessiveOutagesDeleteSegments(t *testing.T) {
 				downtime := time.Since(start).Round(time.Second)
 				c.startNode(id)
 				time.Sleep(15 * time.Second)
-				t.Logf("node %d was down for %v; 15 s after its return: %v", id, downtime, countSegments())
+				t.Logf("node %d was down for %v", id, downtime)
 			}
 			for id := range c.nodes {
 				c.editConfig(id, fmt.Sprintf("snapshot_bytes_per_second = %d\n", bytesPerSecond), "")
@@ -75,7 +63,7 @@ func TestFaultSuccessiveOutagesDeleteSegments(t *testing.T) {
 				time.Sleep(2 * time.Second)
 			}
 			if err := c.waitUntilHealthy(30 * time.Second); err != nil {
-				t.Errorf("segment files on each node after 30 s at the default rate: %v; %v", countSegments(), err)
+				t.Errorf("after 30 s at the default rate: %v", err)
 			}
 			reader.openDevice()
 			reader.expectMessages(callTimeout, group, texts)

@@ -106,7 +106,7 @@ func (l *placementLeader) editNode(edit nodeEdit) (any, error) {
 			}
 		}
 		if shardCount == 0 && observed.liveness[edit.ID] != LivenessDead {
-			shardCount = countSegmentDependents(l.copyReports(), observed, edit.ID)
+			shardCount = len(l.copyReports()[edit.ID].SegmentShards)
 		}
 		if !edit.Remove || shardCount > 0 {
 			return nil
@@ -125,17 +125,6 @@ func countDependentShards(topology *Topology, observed observations, node shard.
 	for id, targets := range topology.Targets {
 		membership, isKnown := observed.memberships[id]
 		if !isKnown || slices.Contains(targets, node) || slices.Contains(rafthost.ListNodes(membership.Voters), node) {
-			count++
-		}
-	}
-	return count
-}
-
-// countSegmentDependents counts the shards whose replicas may have to copy segments from a former member.
-func countSegmentDependents(reports map[shard.NodeID]nodeReport, observed observations, node shard.NodeID) (count int) {
-	report, hasReported := reports[node]
-	for id, leader := range observed.leaders {
-		if slices.Contains(reports[leader].IncompleteShards, id) && (!hasReported || slices.Contains(report.SegmentShards, id)) {
 			count++
 		}
 	}

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
-	"reflect"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,29 +68,27 @@ func (n *Node) exportShard(ctx context.Context, writer *backup.Writer, id shard.
 	files, err := writer.WriteShard(id, func(writeRow shard.RowFunc) error {
 		return rafthost.ExportShard(ctx, n.transport, id, status.Leader, writeRow)
 	})
-	// Oldest first, to stay ahead of retention. If a segment expires first, the next attempt no longer lists it.
-	sources := slices.Clone(status.Replicas)
-	rand.Shuffle(len(sources), reflect.Swapper(sources))
-	// A former member keeps the segments that the replicas have yet to copy.
-	sources = append(sources, rafthost.SubtractNodes(n.ListDataNodes(), sources)...)
 	for index := 0; err == nil && index < len(files.Segments); index++ {
-		err = n.exportSegment(ctx, writer, id, files.Segments[index], sources)
+		err = n.exportSegment(ctx, writer, id, files.Segments[index], status)
 	}
 	return files, err
 }
 
-// exportSegment moves the node that supplied the segment to the front of sources.
-func (n *Node) exportSegment(
-	ctx context.Context, writer *backup.Writer, id shard.ID, segment shard.Segment, sources []shard.NodeID,
-) (err error) {
-	for index, source := range sources {
-		err = writer.WriteSegment(id, segment, func(output io.Writer) error {
+// exportSegment takes a segment for lost only if each replica says so, because one may have yet to upload its file.
+func (n *Node) exportSegment(ctx context.Context, writer *backup.Writer, id shard.ID, segment shard.Segment, status ShardStatus) error {
+	var failure error
+	for _, source := range append([]shard.NodeID{status.Leader}, status.Replicas...) {
+		err := writer.WriteSegment(id, segment, func(output io.Writer) error {
 			return rafthost.DownloadSegment(ctx, n.transport, source, id, segment, output)
 		})
 		if err == nil {
-			sources[0], sources[index] = source, sources[0]
 			return nil
+		} else if !errors.Is(err, rafthost.ErrSegmentLost) {
+			failure = fmt.Errorf("segment %d: %w", segment.Number, err)
 		}
 	}
-	return fmt.Errorf("segment %d: %w", segment.Number, err)
+	if failure == nil {
+		writer.RecordLostSegment(id, segment)
+	}
+	return failure
 }

@@ -70,6 +70,7 @@ func RestoreNode(ctx context.Context, config Config, source *backup.Backup, opti
 	return config.importShards(ctx, rafthost.Import{
 		Origin: buildBackupOrigin(source), CopySegment: source.CopySegment, ReadRows: source.ReadRows,
 		FinishShard: func(id shard.ID, store shard.Store) {
+			shard.ReassignSegments(store, func(uint64) uint64 { return 0 }) // The new cluster uploads the files.
 			options.finishShard(id, store, source.Shards[id.String()].CountBytes())
 		},
 	})

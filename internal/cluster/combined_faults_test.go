@@ -105,7 +105,7 @@ func (c *testCluster) recoverUnavailableShards() {
 	})
 }
 
-// Each replica of a shard is replaced in turn, in random order, faster than its segments are copied.
+// Each replica of a shard is replaced in turn, in random order.
 func TestRandomSuccessiveReplacements(t *testing.T) {
 	t.Parallel()
 	for seed := range (*faultSeedCount + 1) / 2 {
@@ -119,8 +119,6 @@ func TestRandomSuccessiveReplacements(t *testing.T) {
 				}
 			}
 			replicas := c.getShardStatus(accountShard).Replicas
-			c.template.Tuning.SnapshotBytesPerSecond = 1 << 10
-			restartNodes()
 			for _, index := range random.Perm(len(replicas)) {
 				c.waitUntilStatus("three voters of each shard", func(status Status) bool { return hasVotersWithout(status, 0) })
 				w.waitForProgress()
@@ -129,7 +127,6 @@ func TestRandomSuccessiveReplacements(t *testing.T) {
 				c.waitUntilStatus("the replacement", func(status Status) bool { return hasVotersWithout(status, replicas[index]) })
 				c.startWithoutReplicas(replicas[index])
 			}
-			c.template.Tuning.SnapshotBytesPerSecond = 0
 			restartNodes()
 			w.stopAndVerify()
 			c.requireSegments(c.findLeader(accountShard))
@@ -137,13 +134,12 @@ func TestRandomSuccessiveReplacements(t *testing.T) {
 	}
 }
 
-// startWithoutReplicas starts a replaced node, and keeps shards off it until it has had time to reclaim their files.
+// startWithoutReplicas starts a replaced node, and keeps shards off it until it has deleted its replicas.
 func (c *testCluster) startWithoutReplicas(id shard.NodeID) {
 	host := c.startNode(id).host
 	waitUntil(c.t, "the deletion of the removed replicas", func() (bool, any) {
 		return host.GetStatistics().ReplicaCount == 0, lazyStatus{c}
 	})
-	time.Sleep(time.Duration(reclaimPassTicks) * c.template.Tuning.TickInterval)
 	c.setDraining(id, false)
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,10 @@ func RestoreNodeFromArchive(
 		Origin: fmt.Sprintf("%s%s%x", point.ID, originClusterSeparator, point.ClusterID), NewMachine: options.NewMachine,
 		ReadRows:    func(id shard.ID, visit shard.RowFunc) error { return readers[id].ReadRows(ctx, visit) },
 		ReadEntries: func(id shard.ID, visit rafthost.EntryFunc) error { return readers[id].ReadEntries(ctx, visit) },
-		FinishShard: func(id shard.ID, store shard.Store) { options.finishShard(id, store, readers[id].GetReadBytes()) },
+		FinishShard: func(id shard.ID, store shard.Store) {
+			shard.ReassignSegments(store, func(clusterID uint64) uint64 { return cmp.Or(clusterID, point.Shards[id].ClusterID) })
+			options.finishShard(id, store, readers[id].GetReadBytes())
+		},
 	}
 	for {
 		replacedDirectory, err = config.importShards(ctx, source)

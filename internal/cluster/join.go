@@ -331,10 +331,7 @@ func (n *Node) refreshTopology() error {
 		if report.LedShards, err = n.host.ListLedShards(); err != nil {
 			return err
 		}
-		if report.IncompleteShards, err = n.host.ListIncompleteShards(); err != nil {
-			return err
-		}
-		report.SegmentShards = n.host.ListSegmentShards()
+		report.SegmentShards = n.host.GetSegmentStore().ListLocalShards()
 		report.IsDiskFull = n.host.GetStatistics().IsDiskFull
 	}
 	var update topologyUpdate

@@ -29,23 +29,6 @@ func TestNoShardConsumesAReserveThatAnotherNeeds(t *testing.T) {
 	waitForCheck("ordinary commands beside the only low disk", nil)
 }
 
-func TestFullNodeDeletesExpiredSegments(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	c.requireSegments(3)
-	c.setAvailableBytes(1, 3)
-	waitUntil(t, "a full follower", func() (bool, any) {
-		status := c.getShardStatus(accountShard)
-		return status.Leader != 3 && status.WaitReason == "node 3: the disk is full, including its reserve", status
-	})
-	c.callForSegments(ledgerRemoveSegment, 1, 2)
-	waitUntil(t, "only the last segment on the full node", func() (bool, any) {
-		paths := c.listFiles(3, segmentPattern)
-		return len(paths) == 1 && slices.Equal(paths, c.listFiles(1, segmentPattern)), paths
-	})
-	c.setAvailableBytes(1<<39, 3)
-	c.waitUntilHealthy()
-}
-
 func TestPlannerMovesReplicasFromALowDiskToAddedNodes(t *testing.T) {
 	topology := buildTestTopology(3, shard.Layout{AccountShardCount: 8, GroupShardCount: 16})
 	for id := 4; id <= 6; id++ {

@@ -122,10 +122,11 @@ func (n *Node) openStorage() (err error) {
 	maps.Copy(services, n.config.Services)
 	n.backups = continuous.NewBackups(n.config.Archive.GetBulkStore())
 	hostConfig := rafthost.HostConfig{
-		NewBackupWriter: n.newBackupWriter,
-		Tuning:          n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
+		NewBackupWriter: n.newBackupWriter, SegmentObjects: n.config.Archive.GetBulkStore(),
+		GetClusterID: func() uint64 { return n.topology.Load().ClusterID },
+		Tuning:       n.config.Tuning, Transport: n.transport, Router: n.router, Services: services, Logger: n.config.Logger,
 		DataFS: n.config.DataFS, DataDirectory: n.config.DataDirectory, RuntimeDirectory: n.config.RuntimeDirectory,
-		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile, ListDataNodes: n.ListDataNodes,
+		RuntimeFS: n.config.Environment.RuntimeFS, RepairMetadata: n.repairTopologyFile,
 		LedgerFS: n.config.Environment.FS, LedgerDirectory: n.config.LedgerDirectory, OpenChain: n.openChain, MaxVersion: n.config.Versions.Max,
 	}
 	if err := n.prepareExchangedVolume(hostConfig); err != nil {

@@ -45,7 +45,7 @@ func (l *placementLeader) checkReport(report *nodeReport, sender *pki.Principal)
 		return nil
 	}
 	if report.ID != shard.NodeID(sender.NodeID) || !report.GatewayOnly ||
-		len(report.LedShards)+len(report.SegmentShards)+len(report.IncompleteShards) > 0 {
+		len(report.LedShards)+len(report.SegmentShards) > 0 {
 		return fmt.Errorf("the certificate of %s does not permit this report for node %d", sender, report.ID)
 	}
 	report.TopologyVersion = min(report.TopologyVersion, l.getTopology().Version+maxGatewayVersionLead)

@@ -41,11 +41,9 @@ type nodeReport struct {
 	TopologyVersion  uint64                           `json:"topology_version"`
 	TopologyRevision uint64                           `json:"topology_revision"`
 	LedShards        map[shard.ID]rafthost.Membership `json:"led_shards,omitempty"`
-	// SegmentShards are those of which the node may store segments.
+	// SegmentShards are those of which the node has yet to move segments to the archive.
 	SegmentShards []shard.ID `json:"segment_shards,omitempty"`
-	// IncompleteShards are the led shards of which some voter lacks a segment.
-	IncompleteShards []shard.ID `json:"incomplete_shards,omitempty"`
-	receiveTime      time.Time
+	receiveTime   time.Time
 }
 
 func (n *Node) callPlacement(ctx context.Context, method shard.Method, request, response any) error {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/shard/durable"
 )
@@ -93,22 +94,19 @@ func startClusterWithSegments(t *testing.T, nodeCount int, configure ...func(*Co
 	return c
 }
 
-// requireSegments checks that a node stores and can read every segment.
+// requireSegments checks that a node can read every segment.
 func (c *testCluster) requireSegments(id shard.NodeID) {
 	c.t.Helper()
 	replica, _ := c.machines[id].replicas.Load(accountShard)
 	service := &ledgerService{replica: replica.(shard.Replica)}
 	for number := uint64(1); number <= testSegmentCount; number++ {
-		var segment shard.Segment
 		waitUntil(c.t, "a listed segment", func() (isListed bool, err any) {
 			err = service.replica.View(func(reader shard.Reader) error {
-				segment, isListed = shard.FindSegment(reader, number)
+				_, isListed = shard.FindSegment(reader, number)
 				return nil
 			})
 			return isListed, err
 		})
-		path := "/data/segments/account-0/" + segment.FileName()
-		requireNoError(c.t, durable.VerifyFile(c.machines[id].disk, path, durable.GetSegmentDigest(segment)))
 		c.requireSegmentValue(id, number)
 	}
 }
@@ -122,152 +120,89 @@ func (c *testCluster) requireSegmentValue(id shard.NodeID, number uint64) {
 	}
 }
 
-func limitTransferRate(config *Config) { config.Tuning.SnapshotBytesPerSecond = 1 << 20 }
+func (c *testCluster) listSegmentObjects() []string {
+	keys, err := c.archive.List(c.t.Context(), "segments/", "", objectstore.MaxListedKeys)
+	requireNoError(c.t, err)
+	return keys
+}
 
-func TestRebuiltReplicaVotesBeforeItHasItsSegments(t *testing.T) {
+func (c *testCluster) requireUnavailableSegment(number byte) {
+	c.t.Helper()
+	_, err := c.gateway.Router().Call(c.t.Context(), accountShard, ledgerReadSegment, []byte{number})
+	if err == nil || !strings.Contains(err.Error(), shard.ErrSegmentUnavailable.Error()) {
+		c.t.Fatalf("reading segment %d returned %v, expected ErrSegmentUnavailable", number, err)
+	}
+}
+
+func TestRebuiltReplicaCopiesNoSegment(t *testing.T) {
 	c := startClusterWithSegments(t, 3)
 	c.cutPower(2)
 	c.machines[2].disk = vfs.NewCrashableMem()
-	c.setAvailableBytes(reserveOnlyBytes, 2) // suspends the copying
-	c.startNode(2)
-	waitUntil(t, "a voter without segments", func() (bool, any) {
-		status := c.getShardStatus(accountShard)
-		missingCount := c.machines[2].node.host.GetStoreStatistics().MissingSegmentCount
-		return missingCount == testSegmentCount && status.WaitReason == "node 2: the disk is full, except for its reserve", status
-	})
-	c.killNode(1)
-	_, err := c.gateway.Router().Call(t.Context(), accountShard, ledgerAppend, make([]byte, 8))
-	requireNoError(t, err)
-	c.setAvailableBytes(1<<39, 2)
-	c.startNode(1)
+	segments := c.startNode(2).host.GetSegmentStore()
 	c.waitUntilHealthy()
+	if paths, statistics := c.listFiles(2, segmentPattern), segments.GetStatistics(); len(paths) > 0 || statistics.ReadCount > 0 {
+		t.Errorf("the rebuilt node has the files %v and the statistics %+v, expected no file and no read", paths, statistics)
+	}
 	c.requireSegments(2)
 }
 
-func TestReplicaWithoutSegmentsLeadsAndReadsThem(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	c.waitUntilHealthy()
-	preferred := c.getShardStatus(accountShard).Targets[0]
-	c.cutPower(firstNodes...)
-	paths := c.listFiles(preferred, segmentPattern)
-	// The scan of the second file fails after some rows.
-	requireNoError(t, deleteFile(c.machines[preferred].disk, paths[0]), flipMiddleBit(c.machines[preferred].disk, paths[1]))
-	c.template.Tuning.SnapshotBytesPerSecond = 1 << 10 // Copying takes minutes.
-	for _, id := range firstNodes {
-		c.startNode(id)
+// The second recovery inherits segments from both earlier clusters. A directory backup has its own files.
+func TestRecoveredClustersReadTheSegmentsOfTheirPredecessors(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	for number := byte(1); number <= testSegmentCount; number++ {
+		if number > 1 {
+			c = c.recoverOnNewMachines(c.waitForBackup(), 1)
+		}
+		c.callForSegments(ledgerAddSegment, number)
 	}
-	waitUntil(t, "a leader that lacks segments", func() (bool, any) {
-		missingCount := c.machines[preferred].node.host.GetStoreStatistics().MissingSegmentCount
-		return missingCount > 0 && c.findLeader(accountShard) == preferred, missingCount
-	})
-	for number := uint64(1); number <= testSegmentCount; number++ {
-		c.requireSegmentValue(preferred, number)
-	}
+	c.requireSegments(1)
+	source, _ := c.createBackup()
+	startRestoredCluster(t, source, 1).requireSegments(1)
 }
 
-func TestDrainWaitsForSegments(t *testing.T) {
-	c := startClusterWithSegments(t, 1, limitTransferRate)
-	requireNoError(t, c.startNode(2).WaitReady(t.Context()), c.gateway.DrainNode(t.Context(), 1))
-	c.requireSegments(2)
-	waitUntil(t, "the deletion of the moved segments", func() (bool, any) {
-		paths := c.listFiles(1, segmentPattern)
-		return len(paths) == 0, paths
-	})
-}
-
-func TestSegmentsSurvivePowerLossUntilTheyAreRemoved(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	c.cutPower(firstNodes...)
-	for _, id := range firstNodes {
-		c.startNode(id)
-	}
-	c.waitUntilHealthy()
-	c.callForSegments(ledgerReadSegment, 1, 2, 3)
-	c.callForSegments(ledgerRemoveSegment, 1, 2)
-	for _, id := range firstNodes {
-		waitUntil(t, "one segment file", func() (bool, any) {
-			paths := c.listFiles(id, segmentPattern)
-			return len(paths) == 1, paths
-		})
-	}
-	c.callForSegments(ledgerReadSegment, 3)
-}
-
-func TestSegmentNeedsAQuorum(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	leader := c.findLeader(accountShard)
-	replica, _ := c.machines[leader].replicas.Load(accountShard)
-	c.setBlocked(leader, true, true)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*c.template.Tuning.TickInterval)
-	defer cancel()
-	if _, err := replica.(shard.Replica).WriteSegment(ctx, 4, func(shard.RowFunc) error { return nil }); err == nil {
-		t.Error("an isolated node wrote a segment")
-	}
-}
-
-func TestDamagedSegmentIsReplacedWithoutARestart(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	c.requireSegments(2)
-	for index, path := range c.listFiles(2, segmentPattern) {
-		requireNoError(t, []damageFunc{flipMiddleBit, truncateFile, deleteFile}[index](c.machines[2].disk, path))
-	}
-	waitUntil(t, "two quarantined and three stored files", func() (bool, any) {
-		paths := append(c.listFiles(2, "quarantine-*.segment"), c.listFiles(2, segmentPattern)...)
-		return len(paths) == 5, paths
-	})
-	c.waitUntilHealthy()
-	c.requireSegments(2)
-}
-
-func TestLostSegmentIsUnavailableAndUnhealthy(t *testing.T) {
+func TestLostSegmentIsUnavailableAndBlocksNoBackup(t *testing.T) {
 	c := startClusterWithSegments(t, 1)
-	c.killNode(1)
-	requireNoError(t, flipMiddleBit(c.machines[1].disk, c.listFiles(1, segmentPattern)[1]))
-	c.startNode(1)
-	waitUntil(t, "a report of the segment", func() (bool, any) {
-		status := c.getShardStatus(accountShard)
-		return strings.Contains(status.WaitReason, "1 missing or damaged"), status
-	})
-	_, err := c.gateway.Router().Call(t.Context(), accountShard, ledgerReadSegment, []byte{2})
-	if err == nil || !strings.Contains(err.Error(), shard.ErrSegmentUnavailable.Error()) {
-		t.Errorf("reading the damaged segment returned %v, expected ErrSegmentUnavailable", err)
-	}
-	c.callForSegments(ledgerReadSegment, 1, 3)
-}
-
-func TestBackupHoldsSegments(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
+	requireNoError(t, c.archive.Delete(t.Context(), c.listSegmentObjects()[1]))
 	source, directory := c.createBackup()
-	restored := startRestoredCluster(t, source, 3)
-	for _, id := range firstNodes {
-		restored.requireSegments(id)
+	requireNoError(t, source.VerifyShards(t.Context(), source.ListShards(), ignoreProgress))
+	for _, cluster := range []*testCluster{c, startRestoredCluster(t, source, 1)} {
+		cluster.requireUnavailableSegment(2)
+		cluster.callForSegments(ledgerReadSegment, 1, 3)
 	}
-	requireNoError(t, flipMiddleBit(vfs.Default, filepath.Join(directory, "account-0", source.Shards["account-0"].Segments[1].FileName())))
+	requireNoError(t, flipMiddleBit(vfs.Default, filepath.Join(directory, "account-0", source.Shards["account-0"].Segments[0].FileName())))
 	if err := source.VerifyShards(t.Context(), source.ListShards(), ignoreProgress); !errors.Is(err, durable.ErrDamaged) {
 		t.Errorf("verifying a damaged segment returned %v, expected ErrDamaged", err)
 	}
 }
 
-// The state at a start does not list a segment that a later entry of the log adds.
-func TestRestoredSegmentsSurvivePowerLoss(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	c.waitUntilHealthy()
-	c.cutPower(firstNodes...)
-	restored := vfs.NewCrashableMem()
-	_, err := vfs.Clone(c.machines[1].disk, restored, "/data", "/data")
-	requireNoError(t, err)
-	const path = "/data/segments/account-0/0000000009-00000000.segment"
-	requireNoError(t, restored.MkdirAll(restored.PathDir(path), 0o700))
-	file, err := restored.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
-	_, err = file.Write([]byte("records"))
-	requireNoError(t, err, file.Close())
-	c.machines[1].disk = restored
-	for _, id := range firstNodes {
-		c.startNode(id)
+// A restore leaves the files in the data directory, as earlier releases did.
+func TestNodeIsUnhealthyAndUndrainedUntilItsSegmentsAreInTheArchive(t *testing.T) {
+	source, _ := startClusterWithSegments(t, 1).createBackup()
+	c := newTestCluster(t, 1, useOneGroupShard)
+	c.archive.RefusedPrefix.Store(new("segments/"))
+	requireNoError(t, c.restoreNode(1, source))
+	c.startNode(1)
+	c.gateway = c.startNode(gatewayID)
+	c.waitUntilStatus("a report of the files", func(status Status) bool {
+		return strings.Contains(fmt.Sprint(status.Shards), "moving 3 segments to the archive: archive: create segments/")
+	})
+	c.requireSegments(1)
+	requireNoError(t, c.startNode(2).WaitReady(t.Context()))
+	c.setDraining(1, true)
+	waitUntil(t, "a node without replicas", func() (bool, any) {
+		return c.machines[1].node.host.GetStatistics().ReplicaCount == 0, lazyStatus{c}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*c.template.getReportInterval())
+	defer cancel()
+	if err := c.gateway.DrainNode(ctx, 1); err == nil {
+		t.Fatal("the node with the only files is drained")
 	}
-	c.waitUntilHealthy()
-	if info, err := c.copyDisk(1).Stat(path); err != nil || info.Size() == 0 {
-		t.Errorf("the segment is empty or absent after a power loss; error %v", err)
+	c.archive.RefusedPrefix.Store(nil)
+	requireNoError(t, c.gateway.DrainNode(t.Context(), 1))
+	if paths := c.listFiles(1, segmentPattern); len(paths) > 0 {
+		t.Errorf("the drained node keeps %v", paths)
 	}
+	c.killNode(1)
+	c.requireSegments(2)
 }

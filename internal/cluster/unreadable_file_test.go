@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"bytes"
-	"errors"
 	"io/fs"
 	"sync/atomic"
 	"syscall"
@@ -41,15 +39,6 @@ func (c *testCluster) restartWithUnreadableFS(id shard.NodeID) *atomic.Value {
 	return path
 }
 
-func TestSegmentThatCannotBeOpenedIsReplaced(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	path := c.restartWithUnreadableFS(2)
-	path.Store(c.listFiles(2, segmentPattern)[0])
-	waitUntil(t, "the replacement of the file", func() (bool, any) { return path.Load() == "", path.Load() })
-	c.waitUntilHealthy()
-	c.requireSegments(2)
-}
-
 func TestStateFileThatCannotBeOpenedIsQuarantined(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, useOneGroupShard)
@@ -68,20 +57,4 @@ func TestStateFileThatCannotBeOpenedIsQuarantined(t *testing.T) {
 	if paths := c.listFiles(2, "quarantine-*-state"); len(paths) == 0 {
 		t.Error("the state was not quarantined")
 	}
-}
-
-func TestSegmentWithTrailingBytesIsReplaced(t *testing.T) {
-	c := startClusterWithSegments(t, 3)
-	c.requireSegments(2)
-	disk, path := c.machines[2].disk, c.listFiles(2, segmentPattern)[0]
-	original, err := readFile(disk, path)
-	requireNoError(t, err)
-	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
-	_, err = file.WriteAt(make([]byte, 100), int64(len(original)))
-	requireNoError(t, errors.Join(err, file.Close()))
-	waitUntil(t, "the original contents", func() (bool, any) {
-		contents, _ := readFile(disk, path) // It is absent during the replacement.
-		return bytes.Equal(contents, original), len(contents)
-	})
 }

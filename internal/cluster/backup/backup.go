@@ -58,6 +58,8 @@ type ShardFiles struct {
 	Segments []shard.Segment `json:"segments,omitempty"`
 	// EncryptedSegments has the digest of each segment's encrypted file, by the segment's number.
 	EncryptedSegments map[uint64]durable.Digest `json:"encrypted_segments,omitempty"`
+	// LostSegments has the numbers of those that the cluster had lost. They have no file.
+	LostSegments []uint64 `json:"lost_segments,omitempty"`
 }
 
 // CountBytes returns the total size of the files.
@@ -146,6 +148,9 @@ func (b *Backup) VerifyShards(ctx context.Context, ids []shard.ID, reportProgres
 func (b *Backup) verifyShard(ctx context.Context, id shard.ID) error {
 	files := b.Shards[id.String()]
 	for _, segment := range files.Segments {
+		if slices.Contains(files.LostSegments, segment.Number) {
+			continue
+		}
 		expected := durable.GetSegmentDigest(segment)
 		if b.IsEncrypted() {
 			expected = files.EncryptedSegments[segment.Number]
@@ -159,7 +164,9 @@ func (b *Backup) verifyShard(ctx context.Context, id shard.ID) error {
 
 // CopySegment passes output the file of a segment. The bytes are valid only if it succeeds.
 func (b *Backup) CopySegment(id shard.ID, segment shard.Segment, output io.Writer) error {
-	if !b.IsEncrypted() {
+	if slices.Contains(b.Shards[id.String()].LostSegments, segment.Number) {
+		return shard.ErrSegmentUnavailable
+	} else if !b.IsEncrypted() {
 		return durable.CopyVerified(output, vfs.Default, b.getSegmentPath(id, segment), durable.GetSegmentDigest(segment))
 	}
 	_, err := b.decryptSegment(id, segment, output)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,6 +104,15 @@ func (w *Writer) WriteSegment(id shard.ID, segment shard.Segment, download func(
 	return nil
 }
 
+// RecordLostSegment replaces WriteSegment for a segment that the cluster has lost.
+func (w *Writer) RecordLostSegment(id shard.ID, segment shard.Segment) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	files := w.backup.Shards[id.String()]
+	files.LostSegments = append(files.LostSegments, segment.Number)
+	w.backup.Shards[id.String()] = files
+}
+
 // CopyShard stores every row of source, a state that was built offline.
 func (w *Writer) CopyShard(id shard.ID, source shard.Reader) error {
 	_, err := w.WriteShard(id, func(writeRow shard.RowFunc) error { return shard.CopyRows(source, writeRow) })
@@ -117,7 +127,7 @@ func (w *Writer) Commit() error {
 	for _, id := range w.backup.ListShards() {
 		files := w.backup.Shards[id.String()]
 		for _, segment := range files.Segments {
-			if _, found := files.EncryptedSegments[segment.Number]; !found {
+			if _, found := files.EncryptedSegments[segment.Number]; !found && !slices.Contains(files.LostSegments, segment.Number) {
 				return fmt.Errorf("the backup is incomplete: it lacks segment %d of shard %s", segment.Number, id)
 			}
 		}

@@ -93,10 +93,6 @@ func (r *replica) applyEntries(batch *applyBatch) {
 		r.failProposals(batch.proposals, errLeadershipLost)
 		return
 	}
-	if a.store.hasSegmentChange {
-		a.store.hasSegmentChange = false
-		r.segments.signalChange()
-	}
 	r.host.counters.appliedCommands.Add(uint64(len(a.results)))
 	if len(a.observed) > 0 {
 		r.service.ObserveApplied(a.observed)

@@ -36,9 +36,7 @@ type batchStore struct {
 	// deletedBytes counts the committed values that DeleteSized has deleted since the last forced compaction.
 	deletedBytes        atomic.Int64
 	pendingDeletedBytes int64
-	// hasSegmentChange is set by a write to the list of segments, and cleared by the applier.
-	hasSegmentChange bool
-	commandVersion   shard.Version
+	commandVersion      shard.Version
 }
 
 func (s *batchStore) GetCommandVersion() shard.Version { return s.commandVersion }
@@ -92,7 +90,6 @@ func (s *batchStore) DeleteRange(start, end []byte) {
 }
 
 func (s *batchStore) bufferWrite(key, value []byte, isDelete bool) {
-	s.hasSegmentChange = s.hasSegmentChange || len(key) > 0 && key[0] == shard.SegmentKeyspace
 	hash := maphash.Bytes(keyHashSeed, key)
 	s.cache.recordWrite(hash, key, value, !isDelete)
 	index, found := s.writeIndexes[hash]

@@ -1,7 +1,6 @@
 package rafthost
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -100,15 +99,16 @@ func (r *replica) updateReserveUse(l *leadership) {
 	l.isUsingReserve.Store(r.needsReserve || sharesNeededReserve)
 }
 
-// reclaimDiskSpace frees the space of deleted rows and moved shards. Pebble compacts
+// reclaimDiskSpace frees the space of deleted rows. Pebble compacts
 // only in response to writes, of which an idle or full node has few.
 func (h *Host) reclaimDiskSpace() {
 	var nextCompactionTime time.Time
 	for wasLow := false; shard.SleepContext(h.ctx, reclaimTicks*h.config.TickInterval); {
-		err, isLow, start := h.deleteMovedSegments(), h.disk.isLow.Load(), time.Now()
+		var err error
+		isLow, start := h.disk.isLow.Load(), time.Now()
 		if isLow || start.After(nextCompactionTime) {
 			// The counts omit what was deleted before a restart, so a low disk compacts every shard once.
-			err = errors.Join(err, h.compactDeletedRows(isLow, isLow && !wasLow))
+			err = h.compactDeletedRows(isLow, isLow && !wasLow)
 			nextCompactionTime = time.Now().Add(reclaimIdleFactor * time.Since(start))
 		}
 		wasLow = isLow

@@ -17,6 +17,8 @@ import (
 
 	"korvel.example/korvel/internal/cluster/archive"
 	"korvel.example/korvel/internal/cluster/archive/continuous"
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
+	"korvel.example/korvel/internal/cluster/archive/segmentstore"
 	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/platform/pacing"
@@ -35,7 +37,7 @@ type Tuning struct {
 	MemTableBytes int
 	// BlockCacheBytes is the size of Pebble's cache, memtables included (512 MiB).
 	BlockCacheBytes int
-	// SnapshotBytesPerSecond (64 MiB/s) limits the snapshots that the node sends, and separately its segments.
+	// SnapshotBytesPerSecond (64 MiB/s) limits the snapshots that the node sends.
 	SnapshotBytesPerSecond int
 	// MinFreeDiskBytes is the free space (1 GiB) that is reserved for the commands
 	// that a service proposes without calling Replica.CheckDiskSpace.
@@ -76,9 +78,10 @@ type HostConfig struct {
 	NewBackupWriter func(continuous.WriterConfig) *continuous.Writer
 	// RepairMetadata, if set, checks the caller's files in DataDirectory in each pass of the scrubber.
 	RepairMetadata func(*Host) error
-	// ListDataNodes, if set, returns the nodes that may store segments. It must not block.
-	ListDataNodes func() []shard.NodeID
-	Logger        *slog.Logger
+	// SegmentObjects holds the segments, under the result of GetClusterID. That is called like OpenChain.
+	SegmentObjects *objectstore.Store
+	GetClusterID   func() uint64
+	Logger         *slog.Logger
 }
 
 // The peer methods of this package. Methods from FirstClusterMethod to
@@ -91,9 +94,9 @@ const (
 	methodSnapshotChunk
 	methodExportChunk
 	methodReadSegment
-	methodStoreSegment
-	methodScanSegment
-	methodListMissingSegments
+	_ // These three copied segments between nodes.
+	_
+	_
 	methodSummarizeState
 	methodSyncCommitMark
 	methodQueryEpoch
@@ -123,13 +126,10 @@ type Host struct {
 	counters       counters
 	commitMarks    commitMarkFile
 	clusterVersion atomic.Uint32
-	// segmentShards lists the shards that had a segment directory at the last check.
-	segmentShards atomic.Pointer[[]shard.ID]
+	segments       *segmentstore.Store
 
 	snapshotSlots         sync.Map // shard.NodeID to chan struct{}
 	snapshotLimiter       *rate.Limiter
-	segmentLimiter        *rate.Limiter
-	segmentCopySlots      chan struct{}
 	incomingSnapshotCount atomic.Int32
 	logReads              chan func()
 
@@ -152,11 +152,9 @@ func openHostOnce(config HostConfig) (*Host, error) {
 	h := &Host{
 		config: config, nodeID: config.Transport.NodeID(), pacer: config.Transport.Pacer(),
 		failure: make(chan error, 1), events: newQueue[func()](),
-		segmentCopySlots: make(chan struct{}, maxCopyingReplicas),
-		segmentLimiter:   rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
-		snapshotLimiter:  rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
-		logReads:         make(chan func(), 1024),
-		commitMarks:      commitMarkFile{writes: newQueue[*markWrite](), latest: map[shard.ID]commitMark{}},
+		snapshotLimiter: rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
+		logReads:        make(chan func(), 1024),
+		commitMarks:     commitMarkFile{writes: newQueue[*markWrite](), latest: map[shard.ID]commitMark{}},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.replicas.Store(&map[shard.ID]*replica{})
@@ -165,7 +163,10 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", config.DataDirectory, err)
 	}
 	h.storage = storage
-	if err := errors.Join(h.openCommitMarks(), h.updateSegmentShards()); err != nil {
+	if h.segments, err = config.openSegmentStore(); err != nil {
+		return nil, errors.Join(err, storage.close())
+	}
+	if err := h.openCommitMarks(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	h.loop.initialize(storage.log.GetEndMark().Position)
@@ -216,10 +217,8 @@ func (h *Host) startWithTrust(initialVoters map[shard.ID][]ReplicaID, trust Trus
 	transport.RegisterHandler(methodExportChunk, h.handleExportChunk)
 	transport.RegisterHandler(methodSummarizeState, h.handleSummarizeState)
 	transport.RegisterHandler(methodSyncCommitMark, h.handleSyncCommitMark)
-	transport.RegisterHandler(methodReadSegment, h.buildSegmentHandler(h.serveReadSegment))
-	transport.RegisterHandler(methodScanSegment, h.buildSegmentHandler(h.serveScanSegment))
-	transport.RegisterHandler(methodStoreSegment, h.buildSegmentHandler(h.serveStoreSegment))
-	transport.RegisterHandler(methodListMissingSegments, h.buildSegmentHandler(h.serveListMissingSegments))
+	transport.RegisterHandler(methodReadSegment, h.handleReadSegment)
+	h.segments.Start()
 	return h.runOnLoop(func() error {
 		h.loop.isStarted = true
 		h.tickReplicas()
@@ -319,6 +318,7 @@ func (h *Host) fail(err error) {
 // Close stops every replica and closes the storage.
 func (h *Host) Close() error {
 	h.cancel()
+	h.segments.Close()
 	h.goroutines.Wait()
 	h.commitMarks.replaceFile(nil)
 	return h.storage.close()

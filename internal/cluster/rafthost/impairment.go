@@ -1,17 +1,12 @@
 package rafthost
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // impairments is a set of conditions under which a replica works but should not lead.
 // A follower sends it to the leader with each heartbeat response.
 type impairments uint64
-
-// segmentSourceTicks is the silence after which a voter no longer counts as a source of segments.
-const segmentSourceTicks = 100
 
 const (
 	impairmentDamage impairments = 1 << iota
@@ -24,10 +19,6 @@ const (
 	// impairmentArchive means that the node cannot read the archive, or has recently failed to write it.
 	impairmentArchive
 )
-
-// hasSegmentsFlag accompanies the impairments of a replica that has every segment. One that lacks some reads them
-// from the others, so it is not impaired.
-const hasSegmentsFlag = 1 << 63
 
 func (r *replica) getImpairments() (set impairments) {
 	if r.host.scrub.isDamaged.Load() {
@@ -54,40 +45,28 @@ func (r *replica) getImpairments() (set impairments) {
 	return set
 }
 
-func (r *replica) hasAllSegments() bool {
-	_, isComplete := r.segments.countMissing()
-	return isComplete && r.membership.Version != 0
-}
-
 // SetSlow makes the host give its leaderships to healthy voters while isSlow is true.
 func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }
 
 // annotateHeartbeat uses fields that Raft leaves unused in a MsgHeartbeat.
 func (r *replica) annotateHeartbeat(heartbeat *raftpb.Message) {
 	heartbeat.Index, heartbeat.Reject = new(r.replicatedIndex), new(r.needsReserve)
-	heartbeat.LogTerm = new(r.segments.firstNumber.Load())
 }
 
 func (r *replica) observeHeartbeat(heartbeat *raftpb.Message) {
 	r.replicatedIndex, r.needsReserve = max(r.replicatedIndex, heartbeat.GetIndex()), heartbeat.GetReject()
-	if r.host.disk.isFull.Load() { // It cannot store the entries that remove segments.
-		r.segments.expireBefore(heartbeat.GetLogTerm())
-	}
 }
 
 // annotateHeartbeatResponse uses fields that Raft leaves unused in a MsgHeartbeatResp.
 func (r *replica) annotateHeartbeatResponse(response *raftpb.Message) {
 	response.LogTerm = new(uint64(r.getImpairments()))
-	if r.hasAllSegments() {
-		*response.LogTerm |= hasSegmentsFlag
-	}
 	response.RejectHint = new(uint64(r.host.loop.ledGroupShardCount))
 }
 
 func (f *follower) observeResponse(response *raftpb.Message) {
 	f.silentTickCount, f.isMissing = 0, false
 	if response.GetType() == raftpb.MsgHeartbeatResp {
-		f.impairments, f.hasSegments = impairments(response.GetLogTerm()&^hasSegmentsFlag), response.GetLogTerm()&hasSegmentsFlag != 0
+		f.impairments = impairments(response.GetLogTerm())
 		f.ledGroupShardCount = int(response.GetRejectHint())
 	}
 }
@@ -106,21 +85,10 @@ func (r *replica) transferIfImpaired(l *leadership) bool {
 	})
 }
 
-// isNeededForSegments reports whether another voter may still have to copy segments from leaving.
-func (r *replica) isNeededForSegments(l *leadership, leaving ReplicaID) bool {
-	return r.describeVoter(l, leaving).silentTickCount < segmentSourceTicks &&
-		r.hasIncompleteVoter(l, excludeReplica(r.membership.Voters, leaving))
-}
-
-// hasIncompleteVoter reports whether one of voters may lack a segment.
-func (r *replica) hasIncompleteVoter(l *leadership, voters []ReplicaID) bool {
-	return slices.ContainsFunc(voters, func(voter ReplicaID) bool { return !r.describeVoter(l, voter).hasSegments })
-}
-
 // describeVoter is leadership.getFollower that also describes the leader.
 func (r *replica) describeVoter(l *leadership, voter ReplicaID) *follower {
 	if voter == r.record.ID {
-		return &follower{impairments: r.getImpairments(), hasSegments: r.hasAllSegments()}
+		return &follower{impairments: r.getImpairments()}
 	}
 	return l.getFollower(voter)
 }

@@ -1,6 +1,7 @@
 package rafthost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type Import struct {
 	ReadEntries func(id shard.ID, visit EntryFunc) error
 	NewMachine  func(id shard.ID) shard.StateMachine
 	// CopySegment, if set, passes output the file of a segment that the rows list.
+	// With shard.ErrSegmentUnavailable, the segment stays listed without a file.
 	CopySegment func(id shard.ID, segment shard.Segment, output io.Writer) error
 	// ReplacedNames are the caller's entries of the data directory that belong to the old data.
 	ReplacedNames []string
@@ -124,11 +126,8 @@ func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) e
 		return fmt.Errorf("load shard %s: %w", id, err)
 	}
 	for _, segment := range segments {
-		path, _, err := s.config.stageFile(func(output io.Writer) error { return source.CopySegment(id, segment, output) })
-		if err == nil {
-			err = errors.Join(s.config.installSegment(path, id, segment), ctx.Err())
-		}
-		if err != nil {
+		err := s.config.importSegment(id, segment, func(output io.Writer) error { return source.CopySegment(id, segment, output) })
+		if err = cmp.Or(ctx.Err(), err); err != nil && !errors.Is(err, shard.ErrSegmentUnavailable) {
 			return fmt.Errorf("load segment %d of shard %s: %w", segment.Number, id, err)
 		}
 	}

@@ -38,8 +38,7 @@ type follower struct {
 	behindTickCount    int // consecutive ticks in which it was inactive or lagging
 	nextTransferTick   int
 	impairments        impairments
-	ledGroupShardCount int // of its node
-	hasSegments        bool
+	ledGroupShardCount int  // of its node
 	isLagging          bool // it lacks entries that were committed several ticks ago
 	isMissing          bool // its node no longer has the replica
 	// storedEpochs are those that a learner has confirmed.
@@ -125,9 +124,6 @@ func (r *replica) changeMembership(l *leadership, targets []shard.NodeID) bool {
 		return false
 	}
 	leaving := r.membership.Voters[slices.Index(voterNodes, surplus[0])]
-	if r.isNeededForSegments(l, leaving) {
-		return false
-	}
 	if leaving == r.record.ID {
 		r.transferToBestVoter(l)
 		return true

@@ -24,13 +24,13 @@ const (
 
 // replica is one shard's replica on a Host. It implements Replica.
 type replica struct {
-	host     *Host
-	id       shard.ID
-	service  shard.Service
-	logger   *slog.Logger
-	applier  applier
-	intake   intake
-	segments segmentInventory
+	shard.SegmentStore
+	host    *Host
+	id      shard.ID
+	service shard.Service
+	logger  *slog.Logger
+	applier applier
+	intake  intake
 	// leadership is non-nil while this replica is the established leader.
 	leadership atomic.Pointer[leadership]
 	leaderHint atomic.Uint32
@@ -114,10 +114,10 @@ func (h *Host) addReplica(id shard.ID, state recoveredReplica) (*replica, error)
 		maxSentIndexes: map[ReplicaID]uint64{},
 		createdTick:    h.loop.tickCount, lastContactTick: h.loop.tickCount, replicatedIndex: state.log.base.Index,
 	}
+	r.SegmentStore = h.segments.OpenShard(id)
 	r.isCompared.Store(state.IsCompared && !state.HasDiverged)
 	r.service = factory(r, h.config.Router)
 	r.startApplier(state.appliedState)
-	r.startSegmentMaintenance()
 	h.setReplica(id, r)
 	return r, nil
 }
@@ -167,7 +167,6 @@ func (r *replica) stopRaft() {
 func (r *replica) stop(deleteData bool) {
 	r.stopRaft()
 	r.isStopped = true
-	r.segments.cancel()
 	r.stopApplier(deleteData)
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
-	"korvel.example/korvel/internal/cluster/shard/durable"
 	"korvel.example/korvel/internal/cluster/wal"
 )
 
@@ -32,10 +31,6 @@ type scrubState struct {
 func (h *Host) runScrubber() {
 	timeout := time.AfterFunc(initialScrubTicks*h.config.TickInterval, func() { h.scrub.isInitialPassDone.Store(true) })
 	defer timeout.Stop()
-	// syncExistingEntries skips segments, so that a start is quick.
-	if err := durable.SyncRecursively(h.config.DataFS, h.config.getPath(segmentDirectoryName)); err != nil {
-		h.config.Logger.Warn("a segment could not be synced", "error", err)
-	}
 	for isActive := true; isActive; isActive = shard.SleepContext(h.ctx, scrubPauseTicks*h.config.TickInterval) {
 		if damage := h.scrubFiles(); damage != nil {
 			h.stopWhenDispensable(damage)
@@ -77,11 +72,6 @@ func (h *Host) listFileChecks() []func() error {
 	}
 	for _, extent := range s.log.ListExtents() {
 		checks = append(checks, func() error { return classifyDamage(s.log.VerifyExtent(extent), wal.ErrCorrupt) })
-	}
-	for _, r := range h.getReplicas() {
-		for _, segment := range r.listStoredSegments() {
-			checks = append(checks, func() error { return r.verifySegment(segment) })
-		}
 	}
 	return checks
 }

@@ -201,7 +201,6 @@ func (r *replica) replaceState(replace func() (appliedState, error), resume func
 	a.tasks.push(func() {
 		if !r.mutateState(func() (err error) {
 			a.restoreCount++
-			r.segments.invalidateList()
 			a.state, err = replace()
 			return err
 		}) {

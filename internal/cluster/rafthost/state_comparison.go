@@ -28,6 +28,9 @@ import (
 // digestEntryHeader precedes the digest in the entry of step 4. Like entryHeader, it is an overlong varint.
 const digestEntryHeader = "\x81\x00"
 
+// stragglerTicks is how long the comparison waits for the other voters once a quorum has answered.
+const stragglerTicks = 50
+
 var errComparingStates = fmt.Errorf("%w: the replicas are being compared after an upgrade", shard.ErrNotLeader)
 
 // stateSummary is the reply to methodSummarizeState, whose payload is the EntryID that the state must have.
@@ -190,7 +193,6 @@ func (r *replica) overwriteState(staged *stagedSnapshot) {
 				return nil
 			}
 			a.restoreCount++
-			r.segments.invalidateList()
 			result = r.ingestSnapshot(staged)
 			return result
 		})

@@ -240,26 +240,16 @@ type StoreStatistics struct {
 	ReadAmplification             int
 	CacheHitCount, CacheMissCount int64
 	// WriteStallCount is how often appliers had to wait for a flush or a compaction.
-	WriteStallCount     uint64
-	SegmentBytes        int64
-	MissingSegmentCount int
+	WriteStallCount uint64
 }
 
 // GetStoreStatistics returns the statistics of the store. The host must be open.
 func (h *Host) GetStoreStatistics() StoreStatistics {
 	metrics := h.storage.db.Metrics()
-	statistics := StoreStatistics{
+	return StoreStatistics{
 		LiveBytes: metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize, ReadAmplification: metrics.ReadAmp(),
 		CacheHitCount: metrics.BlockCache.Hits, CacheMissCount: metrics.BlockCache.Misses, WriteStallCount: h.storage.writeStallCount.Load(),
 	}
-	for _, r := range h.getReplicas() {
-		missingCount, _ := r.segments.countMissing()
-		statistics.MissingSegmentCount += missingCount
-		for _, segment := range r.segments.listSegments(false) {
-			statistics.SegmentBytes += segment.Size
-		}
-	}
-	return statistics
 }
 
 // GetStatistics returns the current statistics without blocking.

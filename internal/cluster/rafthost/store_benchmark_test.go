@@ -2,8 +2,6 @@ package rafthost
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -41,27 +39,5 @@ func BenchmarkStoreReadModifyWrite(b *testing.B) {
 		if row%64 == 0 && store.commitWrites(appliedState{}, false) != nil {
 			b.Fatal(store.err)
 		}
-	}
-}
-
-// BenchmarkSegmentRead opens a segment of 32 MiB and reads one row.
-func BenchmarkSegmentRead(b *testing.B) {
-	const rowCount = 1 << 16
-	r := &replica{host: &Host{config: HostConfig{DataFS: vfs.Default, DataDirectory: b.TempDir()}}}
-	buildRowKey := func(index int) []byte { return fmt.Appendf(nil, "%032d", index%rowCount) }
-	if err := vfs.Default.MkdirAll(r.host.config.getPath(stagingDirectoryName), 0o700); err != nil {
-		b.Fatal(err)
-	}
-	segment, err := r.writeSegmentFile(1, func(writeRow shard.RowFunc) (err error) {
-		for index := 0; index < rowCount && err == nil; index++ {
-			err = writeRow(buildRowKey(index), make([]byte, 480))
-		}
-		return err
-	})
-	for index := 0; b.Loop(); index += 7919 {
-		err = errors.Join(err, r.ScanSegment(segment, buildRowKey(index), nil, func(_, _ []byte) bool { return false }))
-	}
-	if err != nil {
-		b.Fatal(err)
 	}
 }

@@ -232,7 +232,6 @@ func (r *replica) isExcludedBy(committed Membership) bool {
 
 // explainWait returns why the replica is not healthy, or "".
 func (r *replica) explainWait() string {
-	missingCount, hasAllSegments := r.segments.countMissing()
 	switch {
 	case r.record.Trust == TrustStale:
 		return "the disk is old or corrupt; waiting for a quorum of the other replicas to replace this one"
@@ -265,9 +264,9 @@ func (r *replica) explainWait() string {
 		return "comparing the replicas after an upgrade"
 	case r.host.disk.isLow.Load():
 		return "the disk is full, except for its reserve"
-	case missingCount > 0:
-		return fmt.Sprintf("copying %d missing or damaged segments", missingCount)
-	case !hasAllSegments || !r.host.scrub.isInitialPassDone.Load():
+	case r.host.segments.ExplainWait() != "" && r.explainFence() == "":
+		return r.host.segments.ExplainWait()
+	case !r.host.scrub.isInitialPassDone.Load():
 		return "verifying the data files after a start"
 	}
 	if service, canWait := r.service.(interface{ ExplainWait() string }); canWait && r.explainFence() == "" {

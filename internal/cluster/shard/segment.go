@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrSegmentUnavailable means that this replica cannot read a segment now. Its rows still exist.
@@ -14,7 +15,7 @@ var ErrSegmentUnavailable = errors.New("a segment is unavailable")
 
 // Segment identifies an immutable file of rows that a shard has moved out of its
 // state. The state only lists it, so a Raft snapshot does not contain the rows, and
-// Apply cannot read them. Each replica fetches the listed files and deletes the others.
+// Apply cannot read them. The file is in the archive.
 type Segment struct {
 	// Number counts the segments of a shard, from 1.
 	Number uint64 `json:"number"`
@@ -23,6 +24,8 @@ type Segment struct {
 	Checksum uint32 `json:"crc32c"`
 	// Clock is for the service's use in expiring the segment.
 	Clock uint32 `json:"clock"`
+	// ClusterID is zero unless a recovery has inherited the segment from that cluster.
+	ClusterID uint64 `json:"cluster_id,omitempty,string"`
 }
 
 // FileName includes the checksum, because two leaders may write different files under one number.
@@ -38,7 +41,7 @@ type SegmentReader interface {
 type SegmentStore interface {
 	SegmentReader
 	// WriteSegment stores the rows that produceRows passes to its argument, and blocks
-	// until a quorum has synced the file. The leader then proposes a command that calls
+	// until the archive has the file. The leader then proposes a command that calls
 	// AddSegment. number must be one more than GetLastSegmentNumber.
 	WriteSegment(ctx context.Context, number uint64, produceRows func(RowFunc) error) (Segment, error)
 }
@@ -64,13 +67,33 @@ func AddSegment(store Store, segment Segment) bool {
 		listed, found := FindSegment(store, segment.Number)
 		return found && listed == segment
 	}
-	value, _ := binary.Append(nil, binary.BigEndian, segment) // a fixed-size struct cannot fail
-	store.Set(buildSegmentKey(segment.Number), value)
+	saveSegment(store, segment)
 	store.Set([]byte{SegmentKeyspace}, binary.AppendUvarint(nil, segment.Number))
 	return true
 }
 
-// RemoveSegment makes every replica delete the file of a segment.
+// clusterIDBytes end the row of a segment, unless they would be zero.
+const clusterIDBytes = 8
+
+func saveSegment(store Store, segment Segment) {
+	value, _ := binary.Append(nil, binary.BigEndian, segment) // a fixed-size struct cannot fail
+	if segment.ClusterID == 0 {
+		value = value[:len(value)-clusterIDBytes]
+	}
+	store.Set(buildSegmentKey(segment.Number), value)
+}
+
+// ReassignSegments replaces the ClusterID of each listed segment with the result of selectCluster for it.
+func ReassignSegments(store Store, selectCluster func(clusterID uint64) uint64) {
+	var segments []Segment
+	ScanSegments(store, func(segment Segment) bool { segments = append(segments, segment); return true })
+	for _, segment := range segments {
+		segment.ClusterID = selectCluster(segment.ClusterID)
+		saveSegment(store, segment)
+	}
+}
+
+// RemoveSegment lets the archive delete the file of a segment, once no snapshot of the backup lists it.
 func RemoveSegment(store Store, number uint64) { store.Delete(buildSegmentKey(number)) }
 
 // FindSegment returns a listed segment.
@@ -94,7 +117,7 @@ func ParseSegmentRow(key, value []byte) (Segment, bool) {
 		return Segment{}, false
 	}
 	var segment Segment
-	_, err := binary.Decode(value, binary.BigEndian, &segment)
+	_, err := binary.Decode(append(slices.Clip(value), make([]byte, clusterIDBytes)...), binary.BigEndian, &segment)
 	return segment, err == nil
 }
 

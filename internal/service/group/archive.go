@@ -13,7 +13,7 @@ import (
 
 // Archiving moves to a segment the rows that expiry would delete: old records, their
 // Welcomes, and the epochs before their last checkpoint. The leader writes the file from a
-// snapshot, waits for a quorum to hold it, and proposes the commands of an ArchivePlan.
+// snapshot, waits for the archive to hold it, and proposes the commands of an ArchivePlan.
 
 const (
 	targetSegmentBytes  = 32 << 20

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/group/grouppb"
@@ -88,13 +89,19 @@ func (v *View) readRangeParts(id ID, segment shard.Segment) *grouppb.ArchiveInde
 
 // scanSegment fails the whole view if the file is missing, so that its rows never read as expired (P7).
 func (v *View) scanSegment(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) {
-	v.segmentReadCount++
+	startTime := time.Now()
 	err := v.segments.ScanSegment(segment, start, end, visit)
+	v.segmentReadCount, v.segmentReadDuration = v.segmentReadCount+1, v.segmentReadDuration+time.Since(startTime)
 	if errors.Is(err, shard.ErrSegmentUnavailable) {
 		refusal := korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%v", err)
 		refusal.IsSegmentUnavailable, err = true, refusal
 	}
 	v.recordError(err)
+}
+
+// isPageSlow reports whether a reply should end, because its segments have taken long.
+func (v *View) isPageSlow() bool {
+	return v.segmentReadCount > maxSegmentReads || v.segmentReadDuration > maxSegmentReadDuration
 }
 
 func (v *View) getSegmentRow(segment shard.Segment, key []byte) (value []byte, found bool) {

@@ -101,7 +101,7 @@ func (v *View) ListCommits(id ID, user string, request *korvelv1.GetCommitHistor
 			return nil, err
 		}
 		commits, byteCount = append(commits, commit), byteCount+commit.SizeVT()
-		if byteCount >= defaultFetchBytes || len(commits) == maxHistoryCommits || v.segmentReadCount > maxSegmentReads {
+		if byteCount >= defaultFetchBytes || len(commits) == maxHistoryCommits || v.isPageSlow() {
 			break
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/mls"
@@ -14,8 +15,9 @@ import (
 const (
 	defaultFetchBytes = 1 << 20
 	maxFetchBytes     = 4 << 20
-	// maxSegmentReads bounds the time of one page of a history that is spread over many files.
-	maxSegmentReads = 64
+	// These bound the time of one page of a history that is spread over many files.
+	maxSegmentReads        = 64
+	maxSegmentReadDuration = 500 * time.Millisecond
 	// The replay limit keeps padded records from delaying a refresh (P3).
 	baseReplayBytes      = 32 << 10
 	replayBytesPerMember = 256
@@ -102,7 +104,7 @@ func (v *View) appendRecords(response *korvelv1.FetchResponse, id ID, first, las
 			return false // A RESTORE record starts a reply of its own.
 		}
 		isOptional := len(response.Records) >= limit.minCount
-		isPageSlow := limit.minCount > 0 && v.segmentReadCount > maxSegmentReads
+		isPageSlow := limit.minCount > 0 && v.isPageSlow()
 		if isOptional && (len(encoded) > remainingBytes || isPageSlow) {
 			return false
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/group/grouppb"
@@ -14,8 +15,9 @@ import (
 type View struct {
 	reader shard.Reader
 	// segments is nil in Apply, which must not depend on the files of one replica.
-	segments         shard.SegmentReader
-	segmentReadCount int
+	segments            shard.SegmentReader
+	segmentReadCount    int
+	segmentReadDuration time.Duration
 	// err is the first decoding failure. It overrides the callback's result.
 	err error
 }

@@ -227,6 +227,17 @@ func (c *Cluster) GetArchiveDirectory() string {
 	return deployment.Directory(c.Directory()).GetArchivePath()
 }
 
+// GetSegmentDirectory returns the directory of the archive that has the segments.
+func (c *Cluster) GetSegmentDirectory() string {
+	return filepath.Join(node.ArchiveConfig{Directory: c.GetArchiveDirectory()}.GetObjectDirectory(), "segments")
+}
+
+// CountSegments returns the number of segments in the archive.
+func (c *Cluster) CountSegments() int {
+	paths, _ := filepath.Glob(filepath.Join(c.GetSegmentDirectory(), "*", "*", "*", "*-0000")) // The pattern is valid.
+	return len(paths)
+}
+
 func (c *Cluster) createArchive() error {
 	return os.MkdirAll(node.ArchiveConfig{Directory: c.GetArchiveDirectory()}.GetObjectDirectory(), 0o700)
 }

@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"errors"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,8 +18,7 @@ func TestVersion1DataOpens(t *testing.T) {
 
 func TestVersion1RecordsMoveToSegments(t *testing.T) {
 	a := startArchive(t, "testdata/version1.zip", time.Second)
-	pattern := filepath.Join(a.cluster.Nodes()[0].DataDirectory, "segments", "*", "*")
-	for paths := []string(nil); len(paths) < 2; paths, _ = filepath.Glob(pattern) {
+	for a.cluster.CountSegments() < 2 {
 		a.requireNoError(a.ctx.Err())
 		time.Sleep(100 * time.Millisecond)
 	}

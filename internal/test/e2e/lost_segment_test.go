@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,29 +14,18 @@ import (
 	"korvel.example/korvel/internal/sim/localcluster"
 )
 
-// restoreSegmentFiles copies savedDirectory into segmentDirectory. A node that stops between writing a segment and
-// listing it writes that segment again, so a file can be in both. Its contents must then be equal.
+// restoreSegmentFiles moves the objects of savedDirectory into segmentDirectory. A node that stops between writing a
+// segment and listing it writes that segment again, so an object can be in both.
 func (s *scenario) restoreSegmentFiles(segmentDirectory, savedDirectory string) {
-	names, err := fs.Glob(os.DirFS(savedDirectory), "*/*")
+	names, err := fs.Glob(os.DirFS(savedDirectory), "*/*/*/*")
 	s.requireNoError(err)
 	for _, name := range names {
-		rewritten, err := os.ReadFile(filepath.Join(segmentDirectory, name))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		s.requireNoError(err)
-		saved, err := os.ReadFile(filepath.Join(savedDirectory, name))
-		s.requireNoError(err)
-		if !bytes.Equal(rewritten, saved) {
-			s.t.Fatalf("segment %s was written again with other contents", name)
-		}
-		s.t.Logf("segment %s was written again", name)
-		s.requireNoError(os.Remove(filepath.Join(savedDirectory, name)))
+		path := filepath.Join(segmentDirectory, name)
+		s.requireNoError(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Rename(filepath.Join(savedDirectory, name), path)))
 	}
-	s.requireNoError(os.CopyFS(segmentDirectory, os.DirFS(savedDirectory)))
 }
 
-// No node has the segments with the phone's Welcome or backlog, and no colleague is online to commit its Replacement.
+// The archive lacks the segments with the phone's Welcome or backlog, and no colleague is online to commit its Replacement.
 func TestRevocationFinishesWhileSegmentsAreLost(t *testing.T) {
 	for _, hasJoined := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasJoined=", hasJoined), func(t *testing.T) {
@@ -54,15 +42,15 @@ func TestRevocationFinishesWhileSegmentsAreLost(t *testing.T) {
 				s.waitForAgreement(phone)
 				phone.Disconnect()
 			}
-			archived, segmentCount := s.verifyDelivery(s.colleague), s.countSegmentFiles()
+			archived, segmentCount := s.verifyDelivery(s.colleague), s.Cluster.CountSegments()
 			s.waitUntil("the messages are in a segment", func() bool {
 				s.requireSuccess(s.colleague.UpdateLeaf(s.ctx, s.groups[0]))
-				return s.countSegmentFiles() >= segmentCount+2
+				return s.Cluster.CountSegments() >= segmentCount+2
 			})
 			s.colleague.Disconnect()
 			s.laptop.Disconnect()
 			member := s.Cluster.Nodes()[0]
-			segmentDirectory, savedDirectory := filepath.Join(member.DataDirectory, "segments"), member.DataDirectory+"-segments"
+			segmentDirectory, savedDirectory := s.Cluster.GetSegmentDirectory(), member.DataDirectory+"-segments"
 			s.requireNoError(member.Stop())
 			s.requireNoError(os.Rename(segmentDirectory, savedDirectory))
 			s.requireNoError(member.Restart())
@@ -74,9 +62,7 @@ func TestRevocationFinishesWhileSegmentsAreLost(t *testing.T) {
 				t.Fatalf("status is %v with error %v, expected %d refreshed groups", status, err, len(s.groups))
 			}
 
-			s.requireNoError(member.Stop())
 			s.restoreSegmentFiles(segmentDirectory, savedDirectory)
-			s.requireNoError(member.Restart())
 			for receivedCount := 0; receivedCount < len(s.groups); {
 				event, err := phone.Receive(s.ctx)
 				if err != nil || event.Kind == engine.EventGap {

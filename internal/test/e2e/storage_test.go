@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,15 +29,6 @@ func (s *scenario) reconfigureNodes(edit func(*node.Config)) {
 
 // reserveAllSpace makes the reserve larger than any disk.
 func reserveAllSpace(config *node.Config) { config.Storage.MinFreeDiskBytes = math.MaxInt / 2 }
-
-func (s *scenario) countSegmentFiles() (fileCount int) {
-	for _, member := range s.Cluster.Nodes() {
-		paths, err := filepath.Glob(filepath.Join(member.DataDirectory, "segments", "*", "*"))
-		s.requireNoError(err)
-		fileCount += len(paths)
-	}
-	return fileCount
-}
 
 func TestRevocationFinishesOnFullDisks(t *testing.T) {
 	s := newScenario(t, &localcluster.Options{Configure: useTwoShards})
@@ -73,7 +63,7 @@ func TestOfflineDeviceReadsSegmentsAfterEveryDiskWasReplaced(t *testing.T) {
 	first := s.verifyDelivery(s.colleague)
 	s.updateLeaves(s.colleague, 6)
 	second := s.verifyDelivery(s.laptop)
-	s.waitUntil("the nodes have segments", func() bool { return s.countSegmentFiles() >= 3 })
+	s.waitUntil("the archive has a segment", func() bool { return s.Cluster.CountSegments() > 0 })
 	for _, member := range s.Cluster.Nodes() {
 		s.requireNoError(errors.Join(member.Kill(), member.EraseDisk(), member.Restart(), s.Cluster.WaitHealthy(s.ctx)))
 	}
@@ -86,9 +76,4 @@ func TestOfflineDeviceReadsSegmentsAfterEveryDiskWasReplaced(t *testing.T) {
 		}
 		counts[string(event.Plaintext)]++
 	}
-	s.reconfigureNodes(func(config *node.Config) {
-		reserveAllSpace(config)
-		config.Service.Retention.Duration = time.Second
-	})
-	s.waitUntil("retention has deleted every segment", func() bool { return s.countSegmentFiles() == 0 })
 }

@@ -4,6 +4,7 @@ package archivetest
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 
 	"korvel.example/korvel/internal/cluster/archive"
@@ -20,6 +21,8 @@ type Store struct {
 	IsUnavailable atomic.Bool
 	// FailsAfterWrite makes the next successful write set IsUnavailable and fail, so its outcome is unknown.
 	FailsAfterWrite atomic.Bool
+	// RefusedPrefix, if set, makes the archive full for the keys that start with it.
+	RefusedPrefix atomic.Pointer[string]
 }
 
 // NewStore returns an empty Store.
@@ -42,6 +45,9 @@ func (s *Store) Open() *archive.Archive {
 func (s *Store) PutIfAbsent(ctx context.Context, key string, data []byte) error {
 	if s.IsUnavailable.Load() {
 		return errUnavailable
+	}
+	if prefix := s.RefusedPrefix.Load(); prefix != nil && strings.HasPrefix(key, *prefix) {
+		return objectstore.ErrFull
 	}
 	err := s.Objects.Load().PutIfAbsent(ctx, key, data)
 	if err == nil && s.FailsAfterWrite.Swap(false) {

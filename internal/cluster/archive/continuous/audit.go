@@ -42,7 +42,7 @@ func (w *Writer) auditIfDue(ctx context.Context) error {
 		}
 		_, err = w.objects.store.Get(ctx, key)
 	}
-	if isLost(err) {
+	if objectstore.IsLost(err) {
 		w.config.Logger.Error("an object of the backup is lost; taking a new snapshot", "error", err)
 		w.isLogDamaged = true
 	} else if err != nil {

@@ -30,6 +30,8 @@ type testLog struct {
 	terms          []uint64
 	compactedIndex int
 	isFenced       atomic.Bool
+	// segments has the rows that list them.
+	segments *shard.MemoryStore
 }
 
 func formatEntry(term uint64, index int) string { return fmt.Sprint(term, "/", index) }
@@ -69,6 +71,17 @@ func (l *testLog) StreamRows(_ context.Context, writePart func([]byte) error) (u
 		if err := writePart(part); err != nil {
 			return 0, err
 		}
+	}
+	var part []byte
+	if l.modify(func() {
+		if l.segments != nil {
+			l.segments.Scan(nil, nil, func(key, value []byte) bool {
+				part = protowire.AppendBytes(protowire.AppendBytes(part, key), value)
+				return true
+			})
+		}
+	}); part != nil {
+		return uint64(len(entries)), writePart(part)
 	}
 	return uint64(len(entries)), nil
 }
@@ -355,6 +368,34 @@ func TestLongLogStartsASnapshot(t *testing.T) {
 		f.requireNoError(err)
 		if head := point.Shards[testShard].Head; len(head.Snapshots) != 2 || head.Number-head.Snapshots[0].FirstNumber > 100 {
 			t.Fatalf("the head is %v, expected a recent second snapshot", head)
+		}
+	})
+}
+
+func TestExpiryDeletesOnlySegmentsThatNoSnapshotLists(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		buildKey := func(clusterID, number uint64) string {
+			return fmt.Sprintf("segments/%016x/account-0/00000000/%02x-00000000-0000", clusterID, number)
+		}
+		rows := shard.NewMemoryStore()
+		for number := uint64(1); number <= 3; number++ {
+			f.requireNoError(f.store.Create(f.Context(), buildKey(1, number), nil), f.store.Create(f.Context(), buildKey(2, number), nil))
+		}
+		shard.AddSegment(rows, shard.Segment{Number: 1})
+		shard.AddSegment(rows, shard.Segment{Number: 2}) // The leader is about to add the third.
+		f.log.modify(func() { f.log.segments = rows })
+		// Each step ends with a snapshot.
+		for step, expectedFirst := range []uint64{1, 1, 2, 3, 3} {
+			f.log.modify(func() {
+				shard.RemoveSegment(rows, uint64(step))
+				f.log.terms = append(f.log.terms, f.term)
+				f.log.compactedIndex = len(f.log.terms)
+			})
+			time.Sleep(5 * time.Second)
+			keys, err := f.store.List(f.Context(), "segments/", "", 10)
+			if err != nil || keys[0] != buildKey(1, expectedFirst) || len(keys) != 7-int(expectedFirst) {
+				t.Fatalf("after step %d the segments are %v with error %v, expected those from %d on", step, keys, err, expectedFirst)
+			}
 		}
 	})
 }

@@ -109,14 +109,10 @@ func (o shardObjects) readHead(ctx context.Context, end uint64) (head *continuou
 		if head, err = o.readLogObject(ctx, end); err == nil {
 			head.Entries = nil
 			return head, lastNumber, nil
-		} else if !isLost(err) {
+		} else if !objectstore.IsLost(err) {
 			return nil, 0, err
 		}
 	}
-}
-
-func isLost(err error) bool {
-	return errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrCorrupted)
 }
 
 // visitRows decodes a part of a snapshot. Keys and values alternate in it, each after its length as a varint.

@@ -43,7 +43,7 @@ func (r *ShardReader) ReadRows(ctx context.Context, visit shard.RowFunc) error {
 		return r.objects.store.Get(ctx, r.objects.buildPartKey(snapshot.Name, index))
 	}
 	err := readInOrder(ctx, 0, snapshot.PartCount, readPart, func(part []byte) error { return visitRows(part, visit) })
-	if isLost(err) && len(r.snapshots) > 1 {
+	if objectstore.IsLost(err) && len(r.snapshots) > 1 {
 		r.snapshots = r.snapshots[1:]
 		return fmt.Errorf("%w; %w", err, ErrRetryWithOlderSnapshot)
 	}
@@ -70,7 +70,7 @@ func (r *ShardReader) ReadEntries(ctx context.Context, visit func(index uint64, 
 		appliedIndex = max(appliedIndex, index)
 		return nil
 	})
-	if isLost(err) {
+	if objectstore.IsLost(err) {
 		// The nodes read different shards, so only a listing lets them all agree on an earlier end.
 		return fmt.Errorf("%w; restore that object, or delete it to recover the shard up to it, and then recover every node again", err)
 	}

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -69,4 +70,21 @@ func (s *Store) ReadFrames(ctx context.Context, key string, firstIndex, byteCoun
 		return err
 	})
 	return frames, err
+}
+
+// VerifyFramed returns nil if key durably has the content expected. It fails as Get does, or with ErrExists.
+func (s *Store) VerifyFramed(ctx context.Context, key string, expected []byte) error {
+	if err := validateKey(key); err != nil {
+		return err
+	}
+	return s.retryOperation(ctx, "verify "+key, func(timeout time.Duration) error {
+		actual, err := s.readObject(ctx, key, timeout, framedFormat{s.cipher})
+		switch {
+		case err != nil || bytes.Equal(actual, expected):
+			return err
+		case bytes.HasPrefix(expected, actual):
+			return ErrCorrupted
+		}
+		return ErrExists
+	})
 }

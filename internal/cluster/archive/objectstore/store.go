@@ -27,8 +27,9 @@ const (
 	// ProbeKey is the object that [Store.Probe] writes.
 	ProbeKey = "probe"
 
-	maxKeyBytes  = 255
-	attemptCount = 4
+	maxKeyBytes      = 255
+	attemptCount     = 4
+	deletionPageKeys = 256
 	// defaultTimeout bounds the first attempt. Each later attempt has twice the timeout of the one before.
 	defaultTimeout = 2 * time.Second
 	// minUploadBytesPerSecond extends the timeout of a write by its size.
@@ -186,16 +187,19 @@ func (s *Store) Delete(ctx context.Context, key string) error {
 	})
 }
 
-// DeleteKeys deletes the keys that List returns for prefix and after, if isExpired is nil or returns true for them.
-func (s *Store) DeleteKeys(ctx context.Context, prefix, after string, isExpired func(key string) bool) error {
+// DeleteKeys deletes the keys under prefix that are between after and before, exclusively. An empty bound is none.
+// If isKept is set, it spares the keys for which that returns true.
+func (s *Store) DeleteKeys(ctx context.Context, prefix, after, before string, isKept func(key string) bool) error {
 	for {
-		keys, err := s.List(ctx, prefix, after, MaxListedKeys)
+		keys, err := s.List(ctx, prefix, after, deletionPageKeys)
 		for _, after = range keys {
-			if err == nil && (isExpired == nil || isExpired(after)) {
+			if err != nil || before != "" && after >= before {
+				return err
+			} else if isKept == nil || !isKept(after) {
 				err = s.Delete(ctx, after)
 			}
 		}
-		if err != nil || len(keys) < MaxListedKeys {
+		if err != nil || len(keys) < deletionPageKeys {
 			return err
 		}
 	}
@@ -241,6 +245,9 @@ func (s *Store) retryOperation(ctx context.Context, name string, attempt func(ti
 		}
 	}
 }
+
+// IsLost reports whether err, from a read, shows that the backend works and has no intact object.
+func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupted) }
 
 func isFinal(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrCorrupted) || errors.Is(err, ErrFull)

@@ -45,18 +45,6 @@ func VerifyFile(fileSystem vfs.FS, path string, expected Digest) error {
 	return CopyVerified(io.Discard, fileSystem, path, expected)
 }
 
-// VerifySegment checks the whole file at path. Trailing bytes are damage, because readers start at the end.
-func VerifySegment(fileSystem vfs.FS, path string, segment shard.Segment) error {
-	info, err := fileSystem.Stat(path)
-	if err != nil {
-		return err
-	}
-	if info.Size() != segment.Size {
-		return fmt.Errorf("%s: %w: %d bytes, expected %d", path, ErrDamaged, info.Size(), segment.Size)
-	}
-	return VerifyFile(fileSystem, path, GetSegmentDigest(segment))
-}
-
 // CopyVerified is VerifyFile that also passes the bytes to output. They are valid only if it succeeds.
 func CopyVerified(output io.Writer, fileSystem vfs.FS, path string, expected Digest) error {
 	file, err := fileSystem.Open(path, vfs.SequentialReadsOption)

@@ -23,9 +23,9 @@ func (s *service) runArchiver(ctx context.Context) {
 	}
 }
 
-// archiveDueRecords leaves the disk reserve alone, since a segment takes space before it frees any.
+// archiveDueRecords also runs on a low disk, which it frees.
 func (s *service) archiveDueRecords(ctx context.Context, archiver *group.Archiver) error {
-	for s.replica.CheckDiskSpace() == nil {
+	for {
 		var plan *group.ArchivePlan
 		err := s.readSnapshot(func(view *group.View) error { plan = archiver.PlanSegment(view); return nil })
 		if err != nil || plan == nil {
@@ -35,13 +35,10 @@ func (s *service) archiveDueRecords(ctx context.Context, archiver *group.Archive
 			return err
 		}
 	}
-	return nil
 }
 
 func (s *service) writeSegment(ctx context.Context, plan *group.ArchivePlan) error {
 	segment, err := s.replica.WriteSegment(ctx, plan.SegmentNumber, func(writeRow shard.RowFunc) error {
-		s.archiveMutex.Lock()
-		defer s.archiveMutex.Unlock()
 		return s.readSnapshot(func(view *group.View) error { return plan.WriteRows(view, writeRow) })
 	})
 	if err != nil {

@@ -153,6 +153,44 @@ func TestMissingSegmentIsUnavailableAndStopsNoRefresh(t *testing.T) {
 	})
 }
 
+func TestRefreshReadsNoSegment(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		active, absent := f.members[0], f.members[1]
+		f.requireSuccess(active, active.BuildMessage("archived"))
+		for range 20 {
+			f.commitProposals(active)
+		}
+		time.Sleep(testRetention / 2)
+		replay := &korvelv1.FetchRequest{AfterSequence: absent.Cursor, UseReplayLimit: true}
+		if len(f.requireSuccess(absent, replay).GetFetch().Records) == 0 {
+			f.Fatal("an ordinary replay has no records")
+		}
+		scanCount := &f.cluster.Disk(groupShard).ScanCount
+		if scanCount.Swap(0) == 0 {
+			f.Fatal("an ordinary replay has read no segment")
+		}
+		absent.IssueCredential(1)
+		if fetched := f.requireSuccess(absent, replay).GetFetch(); len(fetched.Records) != 0 || fetched.FirstSequence != absent.Cursor+1 {
+			f.Errorf("the replay has %d records from %d, expected none and no gap", len(fetched.Records), fetched.FirstSequence)
+		}
+		f.requireSuccess(absent, absent.BuildExternalCommit(f.getGroupInfo(absent), absent.BuildRemove()))
+		if count := scanCount.Load(); count != 0 {
+			f.Errorf("the refresh has read segments %d times", count)
+		}
+	})
+}
+
+func TestWaitingReadsHoldNoWorker(t *testing.T) {
+	pool, release := newWorkerPool(2, time.Minute), make(chan struct{})
+	defer close(release)
+	for range 5 {
+		pool.submitTask(0, func(error) { pool.runWaiting(func() { <-release }) })
+	}
+	if err := pool.runTask(func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestDiskReserveServesOnlyRevocationsAndExpiry(t *testing.T) {
 	runWithGroup(t, 3, func(f *fixture) {
 		member := f.members[0]
@@ -165,8 +203,8 @@ func TestDiskReserveServesOnlyRevocationsAndExpiry(t *testing.T) {
 		f.commitProposals(member)
 		f.requireMembership(member, korvelv1.Membership_MEMBER, 1)
 		time.Sleep(testRetention / 2)
-		if segmentCount := f.countSegments(); segmentCount != 0 {
-			f.Errorf("%d segments were written to the reserve", segmentCount)
+		if segmentCount := f.countSegments(); segmentCount == 0 {
+			f.Error("no record has left the low disk for a segment")
 		}
 		time.Sleep(testRetention)
 		if fetched := f.fetchRecords(member, 0); len(fetched.Records) != 0 {

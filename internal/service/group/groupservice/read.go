@@ -2,10 +2,12 @@ package groupservice
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/klauspost/compress/snappy"
 
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/protocol/treepatch"
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
@@ -68,7 +70,7 @@ func (c *call) serveFetch(request *korvelv1.FetchRequest, reply replyFunc) {
 	answerFetch := func(err error) {
 		var response *korvelv1.FetchResponse
 		if err == nil {
-			response, err = c.fetchRecords(request)
+			response, err = c.fetchRecords(request, segmentReader{c.replica, c.fetchWorkers})
 			c.logUnreadable(err)
 		}
 		if korvelv1.GetErrorCode(err) != korvelv1.Error_UNSPECIFIED {
@@ -101,10 +103,12 @@ func (c *call) runRead(read func() error) error {
 			return err
 		}
 	}
+	c.workers.Store(workers)
+	defer c.workers.Store(nil)
 	return workers.runTaskBefore(c.deadline, read)
 }
 
-func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
+func (c *call) fetchRecords(request *korvelv1.FetchRequest, segments shard.SegmentReader) (response *korvelv1.FetchResponse, err error) {
 	var position group.Position
 	if err := c.useCache(func() { position = c.FindPosition(c.id, c.caller.User) }); err != nil {
 		return nil, err
@@ -112,7 +116,7 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.
 	if response = position.AnswerFetch(request); response != nil {
 		return response, nil
 	}
-	err = c.readSnapshot(func(view *group.View) (err error) {
+	err = c.readWithSegments(segments, func(view *group.View) (err error) {
 		response, err = view.FetchRecords(c.id, c.caller.User, request, position)
 		return err
 	})
@@ -121,7 +125,7 @@ func (c *call) fetchRecords(request *korvelv1.FetchRequest) (response *korvelv1.
 
 // fetchReplay serves a fetch with the replay limit, for which a commit waits, outside fetchWorkers.
 func (c *call) fetchReplay(request *korvelv1.FetchRequest) (response *korvelv1.FetchResponse, err error) {
-	err = c.runRead(func() (err error) { response, err = c.fetchRecords(request); return err })
+	err = c.runRead(func() (err error) { response, err = c.fetchRecords(request, c.getOptionalSegments()); return err })
 	return response, err
 }
 
@@ -202,8 +206,11 @@ func (c *call) getGroupInfo(request *korvelv1.GetGroupInfoRequest) (*korvelv1.Ge
 // findDictionary returns nil if the base tree of request is unavailable for any reason. The resync then
 // continues with the whole pruned tree.
 func (c *call) findDictionary(request *korvelv1.GetGroupInfoRequest) (dictionary []byte) {
-	checkAccess := func(view *group.View) error { return view.CheckEpochAccess(c.id, c.caller.User, request.BaseEpoch) }
-	if len(request.BaseTreeHash) == 0 || c.readSnapshot(checkAccess) != nil {
+	checkAccess := func(view *group.View) error {
+		_, err := view.GetEpochRow(c.id, request.BaseEpoch) // If the state has this row, it has the tree too.
+		return cmp.Or(err, view.CheckEpochAccess(c.id, c.caller.User, request.BaseEpoch))
+	}
+	if len(request.BaseTreeHash) == 0 || c.readWithSegments(c.getOptionalSegments(), checkAccess) != nil {
 		return nil
 	}
 	if base, err := c.loadEpoch(request.BaseEpoch); err == nil && bytes.Equal(base.Public.Tree().Hash(), request.BaseTreeHash) {

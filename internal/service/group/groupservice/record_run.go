@@ -10,7 +10,7 @@ import (
 // readRecords needs no read barrier, because a gateway asks only for records that it knows to be committed.
 func (s *service) readRecords(_ context.Context, request *servicepb.ReadRecordsRequest) (response *servicepb.ReadRecordsResponse, err error) {
 	err = s.headWorkers.runTask(func() error {
-		return s.readSnapshot(func(view *group.View) (err error) {
+		return s.readWithSegments(segmentReader{s.replica, s.headWorkers}, func(view *group.View) (err error) {
 			response, err = view.ReadRecordRuns(request)
 			return err
 		})

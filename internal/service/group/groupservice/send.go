@@ -183,7 +183,7 @@ func (c *messageCall) searchForCopy() {
 // delay the messages of all shards.
 func (c *messageCall) scanSnapshot(read func(*group.View) error) error {
 	shard.GrowStack(0)
-	return c.readSnapshot(func(view *group.View) error {
+	return c.readWithSegments(segmentReader{c.replica, c.scanWorkers}, func(view *group.View) error {
 		return c.scanWorkers.runTaskBefore(c.deadline, func() error { return read(view) })
 	})
 }

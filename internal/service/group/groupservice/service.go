@@ -17,7 +17,6 @@ import (
 	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
-	"korvel.example/korvel/internal/platform/iolock"
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -77,8 +76,6 @@ type node struct {
 	depositWaiters depositWaiters
 	// replicaCount includes stopped replicas until their memory is collected.
 	replicaCount *atomic.Int64
-	// archiveMutex limits the writing of segments to one core.
-	archiveMutex iolock.Mutex
 	// Refreshes have their own workers, so that they never queue behind other work. So do those for which
 	// other users wait, which would otherwise queue behind the first attempts in thousands of groups.
 	awaitedWorkers, refreshWorkers, ordinaryWorkers, scanWorkers, headWorkers *workerPool
@@ -232,6 +229,8 @@ type call struct {
 	isAwaited bool
 	// commit is that of a commit request, once it is parsed.
 	commit *group.Handshake
+	// workers is set while a read of the call runs on that pool.
+	workers atomic.Pointer[workerPool]
 }
 
 func (s *service) serveDevice(request shard.Request) {
@@ -310,7 +309,7 @@ func (s *service) useCache(access func()) error {
 
 // readSnapshot runs a read of any length, which does not delay Apply.
 func (s *service) readSnapshot(read func(*group.View) error) error {
-	return s.replica.ViewSnapshot(func(reader shard.Reader) error { return group.ReadWithSegments(reader, s.replica, read) })
+	return s.readWithSegments(s.replica, read)
 }
 
 // proposeCommand returns the error of the log or else that of the state machine. It does not wait for the ledger.

@@ -27,7 +27,7 @@ func newScanHandler[In, Out any](s *service, read func(*group.View, *In) *Out) f
 			return nil, err
 		}
 		err = s.scanWorkers.runTask(func() error {
-			return s.readSnapshot(func(view *group.View) error { output = read(view, query); return nil })
+			return s.readWithSegments(segmentReader{s.replica, s.scanWorkers}, func(view *group.View) error { output = read(view, query); return nil })
 		})
 		return output, err
 	}

@@ -33,6 +33,8 @@ type workerPool struct {
 	mutex       sync.Mutex
 	tasks       []queuedTask
 	workerCount int
+	// waitingCount is the number of workers in runWaiting, which do not count towards maxWorkerCount.
+	waitingCount int
 }
 
 type queuedTask struct {
@@ -55,17 +57,33 @@ func (p *workerPool) submitTask(deadline traffic.Deadline, run func(refusal erro
 	}
 	defer p.mutex.Unlock()
 	p.tasks = append(p.tasks, queuedTask{run, deadline, time.Now().Add(p.queueTimeout)})
-	if p.workerCount < p.maxWorkerCount {
+	p.startWorkerIfNeeded()
+}
+
+func (p *workerPool) startWorkerIfNeeded() {
+	if len(p.tasks) > 0 && p.workerCount-p.waitingCount < p.maxWorkerCount {
 		p.workerCount++
 		go p.runWorker()
 	}
+}
+
+// runWaiting lets another worker replace the caller while wait does I/O.
+func (p *workerPool) runWaiting(wait func()) {
+	p.mutex.Lock()
+	p.waitingCount++
+	p.startWorkerIfNeeded()
+	p.mutex.Unlock()
+	wait()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.waitingCount--
 }
 
 func (p *workerPool) runWorker() {
 	shard.GrowStack(0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.tasks) > 0 {
+	for len(p.tasks) > 0 && p.workerCount-p.waitingCount <= p.maxWorkerCount {
 		task := p.tasks[0]
 		p.tasks[0], p.tasks = queuedTask{}, p.tasks[1:]
 		p.mutex.Unlock()
