@@ -114,6 +114,19 @@ groups:
         annotations:
           summary: "The backup is behind. The loss of all nodes would lose the messages of that period."
           runbook: "Find the archive's error in the node's log, and check the store's space and bandwidth."
+      - alert: KorvelSegmentReadsFail
+        expr: sum(increase(korvel_segment_read_failures_total[2m])) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Devices cannot read older records from the archive."
+          runbook: "The node's log names the object. Repair the store, or put back a copy of that object."
+      - alert: KorvelArchiveExpiryFails
+        expr: sum(increase(korvel_backup_expiry_failures_total[2d])) > 2
+        labels: { severity: ticket }
+        annotations:
+          summary: "Deleted data stays in the archive, which keeps growing."
+          runbook: "Find the error in the node's log. The credentials need to delete under backup/ and segments/."
       - alert: KorvelLedgerCopyBehind
         expr: min(korvel_ledger_copy_lag_seconds) > 60
         for: 2m

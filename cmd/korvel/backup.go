@@ -63,10 +63,23 @@ func (o *membershipOptions) newBackupCreateCommand() *cobra.Command {
 				if err := client.CreateBackup(command.Context(), arguments[0], deploymentID, key, printProgress); err != nil {
 					return err
 				}
+				created, err := backup.Open(arguments[0])
+				if err != nil {
+					return err
+				}
+				printLostSegments(output, created)
 				fmt.Fprintf(output, "The backup in %s is complete.\n", arguments[0])
 				return nil
 			})
 		},
+	}
+}
+
+func printLostSegments(output io.Writer, source *backup.Backup) {
+	for _, id := range source.ListShards() {
+		if numbers := source.Shards[id.String()].LostSegments; len(numbers) > 0 {
+			fmt.Fprintf(output, "Warning: the backup lacks the segments %v of %s, which the archive had lost.\n", numbers, id)
+		}
 	}
 }
 
@@ -96,6 +109,7 @@ func verifyBackup(ctx context.Context, output io.Writer, source *backup.Backup) 
 	if err := source.VerifyShards(ctx, ids, newProgressPrinter(output, "verified", len(ids))); err != nil {
 		return fmt.Errorf("verify the backup: %w", err)
 	}
+	printLostSegments(output, source)
 	fmt.Fprintf(output, "The backup of %s is intact.\n", source.StartTime.Format(time.RFC3339))
 	return nil
 }

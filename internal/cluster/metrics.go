@@ -76,6 +76,7 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	emit("backup_lag_seconds", "Longest period of writes that a recovery would lose in a shard that this node leads.",
 		host.BackupLag.Seconds())
 	emit("backup_written_bytes_total", "Log entries and snapshots written to the archive.", float64(n.backups.GetWrittenBytes()))
+	emit("backup_expiry_failures_total", "Failed deletions of expired backup objects and segments.", float64(n.backups.GetExpiryFailureCount()))
 	segments := n.host.GetSegmentStore().GetStatistics()
 	emit("segment_written_bytes_total", "Segments written to the archive.", float64(segments.WrittenBytes))
 	emit("segment_reads_total", "Range reads of segments from the archive.", float64(segments.ReadCount))

@@ -1,14 +1,13 @@
-# A segment that every replica has lost blocks backups (open)
+# A lost segment blocked backups
 
 **Found by** an independent model tester of the operator's tools.
 
-**Symptom.** `backup create` exits with 1 and names the file, until it expires or is copied back from an earlier backup.
+**Symptom.** `backup create` exited with 1 and named the file, until it expired or was copied back from an earlier backup.
 
-**Cause.** A complete backup has every segment that its rows list.
+**Cause.** A complete backup had every segment that its rows listed. Omitting one that no node supplied would also have omitted one whose only holder was down.
 
-**Why it is open.** Omitting a segment that no node supplies would also omit one whose only holder is down, and report that backup as complete.
-A manifest that lists the omitted segments needs a new version of the format, and a decision of the operator. Neither is built.
+**Fix.** Segments are in the archive, which tells a lost object from an outage. The manifest lists the lost ones, and the commands print them. The continuous backup copies no segment.
 
-**Cost.** None: there is no fix.
+**Cost.** One field of the manifest.
 
-**Test.** `TestFaultLostSegmentBlocksBackups` is expected to fail.
+**Test.** `TestFaultLostSegmentBlocksBackups`, `TestLostSegmentIsUnavailableAndBlocksNoBackup`.

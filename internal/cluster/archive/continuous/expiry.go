@@ -28,6 +28,7 @@ func (w *Writer) expireObjects(ctx context.Context, head *continuouspb.LogObject
 			segmentstore.DeleteBefore(ctx, o.store, o.clusterID, o.id, firstSegmentNumber))
 	}
 	if err != nil && ctx.Err() == nil {
+		w.backups.expiryFailureCount.Add(1)
 		w.config.Logger.Warn("deleting expired objects from the archive failed", "error", err)
 	}
 }

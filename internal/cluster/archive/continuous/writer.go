@@ -57,9 +57,9 @@ type Source interface {
 
 // Backups is what the writers of one node share.
 type Backups struct {
-	store                      *objectstore.Store
-	objectSlots, snapshotSlots *semaphore.Weighted
-	writtenBytes               atomic.Uint64
+	store                            *objectstore.Store
+	objectSlots, snapshotSlots       *semaphore.Weighted
+	writtenBytes, expiryFailureCount atomic.Uint64
 }
 
 // NewBackups does no I/O.
@@ -69,6 +69,9 @@ func NewBackups(store *objectstore.Store) *Backups {
 
 // GetWrittenBytes returns the total size of the log objects and snapshots that the node has written.
 func (b *Backups) GetWrittenBytes() uint64 { return b.writtenBytes.Load() }
+
+// GetExpiryFailureCount returns how often the node has failed to delete expired objects.
+func (b *Backups) GetExpiryFailureCount() uint64 { return b.expiryFailureCount.Load() }
 
 // WriterConfig describes one leadership.
 type WriterConfig struct {
