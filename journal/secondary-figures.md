@@ -74,7 +74,7 @@ cd benchmarks
 go run ./throughput -rates 4000 -bytes 2000 -cores 2 -groups 20000 -warmup 1s -segment-age 10s -rebuild-after 35s -duration 200s
 ```
 
-A node with an empty disk votes once it has the state, and is healthy once it has the [segments](../docs/operations.md#segments).
+A node with an empty disk votes once it has the state, and is healthy once it has the [segments](segments.md).
 Each figure is one run of release 0.3.0 on the shared machine, with AVX-512.
 
 | History (`-duration`) | Votes after | Healthy after |

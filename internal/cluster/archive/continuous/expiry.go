@@ -11,8 +11,8 @@ import (
 )
 
 // expireObjects deletes the snapshots, log objects and segments that no snapshot of head needs.
-// nextName is above the names of all attempts so far, and below
-// those of later leaders. A failure costs only space, and the next snapshot repeats the expiry.
+// nextName is above the names of all attempts so far, and below those of later leaders.
+// A failure costs only space, and the next snapshot repeats the expiry.
 func (w *Writer) expireObjects(ctx context.Context, head *continuouspb.LogObject, nextName string) {
 	o := w.objects
 	err := o.store.DeleteKeys(ctx, o.getSnapshotPrefix(), "", o.getSnapshotPrefix()+nextName, func(key string) bool {
