@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -62,6 +63,9 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, test func(fixture)) {
+	// Pebble keeps channels in a sync.Pool, and those of an earlier bubble are unusable. Two collections empty it.
+	runtime.GC()
+	runtime.GC()
 	bubble.RunTest(t, func(t *testing.T) { test(fixture{t, &faultyBackend{}}) })
 }
 
