@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -310,16 +309,6 @@ func (c *cluster) readOperationsPage(id int, path string) string {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
 	return string(body)
-}
-
-func (c *cluster) readMetric(id int, name string) float64 {
-	for line := range strings.Lines(c.readOperationsPage(id, "/metrics")) {
-		if text, found := strings.CutPrefix(line, name+" "); found {
-			value, _ := strconv.ParseFloat(strings.TrimSpace(text), 64)
-			return value
-		}
-	}
-	return -1
 }
 
 // mountDisk puts the data directory of a node that has not started on a tmpfs with options.
