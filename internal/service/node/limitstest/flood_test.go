@@ -107,6 +107,7 @@ func TestRequestsWithManyEmptyElements(t *testing.T) {
 
 func TestAccountLogIsTrimmed(t *testing.T) {
 	l := startLimitTest(t)
+	l.requireNoError(l.device.Close()) // Its own uploads would add small records to the log.
 	for index := range 20 {
 		l.requireNoError(l.callService(wrapBody(&korvelv1.InnerMessageRequest{Message: bytes.Repeat([]byte{byte(index)}, 7<<20)})))
 	}
