@@ -80,7 +80,7 @@ func (w *worker) followReopenedRevocations(ctx context.Context) {
 	var tasks sync.WaitGroup
 	for _, r := range w.revocations {
 		for _, t := range r.thefts {
-			if !isClosed(t.acknowledged) {
+			if !isClosed(t.enforced) {
 				continue
 			}
 			tasks.Go(func() {
