@@ -20,3 +20,8 @@ Maintenance is an end time in the node's record, so a forgotten one expires. A n
 ## All addresses change at once
 No node then knows a current address of any other, and the archive is the only thing that they share. A data node that cannot register its new address for three report intervals
 writes it there, and reads those of its peers. A node that has not moved never reads them, so a copy of its volume at another site cannot attract it.
+
+## The nearest gateway
+Each user has one home gateway in each zone, and a client kept the zone of its first, random address. Two thirds of the clients of three regions thus paid 60 ms more.
+Racing all addresses at each dial would triple the handshakes of a reconnect storm, and the fastest zone of one region would get every client. A client instead probes its homes
+once, well after its start, and only if its own handshake took over 20 ms. It moves only for a gain of 20 ms.

@@ -27,9 +27,11 @@ type connection struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	address string
-	stream  Stream
-	hello   *korvelv1.Hello
-	health  health
+	// dialDuration is that of the TCP handshake.
+	dialDuration time.Duration
+	stream       Stream
+	hello        *korvelv1.Hello
+	health       health
 	// suspected is signalled when health.isSuspect is set.
 	suspected chan struct{}
 	homes     chan []string
@@ -83,7 +85,7 @@ func (c *connection) open(client *Client, nodes *dialer, timeout time.Duration) 
 // connectToNextNode may skip a node that accepts the connection and is silent at any step of the handshake.
 func (c *connection) connectToNextNode(client *Client, nodes *dialer, maySkip bool) (isSilent bool, _ error) {
 	dialed := nodes.dialNextNode(c.ctx)
-	if c.address = dialed.address; dialed.err != nil {
+	if c.address, c.dialDuration = dialed.address, dialed.duration; dialed.err != nil {
 		return false, dialed.err
 	}
 	context.AfterFunc(c.ctx, func() { _ = dialed.socket.Close() })

@@ -43,6 +43,8 @@ type connector struct {
 	// outageStartTime is that of the first of failureCount failures.
 	outageStartTime time.Time
 	restart         restartDetector
+	// nearestHome is nil until startNearestHomeSearch has started one.
+	nearestHome chan string
 }
 
 func newConnector(client *Client) *connector {
@@ -162,6 +164,11 @@ func (c *connector) waitForSuccessor(conn *connection) (successor *connection) {
 			successor = c.leaveSlowNode(conn)
 		case homes := <-conn.homes:
 			if c.client.countSessions() == 1 && c.adoptHomes(homes, conn) {
+				redirection, rebalance = c.scheduleRedirection(conn), nil
+			}
+			c.startNearestHomeSearch(conn)
+		case address := <-c.nearestHome:
+			if c.preferHome(address) {
 				redirection, rebalance = c.scheduleRedirection(conn), nil
 			}
 		case <-redirection:
