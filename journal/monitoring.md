@@ -10,7 +10,8 @@ A revocation was pending for 158 s without an alert, and no metric told an absen
 | The same with `for: 60s` | Overlapping returns of different users add up, and one reconnect restarts the timer |
 | **The sum of the intervals with a connected sibling** | Chosen. The leader samples presence at each change of the account and at each scrape |
 
-The sum is not replicated, because a metric should not write to the log. A new leader starts it at zero, which delays a page by up to 60 s.
+The sum is not replicated, because a metric should not write to the log. At first a new leader started it at zero, but an overload causes both late revocations and
+elections, and so would have hidden the page. A leader that finds a connected sibling now counts the whole age. It pages wrongly if a sibling returns just as the leader changes.
 The histogram has `done` and `done_after_absence`, so that the first is the promise and can be an objective.
 
 ## The provider

@@ -167,3 +167,16 @@ func TestMetricsCountOnlyTheTimeWithAConnectedSibling(t *testing.T) {
 		requireEqual(f, "attended seconds", gauges[oldestAttendedMetric], 70)
 	})
 }
+
+func TestNewLeaderKeepsARevocationLate(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.joinGroup("first")
+		f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
+		advanceClock(59 * time.Second)
+		f.isOffline.Store(true) // The gateways have yet to report their sessions.
+		f.cluster.ChangeLeader(accountShard)
+		advanceClock(2 * time.Second)
+		f.isOffline.Store(false)
+		requireEqual(f, "attended seconds", f.metrics.computeGauges()[oldestAttendedMetric], 61)
+	})
+}

@@ -17,6 +17,9 @@ var stageNames = [...]string{"enforced", "acknowledged", "done"}
 // stageDoneAfterAbsence replaces the last stage if the user had no connected device at some time.
 const stageDoneAfterAbsence = "done_after_absence"
 
+// presenceDelay is how long the gateways may take to report their sessions to a new leader.
+const presenceDelay = 5 * time.Second
+
 func newStageHistogram() *prometheus.HistogramVec {
 	histogram := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "korvel_revocation_stage_seconds", Help: "Time from the report of a revocation to each stage.",
@@ -48,9 +51,10 @@ type revocationProgress struct {
 }
 
 type observedRevocation struct {
-	reportTime time.Time
-	stageCount int
-	// onlineTime is that of the latest sample of presence, or zero if the user was then offline.
+	reportTime, firstSeenTime time.Time
+	stageCount                int
+	// onlineTime is that of the latest sample of presence, or zero if the user was then offline. It starts at
+	// the report, so that a change of leader hides no late revocation.
 	onlineTime     time.Time
 	onlineDuration time.Duration
 	wasOffline     bool
@@ -65,8 +69,10 @@ func (p *revocationProgress) observeAccount(state *accountpb.Account, now time.T
 	}
 	for _, status := range state.Revocations {
 		if p.revocations[status.RevocationCount] == nil && !status.Done {
+			reportTime := time.UnixMilli(status.ReportedUnixMs)
 			p.revocations[status.RevocationCount] = &observedRevocation{
-				reportTime: time.UnixMilli(status.ReportedUnixMs), stageCount: countStages(status),
+				reportTime: reportTime, stageCount: countStages(status),
+				firstSeenTime: time.Now(), onlineTime: time.Now().Add(-max(0, now.Sub(reportTime))),
 			}
 		}
 	}
@@ -98,7 +104,9 @@ func (p *revocationProgress) samplePresence(isOnline bool) (_ *accountpb.Account
 	now := time.Now()
 	for _, observed := range p.revocations {
 		if !isOnline {
-			observed.onlineTime, observed.wasOffline = time.Time{}, true
+			if now.Sub(observed.firstSeenTime) >= presenceDelay {
+				observed.onlineTime, observed.wasOffline = time.Time{}, true
+			}
 			continue
 		}
 		if !observed.onlineTime.IsZero() {
