@@ -45,6 +45,8 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 ## Busy groups
 
 - [pending-changes](pending-changes.md): Any commit carries the waiting Adds and Removes of other members.
+- [scheduler](scheduler.md): One policy, with a bound on every wait in a group.
+- [wrapped-messages](wrapped-messages.md): A sealed group stores a message under a layer that excludes the thief.
 - [reservations](reservations.md): A member that keeps losing an epoch gets a commit lease.
 - [contended-groups](contended-groups.md): The order of a contended group's writers on full links.
 - [late-messages](late-messages.md): No message is accepted for an epoch before a join.

@@ -33,7 +33,8 @@ type exportedKeyReader struct {
 	// history ends at the join that follows the records. It is nil if the message keys are the device's own.
 	history *commitHistory
 	// contexts holds the encoded GroupContext of each epoch that the device was in or that history has authenticated.
-	contexts map[uint64]string
+	contexts  map[uint64]string
+	wrapTable *wrapTable
 }
 
 func newExportedKeyReader(g *group) *exportedKeyReader {
@@ -136,6 +137,10 @@ func (r *exportedKeyReader) getEpoch(number uint64) *exportedEpoch {
 
 func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Record) error {
 	g, epoch := r.group, r.getEpoch(record.Epoch)
+	record, err := r.unwrapMessage(ctx, record)
+	if err != nil {
+		return err
+	}
 	if record.Kind == korvelv1.Record_MESSAGE && epoch.messageKeys != nil {
 		if err := r.openEpoch(ctx, record.Epoch, epoch); err != nil && !isPermanentlyMissing(err) {
 			return err
@@ -146,7 +151,7 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 			return err
 		}
 	}
-	err := g.device.config.Shared.limiter.run(ctx, func() error {
+	err = g.device.config.Shared.limiter.run(ctx, func() error {
 		plaintext, readErr := epoch.decryptWithAnyDeposit(record)
 		if isTransient(readErr) || r.isResumed && errors.Is(readErr, mls.ErrGenerationLimit) {
 			return readErr

@@ -168,6 +168,11 @@ func (g *group) applyQueue(ctx context.Context) error {
 				return err
 			}
 			continue
+		} else if errors.Is(err, errWrapTableMissing) {
+			if err := g.fetchMissingWrapTable(ctx); err != nil {
+				return err
+			}
+			continue
 		} else if !errors.Is(err, errAccountBehind) {
 			return err
 		}
@@ -245,9 +250,9 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 			t.reportGap(lastMissing)
 			if isRefused || len(records) == 0 && fetched.Epoch > t.Epoch {
 				t.loseSecrets(0)
-			} else if t.RepairTime == 0 {
+			} else {
 				// Siblings may have used message keys in the gap, so a commit must start new ratchets (P7).
-				t.RepairTime = t.computeDueTime(backoff.DrawJitter(t.scaleByMembers(resyncDelayPerMember)))
+				t.requireCommit(backoff.DrawJitter(t.scaleByMembers(resyncDelayPerMember)))
 			}
 			return nil
 		})

@@ -222,7 +222,7 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 		keyPackage, err := mls.ParseKeyPackage(device.KeyPackage)
 		if err == nil && device.State == korvelv1.Device_LINKING &&
 			computeLinkCode(d.User(), keyPackage.Leaf.SignatureKey) == normalised {
-			return keyPackage, nil
+			return keyPackage, d.awaitOutdatedLink(ctx, device)
 		}
 	}
 	return nil, fmt.Errorf("%w: %q", ErrUnknownLinkCode, code)

@@ -38,8 +38,10 @@ func (a *account) withCancelOnRevocation(parent context.Context, initialCount ui
 }
 
 func (g *group) isEvictable() bool {
-	view := g.getView()
-	return view.IsStale(g.device.account.revocationCount.Load()) || view.MayBeSkippedByRebuild() ||
+	view, count := g.getView(), g.device.account.revocationCount.Load()
+	// The records before the refresh may be wrapped for the present devices only.
+	precedesRefresh := view.IsActive() && view.HasLeaf() && view.RevocationCount < count
+	return view.IsStale(count) || precedesRefresh || view.MayBeSkippedByRebuild() ||
 		view.Membership.GetState() == korvelv1.Membership_EVICTED && !view.HasLeaf() && !g.isRejoinRefused.Load()
 }
 

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
@@ -44,7 +46,27 @@ func (t *transaction) addProposals(proposals ...[]byte) error {
 		t.proposals = append(slices.Clip(t.proposals), body)
 		if message.Public.Proposal.Removed != t.mls.OwnIndex() && t.RepairTime == 0 {
 			t.RepairTime = t.computeDueTime(backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember)))
+			t.isCommitOptional = true
 		}
 	}
 	return nil
+}
+
+// requireCommit makes a commit precede the next message, and schedules one within delay.
+func (t *transaction) requireCommit(delay time.Duration) {
+	dueTime := t.computeDueTime(delay)
+	t.RepairTime, t.isCommitOptional = min(cmp.Or(t.RepairTime, dueTime), dueTime), false
+}
+
+// listProposedRemovals returns the other users whose removal the service proposes in this epoch.
+func (t *transaction) listProposedRemovals() (users []string, _ error) {
+	messages, err := t.selectProposals(t.proposals, nil)
+	for _, message := range messages {
+		leaf, err := t.mls.Tree().Leaf(message.Public.Proposal.Removed)
+		if err != nil {
+			return nil, err
+		}
+		users = append(users, readCredential(leaf.Credential).User)
+	}
+	return users, err
 }

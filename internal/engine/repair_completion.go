@@ -44,7 +44,7 @@ type sealedRepairError struct {
 func (g *group) finishRepair(ctx context.Context) error {
 	err := g.runRepairRounds(ctx)
 	if sealed, isSealed := errors.AsType[*sealedRepairError](err); isSealed {
-		err = g.awaitUnseal(ctx, sealed.epoch)
+		err = g.awaitUnseal(ctx, sealed.epoch, 0)
 	}
 	if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
 		_, err = g.ensureRebuilt(ctx)
@@ -54,14 +54,17 @@ func (g *group) finishRepair(ctx context.Context) error {
 
 // repairAfterRevokedCommit follows REPAIR_REQUIRED.
 func (g *group) repairAfterRevokedCommit(ctx context.Context) error {
-	err := g.update(func(t *transaction) error {
-		t.Repair.AfterRevokedCommit = true
-		return nil
-	})
-	if err != nil {
+	if err := g.requireRepairAfterRevokedCommit(); err != nil {
 		return err
 	}
 	return g.finishRepair(ctx)
+}
+
+func (g *group) requireRepairAfterRevokedCommit() error {
+	return g.update(func(t *transaction) error {
+		t.Repair.AfterRevokedCommit = true
+		return nil
+	})
 }
 
 // runRepairRounds returns once Progress.Repair has been cleared, or replaced by a later reason.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,8 +79,7 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 	if restore.HasRemovedLeaves {
 		window = t.scaleByMembers(proposalDelayPerMember)
 	}
-	dueTime := t.computeDueTime(backoff.DrawJitter(window))
-	t.RepairTime = min(cmp.Or(t.RepairTime, dueTime), dueTime)
+	t.requireCommit(backoff.DrawJitter(window))
 	t.group.handleEvent(groupstate.RestoreSurvived{})
 }
 

@@ -45,6 +45,10 @@ type outgoingMessage struct {
 	idempotency *idempotentSend
 	// commitPause is SendRequest.commit_pause_ms for the next attempt.
 	commitPause time.Duration
+	// wrapEpoch is the first epoch in which the message may be wrapped. It is zero before the first refusal.
+	wrapEpoch uint64
+	// earlierRemovals are the users whose removal was proposed at the first encryption. It is nil before that.
+	earlierRemovals []string
 }
 
 // Send encrypts plaintext for the group and returns once the message is durable in its log.
@@ -117,12 +121,17 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 		}
 		missed := getMissedRecords(err)
 		needsSync = isOutdatedMessage(err) && missed == nil
-		if hasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
-			if err := m.group.awaitUnseal(ctx, missed.Epoch); err != nil {
+		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed != nil {
+			m.wrapEpoch = cmp.Or(m.wrapEpoch, missed.Epoch)
+		} else if hasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
+			m.wrapEpoch = cmp.Or(m.wrapEpoch, missed.Epoch+1)
+			m.lengthenCommitPause(time.Since(start))
+			if err := m.group.awaitUnseal(ctx, missed.Epoch, m.commitPause); err != nil {
 				return Position{}, err
 			}
 		}
-		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > view.Epoch {
+		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > view.Epoch ||
+			hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) && missed.GetHeadSequence() > view.Sequence {
 			m.lengthenCommitPause(time.Since(start))
 			continue
 		}
@@ -147,7 +156,7 @@ func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
 	if err != nil {
 		return Position{}, err
 	}
-	request.CommitPauseMs = uint32(m.commitPause.Milliseconds())
+	request.CommitPauseMs, request.CanWrap = uint32(m.commitPause.Milliseconds()), m.wrapEpoch != 0 && m.wrapEpoch <= epoch
 	if m.idempotency != nil {
 		m.idempotency.saveRequest(request, epoch)
 	}
@@ -201,8 +210,10 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 			return errStateChanged
 		}
 		// An own Update proposal blocks no message: the group gets it only with its commit. See docs/deviations.md.
-		if t.RevocationCount < d.account.revocationCount.Load() || t.RepairTime != 0 || t.MayReuseGenerations {
+		if t.RevocationCount < d.account.revocationCount.Load() || t.MayReuseGenerations {
 			return errCommitFirst
+		} else if err := m.checkProposals(t); err != nil {
+			return err
 		}
 		// The sending key is retained: if a sibling's message takes this generation, it decrypts that.
 		next, encrypted, err := d.keyring.Encrypt(t.mls, m.plaintext, nil)
@@ -224,6 +235,22 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 		return nil
 	})
 	return request, epoch, err
+}
+
+// checkProposals returns errCommitFirst while the group has a leaf whose removal was proposed before the call. Later
+// proposals are concurrent with it, and a stream of them would otherwise block it for good.
+func (m *outgoingMessage) checkProposals(t *transaction) error {
+	users, err := t.listProposedRemovals()
+	if err != nil {
+		return err
+	} else if m.earlierRemovals == nil {
+		m.earlierRemovals = append([]string{}, users...)
+	}
+	isEarlier := func(user string) bool { return slices.Contains(m.earlierRemovals, user) }
+	if t.RepairTime != 0 && (!t.isCommitOptional || slices.ContainsFunc(users, isEarlier)) {
+		return errCommitFirst
+	}
+	return nil
 }
 
 // releaseSendingKey deletes the key of an accepted message, whose record may not arrive before the device closes.

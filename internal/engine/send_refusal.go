@@ -114,7 +114,7 @@ func (w *sendWindow) measureSealWait() (longest time.Duration) {
 
 // awaitUnseal returns when a group that was sealed in epoch is worth another attempt. If the service
 // expects no refresh, it commits the eviction. Concurrent senders share one request.
-func (g *group) awaitUnseal(ctx context.Context, epoch uint64) error {
+func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.Duration) error {
 	window, waitStart := g.openSendWindow(), new(startSealWait(ctx))
 	defer g.closeSendWindow()
 	window.sealWaitStarts.Store(waitStart, nil)
@@ -130,6 +130,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64) error {
 	for {
 		request := &korvelv1.AwaitUnsealRequest{
 			AfterSequence: g.getQueuedSequence(), SealWaitMs: uint32(window.measureSealWait().Milliseconds()),
+			WrapEpoch: epoch + 1, CommitPauseMs: uint32(commitPause.Milliseconds()),
 		}
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AwaitUnseal{AwaitUnseal: request}})
 		reply := response.GetUnseal()
@@ -148,7 +149,9 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64) error {
 			window.deposits.announceRecipients(reply.EscrowRecipients)
 			window.unsealCount.Add(1)
 		}
-		if reply.CommitInvitation != nil {
+		if reply.RepairRequired {
+			return g.requireRepairAfterRevokedCommit()
+		} else if reply.CommitInvitation != nil {
 			g.answerInvitation(withUrgency(ctx), reply.CommitInvitation)
 			return nil
 		} else if reply.CommitRequired {

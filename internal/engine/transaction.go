@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/pendingchange"
+	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -41,8 +41,10 @@ var (
 type secretState struct {
 	mls *mls.Group
 	// proposals holds the service's proposals of the current epoch.
-	proposals    [][]byte
-	sentMessages []*storepb.SentMessage
+	proposals [][]byte
+	// isCommitOptional means that those proposals are the only reason for RepairTime. It is not stored.
+	isCommitOptional bool
+	sentMessages     []*storepb.SentMessage
 	// pendingCommit saves processing an own commit. It is not stored, because an outer commit can be
 	// processed like a sibling's.
 	pendingCommit *pendingCommit
@@ -51,6 +53,7 @@ type secretState struct {
 	// memberHistory is not stored, so a device that has just loaded the state carries only the current epoch's edits.
 	memberHistory pendingchange.History
 	skipBudgets   skipBudgets
+	wrapTable     *wrapTable
 	tree          *storedTree
 	// earlierRecoveryKey is nil unless the published external_pub of the current epoch is wrong.
 	earlierRecoveryKey *storepb.RecoveryKey
@@ -192,8 +195,8 @@ func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operati
 	for _, proposal := range t.proposed {
 		t.operations = append(t.operations, proposal.operation)
 	}
-	t.mls, t.proposals, t.pendingCommit, t.proposed = next, nil, nil, nil
-	t.earlierRecoveryKey, t.recovery = nil, nil
+	t.mls, t.proposals, t.pendingCommit, t.proposed, t.wrapTable = next, nil, nil, nil, nil
+	t.earlierRecoveryKey, t.recovery, t.isCommitOptional = nil, nil, false
 	t.EnterEpoch(next.Epoch(), uint32(next.Tree().MemberCount()))
 	t.removeSentMessages(func(sent *storepb.SentMessage) bool { return sent.Epoch+korvelv1.MessageEpochWindow < t.Epoch })
 	if operation != nil {
@@ -253,12 +256,13 @@ func (t *transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool
 	return err
 }
 
-func computeMessageDigest(body []byte) []byte {
-	digest := sha256.Sum256(body)
-	return digest[:]
-}
+func computeMessageDigest(body []byte) []byte { return wrap.ComputeDigest(body) }
 
 func (t *transaction) applyMessage(record *korvelv1.Record) error {
+	record, err := t.unwrapMessage(record)
+	if err != nil {
+		return err
+	}
 	if d := t.group.device; len(t.sentMessages) > 0 && record.User == d.User() {
 		digest := computeMessageDigest(record.Body)
 		matches := func(sent *storepb.SentMessage) bool { return bytes.Equal(sent.Digest, digest) }
@@ -298,7 +302,7 @@ func (t *transaction) decryptMessage(record *korvelv1.Record) ([]byte, error) {
 	if mayEmptyBuckets && !isTransient(err) && record.User == t.group.device.User() {
 		// The other members might refuse this device's next skip too, until a commit gives the user new tokens.
 		// Send makes that commit at once. Without the delay, a flood would cause one for each batch.
-		t.RepairTime = cmp.Or(t.RepairTime, t.computeDueTime(skipCommitDelay))
+		t.requireCommit(skipCommitDelay)
 	}
 	if err != nil {
 		return nil, err
@@ -306,7 +310,7 @@ func (t *transaction) decryptMessage(record *korvelv1.Record) ([]byte, error) {
 	if decrypted.FromOwnLeaf && decrypted.Epoch == t.Epoch && decrypted.RetainedKeyCount == mls.MaxRetainedKeys {
 		// No honest sibling skips that many generations. The other members may not have followed, so a commit must
 		// start new ratchets before the next message.
-		t.RepairTime = t.computeDueTime(0)
+		t.requireCommit(0)
 	}
 	t.mls = next
 	return decrypted.Plaintext, nil

@@ -1,6 +1,6 @@
 # Revocations in each round trip block sends
 
-**Open.** Found by [the fault test](../fault-test.md), where it causes most failed calls.
+**Fixed** by [wrapped messages](../wrapped-messages.md). Found by [the fault test](../fault-test.md), where it causes most failed calls.
 
 **Symptom.** While a group's members are revoked more often than once in a sender's round trip, that `Send` waits, and times out. No message is lost.
 
@@ -22,7 +22,5 @@ took 7.2 s at the median and 30 s at most, and at 47f2f36 8.0 and 34 s. No call 
 
 **`epoch N is not after epoch N`** in that run's logs is no fault. A call in an inactive group first asks for a join, because the account's index may lag. With no later one, the service returns the
 user's latest join, which the device has already passed. The devices that logged it most were those of the two small groups that remove their own senders.
-
-**Cost.** None: there is no fix.
 
 **Test.** `TestFaultRevocationsInEachRoundTripBlockSends`.

@@ -53,6 +53,12 @@ func ListRecipients(paddingSecret []byte, user string, deviceKeys [][]byte) [][]
 	return recipients
 }
 
+// ConvertDeviceKey returns the X25519 key pair whose public key ListRecipients returns for deviceKey.
+func ConvertDeviceKey(deviceKey ed25519.PrivateKey) ciphersuite.KeyPair {
+	publicKey := convertPublicKey(deviceKey.Public().(ed25519.PublicKey), (*edwards25519.Point).Set)
+	return ciphersuite.KeyPair{Public: publicKey, Private: new(sha512.Sum512(deviceKey.Seed()))[:32]}
+}
+
 // convertPublicKey returns the X25519 form of a transformed Ed25519 point, or nil if that is not a valid key.
 func convertPublicKey(encoded []byte, transform func(result, point *edwards25519.Point) *edwards25519.Point) []byte {
 	point, err := new(edwards25519.Point).SetBytes(encoded)

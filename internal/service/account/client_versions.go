@@ -11,7 +11,8 @@ import (
 // FindOutdatedUsers answers a query about accounts of this shard.
 func FindOutdatedUsers(reader shard.Reader, query *servicepb.ClientVersionQuery) (*servicepb.ClientVersionResult, error) {
 	isOutdated := func(device *korvelv1.Device) bool {
-		return device.State == korvelv1.Device_ACTIVE && device.ClientVersion < query.MinVersion
+		isCounted := device.State == korvelv1.Device_ACTIVE || query.IncludesLinking && device.State == korvelv1.Device_LINKING
+		return isCounted && device.ClientVersion < query.MinVersion
 	}
 	result := &servicepb.ClientVersionResult{}
 	for _, user := range query.Users {

@@ -144,3 +144,12 @@ func (e *Epoch) MarshalPrunedTree(user string, groupInfo []byte) ([]byte, error)
 	}
 	return e.Public.Tree().MarshalPruned(index, info.Signer)
 }
+
+// ListUsers returns the users who have a leaf.
+func (e *Epoch) ListUsers() (users []string) {
+	_ = e.Public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error { // The tree is in memory.
+		users = append(users, parseCredential(leaf.Credential).User)
+		return nil
+	})
+	return users
+}

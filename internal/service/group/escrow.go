@@ -136,9 +136,9 @@ func (v *View) ListEscrowUsers(id ID, epoch uint64) *grouppb.PendingDeposit {
 
 // FindRequiredDeposit is ListEscrowUsers if a message of sender in the current epoch would get ESCROW_REQUIRED.
 // Otherwise it returns nil.
-func (v *View) FindRequiredDeposit(id ID, sender Depositor) *grouppb.PendingDeposit {
+func (v *View) FindRequiredDeposit(id ID, sender Depositor, canWrap bool) *grouppb.PendingDeposit {
 	group := v.readGroup(id)
-	if group == nil || !v.needsSenderDeposit(group, group.Epoch, sender.Encode()) || group.checkMessageEpoch(group.Epoch) != nil ||
+	if group == nil || !v.needsSenderDeposit(group, group.Epoch, sender.Encode()) || !group.isOpenForDeposits(group.Epoch, canWrap) ||
 		!v.HasLeaf(id, sender.user) || group.RevokedCommits != nil {
 		return nil
 	}
@@ -203,15 +203,19 @@ func checkKeyList(field string, keys [][]byte, expectedCount int, validSizes ...
 	return nil
 }
 
+func (g *groupState) isOpenForDeposits(epoch uint64, mayBeSealed bool) bool {
+	return g.checkMessageEpoch(epoch) == nil || mayBeSealed && epoch == g.Epoch && g.isCurrentEpochOpen()
+}
+
 // acceptsDeposit reports whether epoch accepts messages and needs a deposit for recipientsVersion. depositor may be nil.
-func (v *View) acceptsDeposit(group *groupState, epoch, recipientsVersion uint64, depositor []byte) bool {
+func (v *View) acceptsDeposit(group *groupState, epoch, recipientsVersion uint64, depositor []byte, mayBeSealed bool) bool {
 	return group != nil && group.RecipientsVersion == recipientsVersion && epoch <= group.Epoch &&
-		group.checkMessageEpoch(epoch) == nil &&
+		group.isOpenForDeposits(epoch, mayBeSealed) &&
 		(v.needsDeposit(group, epoch) || len(depositor) > 0 && v.needsSenderDeposit(group, epoch, depositor))
 }
 
 func (t *transaction) applyDeferDeposit(id ID, pending *grouppb.PendingDeposit) {
-	if group := t.loadGroup(id); t.acceptsDeposit(group, pending.Epoch, pending.RecipientsVersion, nil) {
+	if group := t.loadGroup(id); t.acceptsDeposit(group, pending.Epoch, pending.RecipientsVersion, nil, false) {
 		t.saveRow(buildPendingDepositKey(id, pending.Epoch), pending)
 		group.LastPendingDepositEpoch = max(group.LastPendingDepositEpoch, pending.Epoch)
 		t.saveGroup(group)
@@ -222,7 +226,7 @@ func (t *transaction) applyDepositEscrow(id ID, command *grouppb.DepositEscrow) 
 	group, pending := t.loadGroup(id), t.GetPendingDeposit(id, command.Epoch)
 	if pending != nil && pending.RecipientsVersion == command.RecipientsVersion {
 		t.store.Delete(buildPendingDepositKey(id, command.Epoch))
-	} else if !t.acceptsDeposit(group, command.Epoch, command.RecipientsVersion, command.Depositor) {
+	} else if !t.acceptsDeposit(group, command.Epoch, command.RecipientsVersion, command.Depositor, command.MayBeSealed) {
 		return
 	} else if !t.needsDeposit(group, command.Epoch) {
 		t.saveRow(buildSenderDepositKey(id, command.Epoch, command.Depositor), command.Escrow)

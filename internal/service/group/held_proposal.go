@@ -17,7 +17,8 @@ type HeldProposal struct {
 // HeldProposals is a set of proposals, keyed by reference.
 type HeldProposals map[string]*HeldProposal
 
-func (h *HeldProposals) add(proposal *HeldProposal) {
+// Add replaces a proposal with the same reference.
+func (h *HeldProposals) Add(proposal *HeldProposal) {
 	if *h == nil {
 		*h = HeldProposals{}
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -41,7 +42,9 @@ func CopyWithoutHint(command []byte) []byte {
 }
 
 func splitHint(command []byte) (message, hint []byte) {
-	if command[0] != hintedMessageFormat {
+	if command[0] == wrappedMessageFormat {
+		return slices.Clip(command[:len(command)-sha256.Size]), nil
+	} else if command[0] != hintedMessageFormat {
 		return command, nil
 	}
 	end := len(command) - hintLengthBytes

@@ -20,7 +20,7 @@ import (
 func screenMessage(leader *group.Machine, store shard.Reader, id group.ID, user string, command []byte) (screened []byte) {
 	_ = group.ReadSnapshot(store, func(view *group.View) error {
 		if screened = leader.ScreenInCache(slices.Clone(command), func() bool { return view.HasLeaf(id, user) }); screened == nil {
-			screening, _ := view.ScreenMessage(slices.Clone(command), true, false)
+			screening, _ := view.ScreenMessage(slices.Clone(command), group.SenderAbilities{CanDeposit: true})
 			screened = screening.Command
 		}
 		return nil

@@ -18,6 +18,8 @@ const (
 	archiveCommandFormat  = 0x12
 	// hintedMessageFormat is a message command, a hint and the hint's length in two bytes.
 	hintedMessageFormat = 0x13
+	// wrappedMessageFormat is the command of a wrapped message, and the digest of its WrapPlan.
+	wrappedMessageFormat = 0x14
 )
 
 // Machine is the deterministic state machine of one group shard.
@@ -122,7 +124,7 @@ func (m *Machine) Apply(store shard.Store, command []byte) any {
 	m.groups.startCommand(store.GetAppliedIndex())
 	t := &m.transaction
 	*t = transaction{View: View{reader: store}, machine: m, store: store, result: &Result{}}
-	if len(command) > messageHeaderBytes && (command[0] == messageCommandFormat || command[0] == hintedMessageFormat) {
+	if len(command) > messageHeaderBytes && (command[0] == messageCommandFormat || command[0] == hintedMessageFormat || command[0] == wrappedMessageFormat) {
 		t.result.Err = t.applyMessage(command)
 	} else if len(command) > 0 && command[0] == protobufCommandFormat {
 		t.result.Err = t.applyCommand(t.decodeCommand(command[1:]))
@@ -162,6 +164,8 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyRefuse(id, body.Refuse)
 	case *grouppb.Command_Seal:
 		t.applySeal(body.Seal)
+	case *grouppb.Command_FenceWraps:
+		t.applyFenceWraps(id, body.FenceWraps)
 	case *grouppb.Command_SealBudget:
 		t.applySealBudget(id, body.SealBudget)
 	case *grouppb.Command_DepositEscrow:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -67,7 +68,7 @@ func (v *View) parseMessageCommand(command []byte) (id ID, cursor uint64, messag
 // nor a sibling's message of the same generation can be there.
 func (t *transaction) applyMessage(command []byte) (err error) {
 	id, cursor, message := t.parseMessageCommand(command)
-	command, hint := splitHint(command)
+	unhinted, hint := splitHint(command)
 	group := t.loadHintedGroup(id, message.user, hint)
 	if group == nil {
 		return NewNotMemberError(id, string(message.user))
@@ -91,16 +92,25 @@ func (t *transaction) applyMessage(command []byte) (err error) {
 	case cursor > group.head || message.epoch > group.Epoch:
 		return newInvalidError("epoch %d or after_sequence %d is ahead of the group's epoch %d and head %d", message.epoch, cursor, group.Epoch, group.head)
 	}
-	if err := group.checkMessageEpoch(message.epoch); err != nil {
+	isWrapped := command[0] == wrappedMessageFormat
+	if isWrapped {
+		err = t.checkWrappedMessage(group, &message, command)
+	} else {
+		err = group.checkMessageEpoch(message.epoch)
+	}
+	if err != nil {
 		return err
 	}
-	encoded := command[messageHeaderBytes:]
+	encoded := unhinted[messageHeaderBytes:]
 	if t.needsDeposit(group, message.epoch) {
 		if !t.hasPendingDeposit(id, message.epoch) {
 			return ErrDepositRequired
 		}
 		encoded = bytes.Clone(encoded)
 		encoded[recordKindOffset] |= needsDepositFlag
+	}
+	if isWrapped {
+		encoded = t.shareWrapTable(group, encoded, message.body)
 	}
 	t.result.GroupID, t.result.message = id, encoded
 	t.result.Sequence = t.appendEncodedRecord(group, t.result.message, message.computeFingerprint())
@@ -163,7 +173,7 @@ func (v *View) findCopy(id ID, first, last uint64, message storedRecord) (copySe
 			!isSameGeneration && !isOtherSender(record.senderTag, message.senderTag) {
 			return true
 		}
-		if bytes.Equal(record.body, message.body) {
+		if bytes.Equal(wrap.ComputeDigest(record.body), wrap.ComputeDigest(message.body)) {
 			copySequence = sequence
 		} else {
 			err = korvelv1.Errorf(korvelv1.Error_DUPLICATE_GENERATION,

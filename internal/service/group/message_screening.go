@@ -69,18 +69,29 @@ type Screening struct {
 	EscrowUsers *grouppb.PendingDeposit
 	// IsAhead means that the view lacks the message's epoch or cursor, so nothing was checked.
 	IsAhead bool
+	// Wrap, if not nil, must be applied to Command.
+	Wrap *WrapPlan
 }
 
+// SenderAbilities are the refusals that a sender handles, and whether it accepts a wrap, which needs both.
+type SenderAbilities struct{ CanDeposit, CanRepair, CanWrap bool }
+
 // ScreenMessage returns only refusals that are final, and therefore right even on a deposed leader, or REPAIR_REQUIRED.
-func (v *View) ScreenMessage(command []byte, canDeposit, canRepair bool) (Screening, error) {
+func (v *View) ScreenMessage(command []byte, sender SenderAbilities) (Screening, error) {
 	id, cursor, message := v.parseMessageCommand(command)
 	group := v.readGroup(id)
 	if group == nil || message.epoch > group.Epoch {
 		return Screening{Command: command, IsAhead: true}, nil
 	}
-	refusal := group.checkMessageEpoch(message.epoch)
-	isMember := v.HasLeaf(id, string(message.user))
-	if refusal == nil && isMember && canRepair && group.RevokedCommits != nil {
+	refusal, needsWrap := group.checkMessageEpoch(message.epoch), false
+	isMember, canDeposit := v.HasLeaf(id, string(message.user)), sender.CanDeposit
+	if sender.CanWrap && isMember && refusal != nil {
+		if cursor > group.head { // Apply would refuse it unwrapped.
+			return Screening{Command: command, IsAhead: true}, nil
+		}
+		needsWrap, refusal = v.checkWrappableEpoch(group, &message)
+	}
+	if refusal == nil && isMember && sender.CanRepair && group.RevokedCommits != nil {
 		refusal = newRepairError(group.RevokedCommits)
 	}
 	needsDeposit := v.needsDeposit(group, message.epoch) && (canDeposit || !v.hasPendingDeposit(id, message.epoch))
@@ -90,7 +101,9 @@ func (v *View) ScreenMessage(command []byte, canDeposit, canRepair bool) (Screen
 			return Screening{Command: command, IsAhead: true}, nil
 		}
 	}
-	if refusal == nil && !needsDeposit || cursor > group.head {
+	if refusal == nil && !needsDeposit && needsWrap {
+		return Screening{Command: command, Wrap: v.planWrap(group)}, nil
+	} else if refusal == nil && !needsDeposit || cursor > group.head {
 		if refusal == nil && isMember {
 			command = attachHint(command, group.encodeHint(nil, v.reader.GetAppliedIndex()))
 		}

@@ -18,15 +18,16 @@ const maxOfferedKeyPackageBytes = maxProposalBytes
 // and KeyPackages are verified by that member, and by the service with that commit.
 type PendingEdit struct {
 	pendingchange.Change
-	// Key is that of its operation in the Scheduler.
+	// Key is that of its operation in the scheduler.
 	Key       string
 	DeviceKey []byte
 	// Users are those whom it adds or removes.
-	Users   []string
-	offered *korvelv1.OfferedChange
+	Users []string
+	// Offered is what another member needs to commit the edit.
+	Offered *korvelv1.OfferedChange
 }
 
-// BuildOperationKey identifies a call in the Scheduler. A device has one call at a time without a nonce.
+// BuildOperationKey identifies a call in the scheduler. A device has one call at a time without a nonce.
 func BuildOperationKey(user string, deviceKey, nonce []byte) string {
 	return string(hashAttempt(user, deviceKey, nonce))
 }
@@ -48,7 +49,7 @@ func ParsePendingEdit(h *Handshake, deviceKey []byte) (*PendingEdit, error) {
 	}
 	edit := &PendingEdit{
 		Change: change, Key: BuildOperationKey(h.User, deviceKey, change.GetEdit().Nonce), DeviceKey: slices.Clone(deviceKey),
-		Users: slices.Clone(change.GetEdit().RemovedUsers), offered: &korvelv1.OfferedChange{Change: change.Signed},
+		Users: slices.Clone(change.GetEdit().RemovedUsers), Offered: &korvelv1.OfferedChange{Change: change.Signed},
 	}
 	// The sender's own proposals come first.
 	references, entries := change.GetEdit().KeyPackageRefs, h.message.Public.Commit.Proposals
@@ -62,7 +63,7 @@ func ParsePendingEdit(h *Handshake, deviceKey []byte) (*PendingEdit, error) {
 		}
 		if encoded := keyPackage.Marshal(); len(encoded) <= maxOfferedKeyPackageBytes && slices.Equal(keyPackage.Ref(), references[0]) {
 			edit.Users = append(edit.Users, pendingchange.ReadUser(keyPackage.Leaf))
-			edit.offered.KeyPackages, references = append(edit.offered.KeyPackages, encoded), references[1:]
+			edit.Offered.KeyPackages, references = append(edit.Offered.KeyPackages, encoded), references[1:]
 			continue
 		}
 		break
@@ -73,8 +74,8 @@ func ParsePendingEdit(h *Handshake, deviceKey []byte) (*PendingEdit, error) {
 	return edit, nil
 }
 
-// listCarriedEdits returns the unverified edits that the commit h lists.
-func (h *Handshake) listCarriedEdits() (changes []pendingchange.Change) {
+// ListCarriedEdits returns the unverified edits that the commit h lists.
+func (h *Handshake) ListCarriedEdits() (changes []pendingchange.Change) {
 	for _, signed := range pendingchange.ParseCarried(h.message.Public.AuthenticatedData) {
 		if change, err := pendingchange.Parse(signed); err == nil && change.GetEdit() != nil {
 			changes = append(changes, change)
@@ -83,7 +84,7 @@ func (h *Handshake) listCarriedEdits() (changes []pendingchange.Change) {
 	return changes
 }
 
-// AttributeEdits names the authors of edits, the result of [Scheduler.FindCarriedEdits], in the command. It returns
+// AttributeEdits names the authors of edits, which the commit lists, in the command. It returns
 // those whose signatures or proposals are invalid.
 func (a *Admission) AttributeEdits(previous *Epoch, edits []*PendingEdit, unixMs int64) (invalid []*PendingEdit, _ error) {
 	if len(edits) == 0 {

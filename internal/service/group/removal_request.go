@@ -26,5 +26,5 @@ func (h *Handshake) HasOwnRemove() bool {
 			removeCount++
 		}
 	}
-	return removeCount > 0 && !h.IsExternal() && removeCount > len(h.listReplacements())
+	return removeCount > 0 && !h.IsExternal() && removeCount > len(h.ListReplacements())
 }

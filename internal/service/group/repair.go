@@ -20,7 +20,7 @@ func (h *Handshake) MayRepair() bool {
 		})
 	}
 	return h.request.GetKeyTable() != nil ||
-		h.IsCommit() && hasProposal(mls.ProposalRemove) && hasProposal(mls.ProposalAdd) && len(h.listCarriedEdits()) == 0
+		h.IsCommit() && hasProposal(mls.ProposalRemove) && hasProposal(mls.ProposalAdd) && len(h.ListCarriedEdits()) == 0
 }
 
 // recordConfirmation completes next, the row of the epoch that h starts.

@@ -3,6 +3,7 @@ package group
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -17,8 +18,8 @@ import (
 // maxInvitedReplacements keeps an invitation, and the commit that answers it, well within one frame.
 const maxInvitedReplacements = 1024
 
-// listReplacements returns the KeyPackages of h's Adds that are marked as a Replacement.
-func (h *Handshake) listReplacements() (keyPackages []*mls.KeyPackage) {
+// ListReplacements returns the KeyPackages of h's Adds that are marked as a Replacement.
+func (h *Handshake) ListReplacements() (keyPackages []*mls.KeyPackage) {
 	if !h.IsCommit() {
 		return nil
 	}
@@ -31,9 +32,9 @@ func (h *Handshake) listReplacements() (keyPackages []*mls.KeyPackage) {
 }
 
 // HasReplacement reports whether h is a commit that adds a Replacement.
-func (h *Handshake) HasReplacement() bool { return len(h.listReplacements()) > 0 }
+func (h *Handshake) HasReplacement() bool { return len(h.ListReplacements()) > 0 }
 
-// addReplacement is addJoin for a KeyPackage of listReplacements. Without a Remove of a leaf with a lower revocation
+// addReplacement is addJoin for a KeyPackage of ListReplacements. Without a Remove of a leaf with a lower revocation
 // count, a replay could return an updated leaf to the key that all groups share.
 func (a *Admission) addReplacement(added mls.LeafChange, summary *mls.CommitSummary) (*grouppb.MemberChange, error) {
 	next := parseCredential(added.New.Credential)
@@ -110,4 +111,12 @@ func selectEndorsement(offer *servicepb.OfferRequest, leaf *mls.LeafNode) *korve
 		}
 	}
 	return selected
+}
+
+// Offer is a Replacement that an account has offered to one shard.
+type Offer struct {
+	*servicepb.OfferRequest
+	ReceiptTime time.Time
+	// ReportUnattended tells the siblings that no other member commits the offer in a group. It does not block.
+	ReportUnattended func(ID)
 }

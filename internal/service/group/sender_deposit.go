@@ -23,6 +23,9 @@ func NewDepositor(user string, deviceKey []byte) Depositor {
 	return Depositor{user, computeDeviceDigest(deviceKey)}
 }
 
+// GetDeviceDigest distinguishes the devices of one user.
+func (d Depositor) GetDeviceDigest() uint64 { return d.deviceDigest }
+
 func computeUserDigest(user string) []byte { return new(sha256.Sum256([]byte(user)))[:] }
 
 // Encode returns DepositEscrow.depositor.

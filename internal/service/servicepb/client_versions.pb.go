@@ -25,11 +25,13 @@ const (
 
 // ClientVersionQuery selects those of users who have an active device with a client_version below min_version.
 type ClientVersionQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Users         []string               `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
-	MinVersion    uint32                 `protobuf:"varint,2,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Users      []string               `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	MinVersion uint32                 `protobuf:"varint,2,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	// Devices that have asked for a link count too.
+	IncludesLinking bool `protobuf:"varint,3,opt,name=includes_linking,json=includesLinking,proto3" json:"includes_linking,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClientVersionQuery) Reset() {
@@ -74,6 +76,13 @@ func (x *ClientVersionQuery) GetMinVersion() uint32 {
 		return x.MinVersion
 	}
 	return 0
+}
+
+func (x *ClientVersionQuery) GetIncludesLinking() bool {
+	if x != nil {
+		return x.IncludesLinking
+	}
+	return false
 }
 
 type ClientVersionResult struct {
@@ -124,11 +133,12 @@ var File_internal_service_servicepb_client_versions_proto protoreflect.FileDescr
 
 const file_internal_service_servicepb_client_versions_proto_rawDesc = "" +
 	"\n" +
-	"0internal/service/servicepb/client_versions.proto\x12\x0ekorvel.service\"K\n" +
+	"0internal/service/servicepb/client_versions.proto\x12\x0ekorvel.service\"v\n" +
 	"\x12ClientVersionQuery\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05users\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\rR\n" +
-	"minVersion\"+\n" +
+	"minVersion\x12)\n" +
+	"\x10includes_linking\x18\x03 \x01(\bR\x0fincludesLinking\"+\n" +
 	"\x13ClientVersionResult\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\tR\x05usersB2Z0korvel.example/korvel/internal/service/servicepbb\x06proto3"
 

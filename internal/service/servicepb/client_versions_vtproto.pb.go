@@ -25,6 +25,7 @@ func (m *ClientVersionQuery) CloneVT() *ClientVersionQuery {
 	}
 	r := new(ClientVersionQuery)
 	r.MinVersion = m.MinVersion
+	r.IncludesLinking = m.IncludesLinking
 	if rhs := m.Users; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -91,6 +92,16 @@ func (m *ClientVersionQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesLinking {
+		i--
+		if m.IncludesLinking {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.MinVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVersion))
@@ -165,6 +176,9 @@ func (m *ClientVersionQuery) SizeVT() (n int) {
 	}
 	if m.MinVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinVersion))
+	}
+	if m.IncludesLinking {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -266,6 +280,26 @@ func (m *ClientVersionQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesLinking", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesLinking = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,8 @@ var scenarioCases = []scenarioCase{
 	{"full_links", buildFullLinks, 0, 30, 20},
 	{"busy_groups", buildBusyGroups, 0.3, 20, 10},
 	{"shared_revocations", buildSharedRevocations, 0, 0, 3},
+	{"crashing_leaders", buildCrashingLeaders, 0, 60, 30},
+	{"audit_stream", buildAuditStream, 0, 0, 20},
 	{"shared_thefts", buildSharedThefts, 0, 0, 3},
 	{"large_groups", buildLargeGroups, 0, 0, 3},
 	{"audit", buildAudit(0), 0, 10, 20},

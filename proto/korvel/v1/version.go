@@ -1,5 +1,7 @@
 package korvelv1
 
+import "time"
+
 // The values of AuthenticateRequest.client_version. A client that sends a version implements all earlier ones.
 const (
 	// ClientVersion3 is the protocol of release 0.3.0, whose SDK sends no version.
@@ -10,3 +12,7 @@ const (
 	// ClientVersion is the version that this package describes.
 	ClientVersion = ClientVersion4
 )
+
+// ClientVersionLifetime is the time for which a group wraps messages after an account has listed only devices of
+// ClientVersion4.
+const ClientVersionLifetime = 10 * time.Second

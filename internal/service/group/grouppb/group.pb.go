@@ -2307,7 +2307,9 @@ type DepositEscrow struct {
 	RecipientsVersion uint64                 `protobuf:"varint,2,opt,name=recipients_version,json=recipientsVersion,proto3" json:"recipients_version,omitempty"`
 	Escrow            *Escrow                `protobuf:"bytes,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// An encoded Depositor. Without it, only an epoch's first deposit is stored.
-	Depositor     []byte `protobuf:"bytes,4,opt,name=depositor,proto3" json:"depositor,omitempty"`
+	Depositor []byte `protobuf:"bytes,4,opt,name=depositor,proto3" json:"depositor,omitempty"`
+	// Stale leaves do not refuse the deposit, because the epoch may get wrapped messages.
+	MayBeSealed   bool `protobuf:"varint,5,opt,name=may_be_sealed,json=mayBeSealed,proto3" json:"may_be_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2370,6 +2372,76 @@ func (x *DepositEscrow) GetDepositor() []byte {
 	return nil
 }
 
+func (x *DepositEscrow) GetMayBeSealed() bool {
+	if x != nil {
+		return x.MayBeSealed
+	}
+	return false
+}
+
+// WrapState is what a group keeps about its wrapped messages.
+type WrapState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of the latest table, and the record that has it.
+	TableDigest   []byte `protobuf:"bytes,1,opt,name=table_digest,json=tableDigest,proto3" json:"table_digest,omitempty"`
+	TableSequence uint64 `protobuf:"varint,2,opt,name=table_sequence,json=tableSequence,proto3" json:"table_sequence,omitempty"`
+	// Earlier epochs accept no wrapped message.
+	FirstOpenEpoch uint64 `protobuf:"varint,3,opt,name=first_open_epoch,json=firstOpenEpoch,proto3" json:"first_open_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WrapState) Reset() {
+	*x = WrapState{}
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrapState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrapState) ProtoMessage() {}
+
+func (x *WrapState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrapState.ProtoReflect.Descriptor instead.
+func (*WrapState) Descriptor() ([]byte, []int) {
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *WrapState) GetTableDigest() []byte {
+	if x != nil {
+		return x.TableDigest
+	}
+	return nil
+}
+
+func (x *WrapState) GetTableSequence() uint64 {
+	if x != nil {
+		return x.TableSequence
+	}
+	return 0
+}
+
+func (x *WrapState) GetFirstOpenEpoch() uint64 {
+	if x != nil {
+		return x.FirstOpenEpoch
+	}
+	return 0
+}
+
 // StoreAttestation replaces the group's attestation, unless epoch has ended or no user is evicted.
 type StoreAttestation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2381,7 +2453,7 @@ type StoreAttestation struct {
 
 func (x *StoreAttestation) Reset() {
 	*x = StoreAttestation{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2465,7 @@ func (x *StoreAttestation) String() string {
 func (*StoreAttestation) ProtoMessage() {}
 
 func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2478,7 @@ func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAttestation.ProtoReflect.Descriptor instead.
 func (*StoreAttestation) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreAttestation) GetEpoch() uint64 {
@@ -2433,7 +2505,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2517,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2530,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -2481,7 +2553,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2565,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2578,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -2540,7 +2612,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2624,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2637,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -2586,7 +2658,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2670,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2683,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -2640,7 +2712,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2724,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2737,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Writer) GetUser() string {
@@ -2725,6 +2797,7 @@ type Command struct {
 	//	*Command_Expel
 	//	*Command_Reinstate
 	//	*Command_SuspectCommits
+	//	*Command_FenceWraps
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2732,7 +2805,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2817,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2830,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -2980,6 +3053,15 @@ func (x *Command) GetSuspectCommits() *SuspectCommits {
 	return nil
 }
 
+func (x *Command) GetFenceWraps() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_FenceWraps); ok {
+			return x.FenceWraps
+		}
+	}
+	return 0
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -3062,6 +3144,11 @@ type Command_SuspectCommits struct {
 	SuspectCommits *SuspectCommits `protobuf:"bytes,74,opt,name=suspect_commits,json=suspectCommits,proto3,oneof"`
 }
 
+type Command_FenceWraps struct {
+	// An epoch that accepts no further wrapped message.
+	FenceWraps uint64 `protobuf:"varint,90,opt,name=fence_wraps,json=fenceWraps,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_RequestRemoval) isCommand_Body() {}
@@ -3100,6 +3187,8 @@ func (*Command_Reinstate) isCommand_Body() {}
 
 func (*Command_SuspectCommits) isCommand_Body() {}
 
+func (*Command_FenceWraps) isCommand_Body() {}
+
 type Hint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -3113,7 +3202,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3214,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3227,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{31}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Hint) GetGroupId() []byte {
@@ -3173,7 +3262,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3274,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,12 +3542,17 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
-	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\xa0\x01\n" +
+	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\xc4\x01\n" +
 	"\rDepositEscrow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12,\n" +
 	"\x06escrow\x18\x03 \x01(\v2\x14.korvel.group.EscrowR\x06escrow\x12\x1c\n" +
-	"\tdepositor\x18\x04 \x01(\fR\tdepositor\"J\n" +
+	"\tdepositor\x18\x04 \x01(\fR\tdepositor\x12\"\n" +
+	"\rmay_be_sealed\x18\x05 \x01(\bR\vmayBeSealed\"\x7f\n" +
+	"\tWrapState\x12!\n" +
+	"\ftable_digest\x18\x01 \x01(\fR\vtableDigest\x12%\n" +
+	"\x0etable_sequence\x18\x02 \x01(\x04R\rtableSequence\x12(\n" +
+	"\x10first_open_epoch\x18\x03 \x01(\x04R\x0efirstOpenEpoch\"J\n" +
 	"\x10StoreAttestation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\"B\n" +
@@ -3477,7 +3571,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x126\n" +
-	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\xa9\v\n" +
+	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\xcc\v\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
 	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12,\n" +
@@ -3506,7 +3600,9 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"sealBudget\x12+\n" +
 	"\x05expel\x18) \x01(\v2\x13.korvel.group.ExpelH\x00R\x05expel\x127\n" +
 	"\treinstate\x18* \x01(\v2\x17.korvel.group.ReinstateH\x00R\treinstate\x12G\n" +
-	"\x0fsuspect_commits\x18J \x01(\v2\x1c.korvel.group.SuspectCommitsH\x00R\x0esuspectCommitsB\x06\n" +
+	"\x0fsuspect_commits\x18J \x01(\v2\x1c.korvel.group.SuspectCommitsH\x00R\x0esuspectCommits\x12!\n" +
+	"\vfence_wraps\x18Z \x01(\x04H\x00R\n" +
+	"fenceWrapsB\x06\n" +
 	"\x04body\"O\n" +
 	"\x04Hint\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
@@ -3525,7 +3621,7 @@ func file_internal_service_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_service_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                      // 0: korvel.group.Group
 	(*Rebuild)(nil),                    // 1: korvel.group.Rebuild
@@ -3551,70 +3647,71 @@ var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*SuspectCommits)(nil),             // 21: korvel.group.SuspectCommits
 	(*Reinstate)(nil),                  // 22: korvel.group.Reinstate
 	(*DepositEscrow)(nil),              // 23: korvel.group.DepositEscrow
-	(*StoreAttestation)(nil),           // 24: korvel.group.StoreAttestation
-	(*Resolve)(nil),                    // 25: korvel.group.Resolve
-	(*Refuse)(nil),                     // 26: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),         // 27: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                     // 28: korvel.group.Expire
-	(*Writer)(nil),                     // 29: korvel.group.Writer
-	(*Command)(nil),                    // 30: korvel.group.Command
-	(*Hint)(nil),                       // 31: korvel.group.Hint
-	(*PendingDeposit_User)(nil),        // 32: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),           // 33: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),       // 34: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),                  // 35: korvel.v1.Record
-	(*v1.KeyTable)(nil),                // 36: korvel.v1.KeyTable
-	(*servicepb.Actor)(nil),            // 37: korvel.service.Actor
-	(*servicepb.UndoneRange)(nil),      // 38: korvel.service.UndoneRange
-	(*servicepb.JoinAttempt)(nil),      // 39: korvel.service.JoinAttempt
-	(*servicepb.MembershipReport)(nil), // 40: korvel.service.MembershipReport
-	(*v1.CancelRejoinRequest)(nil),     // 41: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),      // 42: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),      // 43: korvel.service.SealRequest
+	(*WrapState)(nil),                  // 24: korvel.group.WrapState
+	(*StoreAttestation)(nil),           // 25: korvel.group.StoreAttestation
+	(*Resolve)(nil),                    // 26: korvel.group.Resolve
+	(*Refuse)(nil),                     // 27: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),         // 28: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                     // 29: korvel.group.Expire
+	(*Writer)(nil),                     // 30: korvel.group.Writer
+	(*Command)(nil),                    // 31: korvel.group.Command
+	(*Hint)(nil),                       // 32: korvel.group.Hint
+	(*PendingDeposit_User)(nil),        // 33: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),           // 34: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),       // 35: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),                  // 36: korvel.v1.Record
+	(*v1.KeyTable)(nil),                // 37: korvel.v1.KeyTable
+	(*servicepb.Actor)(nil),            // 38: korvel.service.Actor
+	(*servicepb.UndoneRange)(nil),      // 39: korvel.service.UndoneRange
+	(*servicepb.JoinAttempt)(nil),      // 40: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 41: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 42: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 43: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 44: korvel.service.SealRequest
 }
 var file_internal_service_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	33, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	34, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	9,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
 	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
 	6,  // 6: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
-	34, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	32, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	33, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	34, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	35, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	35, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	33, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	34, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	35, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	36, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	2,  // 12: korvel.group.Commit.next:type_name -> korvel.group.Epoch
 	15, // 13: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
 	10, // 14: korvel.group.Commit.removals:type_name -> korvel.group.Removal
 	5,  // 15: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
 	18, // 16: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	36, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
+	37, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
 	17, // 18: korvel.group.Commit.updated_keys:type_name -> korvel.group.UpdatedKey
-	37, // 19: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	38, // 19: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
 	10, // 20: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
 	10, // 21: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	38, // 22: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
+	39, // 22: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
 	10, // 23: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
 	12, // 24: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	39, // 25: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	37, // 26: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	29, // 27: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	31, // 28: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	40, // 29: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	40, // 25: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	38, // 26: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	30, // 27: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	32, // 28: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	41, // 29: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
 	16, // 30: korvel.group.Command.commit:type_name -> korvel.group.Commit
 	19, // 31: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	41, // 32: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	25, // 33: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	26, // 34: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	27, // 35: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	28, // 36: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	42, // 37: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	43, // 38: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	42, // 32: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	26, // 33: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	27, // 34: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	28, // 35: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	29, // 36: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	43, // 37: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	44, // 38: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
 	23, // 39: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
 	13, // 40: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	24, // 41: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	25, // 41: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
 	5,  // 42: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
 	7,  // 43: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
 	8,  // 44: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
@@ -3633,7 +3730,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 	if File_internal_service_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_service_group_grouppb_group_proto_msgTypes[30].OneofWrappers = []any{
+	file_internal_service_group_grouppb_group_proto_msgTypes[31].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -3653,6 +3750,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 		(*Command_Expel)(nil),
 		(*Command_Reinstate)(nil),
 		(*Command_SuspectCommits)(nil),
+		(*Command_FenceWraps)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3660,7 +3758,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_group_grouppb_group_proto_rawDesc), len(file_internal_service_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

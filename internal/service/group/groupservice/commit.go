@@ -3,10 +3,12 @@ package groupservice
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -37,7 +39,7 @@ type handshakeCall struct {
 	hints           []*grouppb.Hint
 	// These are from the group's row.
 	lastRemovalSequence, restoreSequence uint64
-	needsRepair                          bool
+	needsRepair, isEpochClosed           bool
 
 	ordinaryWait
 	carriedEdits
@@ -68,6 +70,7 @@ func (c *handshakeCall) copyRows(view *group.View) (err error) {
 	c.epoch, c.memberCount, c.staleLeafCount = row.GetEpoch(), int(row.GetMemberCount()), int(row.GetStaleLeafCount())
 	c.lastRemovalSequence = row.GetLastRemovalSequence()
 	c.restoreSequence = row.GetRebuild().GetRestoreSequence()
+	c.isEpochClosed = row.GetFirstMessageEpoch() > row.GetEpoch()
 	c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
 	c.hasEvictedUsers, c.needsRepair = row.GetEscrowUserCount() > 0, row.GetRevokedCommits() != nil
 	if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
@@ -203,22 +206,25 @@ func (c *handshakeCall) acquireTurn() (err error) {
 	switch {
 	case c.isSenderStale && !c.isRefresh():
 		return newStaleLeafError(c.caller.User)
-	case c.carriesReplacement || c.replacesStaleLeaf():
+	case c.isRefreshCommit():
 		c.isAwaited = c.coordinator.IsRefreshAwaited(time.Now())
 		return nil
 	case c.isInvited && c.coordinator.HasWaiters(time.Now()): // It only fills the tree, and yields to all.
 		return group.ErrConflict
 	}
-	return c.acquireOrdinaryTurn()
+	if err := c.acquireOrdinaryTurn(); err != nil || len(c.removals) == 0 {
+		return err
+	}
+	return c.yieldToSenders() // The removed users' device lists should be read after the pause.
 }
 
 func (c *handshakeCall) isBlockedByRefresh() bool {
-	return c.coordinator.IsBlockedByRefresh(c.handshake, time.Now())
+	return c.coordinator.IsBlockedByRefresh(c.caller.User, c.carriesReplacement, time.Now())
 }
 
 func (c *handshakeCall) checkTurn() error {
 	err := c.readGroup()
-	if err == nil && (c.getCommitDelay() > 0 || !c.carriesReplacement && c.isBlockedByRefresh()) {
+	if err == nil && (c.getCommitDelay() > 0 || c.isBlockedByRefresh()) {
 		return group.ErrConflict
 	}
 	return err
@@ -281,7 +287,15 @@ func (c *handshakeCall) replacesStaleLeaf() bool {
 	return c.member.State == korvelv1.Membership_MEMBER && c.isRefresh()
 }
 
-// isUrgent reports whether the handshake refreshes any user's leaf.
+// isRefreshCommit reports whether the handshake replaces any user's stale leaf.
+func (c *handshakeCall) isRefreshCommit() bool { return c.carriesReplacement || c.replacesStaleLeaf() }
+
+// isEviction reports whether the handshake is expected to remove a stale leaf.
+func (c *handshakeCall) isEviction() bool {
+	return c.staleLeafCount > 0 && slices.ContainsFunc(c.removals, func(removal *grouppb.Removal) bool { return removal.EvictBelowCount > 0 })
+}
+
+// isUrgent is isRefreshCommit, or the return of an evicted user.
 func (c *handshakeCall) isUrgent() bool { return c.carriesReplacement || c.isRefresh() }
 
 // consultAccounts records the commit's joins (I5). It returns the devices of the leaving users whom the commit
@@ -310,7 +324,10 @@ func (c *handshakeCall) appendCommit() error {
 		c.appliedSequence, err = c.proposeAdmission(c.admission, c.hints)
 	}
 	if err == nil {
-		c.coordinator.EndEpoch(c.key, c.admission, c.carriesReplacement || c.replacesStaleLeaf(), time.Now())
+		c.coordinator.EndEpoch(scheduler.Commit{
+			Key: c.key, IsRefresh: c.isRefreshCommit() || c.isEviction(), IsExternal: c.handshake.IsExternal(),
+			Changes: c.admission.Command.Changes, Proposers: c.admission.Command.Proposers,
+		}, time.Now())
 		c.queueTreeFill()
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -23,7 +24,7 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	if c.isInvited && c.member.State == korvelv1.Membership_MEMBER { // No other user may learn the current epoch.
 		return &korvelv1.CommitResponse{Conflict: &korvelv1.Conflict{Epoch: c.epoch}}, nil
 	}
-	var turn group.Turn
+	var turn scheduler.Turn
 	if c.replacesStaleLeaf() {
 		turn = c.awaitRefreshTurn(c.coordinator, c.buildArrival(), c.memberCount)
 	} else if c.expectsRetry() {
@@ -44,8 +45,8 @@ func (c *handshakeCall) catchUp() error {
 	return nil
 }
 
-func (c *handshakeCall) buildArrival() group.Arrival {
-	arrival := group.Arrival{
+func (c *handshakeCall) buildArrival() scheduler.Arrival {
+	arrival := scheduler.Arrival{
 		User: c.caller.User, Epoch: c.handshake.Epoch, CanPropose: c.canPropose, OnlyEndsEpoch: c.onlyEndsEpoch,
 		Key: c.key, Edit: c.edit, IsExternal: c.handshake.IsExternal(),
 		CarriesEdits: c.roundTrip > 0 && !c.handshake.IsExternal(), RoundTrip: c.roundTrip, Waited: c.waited,
@@ -69,7 +70,7 @@ func (c *handshakeCall) expectsRetry() bool {
 	return c.member.State != korvelv1.Membership_REMOVED && c.member.Sequence <= c.afterSequence
 }
 
-func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Conflict, err error) {
+func (c *handshakeCall) buildConflict(turn scheduler.Turn) (conflict *korvelv1.Conflict, err error) {
 	turnEpoch := c.coordinator.GetEpoch()
 	var replacements []*korvelv1.Replacement
 	if turn.CommitLease > 0 && c.isRefresh() && !c.handshake.IsExternal() && !c.awaitsOtherAccount {
@@ -88,7 +89,7 @@ func (c *handshakeCall) buildConflict(turn group.Turn) (conflict *korvelv1.Confl
 		conflict.Epoch = max(conflict.Epoch, turnEpoch)
 	}
 	if conflict.Epoch != turnEpoch {
-		turn = group.Turn{SubmitProposal: turn.SubmitProposal}
+		turn = scheduler.Turn{SubmitProposal: turn.SubmitProposal}
 	}
 	conflict.ReservedMs, conflict.Proposals, conflict.SubmitProposal = roundUpMilliseconds(turn.CommitLease), turn.Proposals, turn.SubmitProposal
 	conflict.Replacements, conflict.Changes, conflict.OmitServiceProposals = replacements, turn.Changes, c.awaitsOtherAccount

@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/platform/iolock"
 	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/scheduler"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // for the one proposal that changes the group, and for no other wait.
 type coordinator struct {
 	iolock.Mutex
-	group.Scheduler
+	scheduler.Scheduler
 	// changed, if not nil, is closed once GetVersion differs from version.
 	changed chan struct{}
 	version uint64
@@ -106,10 +107,11 @@ func isUnused(_ group.ID, c *coordinator) bool {
 	return c.referenceCount == 0 && c.IsIdle(time.Now())
 }
 
-func (s *coordinatorSet) runCleanup(ctx context.Context) {
+func (s *service) runCleanup(ctx context.Context) {
 	for shard.SleepContext(ctx, cleanupInterval) {
-		s.mutex.Lock()
-		maps.DeleteFunc(s.entries, isUnused)
-		s.mutex.Unlock()
+		s.coordinators.mutex.Lock()
+		maps.DeleteFunc(s.coordinators.entries, isUnused)
+		s.coordinators.mutex.Unlock()
+		s.siblingTurns.deleteEmptyQueues()
 	}
 }

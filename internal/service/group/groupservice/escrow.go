@@ -53,9 +53,9 @@ func (l *depositLeases) releaseLease(key depositKey) {
 
 // findRequiredRecipients spares the caller's next message the round trip for ESCROW_REQUIRED. Like that refusal, its
 // result is confirmed by a read barrier. After an error it returns nil, and the message gets the refusal.
-func (c *call) findRequiredRecipients(sender group.Depositor) (recipients *korvelv1.EscrowRecipients) {
+func (c *call) findRequiredRecipients(sender group.Depositor, canWrap bool) (recipients *korvelv1.EscrowRecipients) {
 	var list *grouppb.PendingDeposit
-	err := c.readSnapshot(func(view *group.View) error { list = view.FindRequiredDeposit(c.id, sender); return nil })
+	err := c.readSnapshot(func(view *group.View) error { list = view.FindRequiredDeposit(c.id, sender, canWrap); return nil })
 	if err == nil && list != nil && c.replica.ReadBarrier(c.ctx) == nil {
 		_ = c.runRead(func() error { recipients = group.BuildRecipients(list, c.recipients); return nil })
 	}
@@ -118,6 +118,7 @@ func (c *call) depositEscrow(request *korvelv1.DepositEscrowRequest) error {
 		return err
 	}
 	body.DepositEscrow.Depositor = group.NewDepositor(c.caller.User, c.caller.DeviceKey).Encode()
+	body.DepositEscrow.MayBeSealed = c.caller.ClientVersion >= korvelv1.ClientVersion4
 	defer c.depositLeases.releaseLease(depositKey{c.id, request.Epoch})
 	_, err = c.proposeWrite(&grouppb.Command{Body: body})
 	return err

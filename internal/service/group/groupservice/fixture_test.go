@@ -182,8 +182,8 @@ type fixture struct {
 	expectedRefreshCount atomic.Int64
 	// clockOffset is the duration by which Config.ReadTime is ahead of the local clock.
 	clockOffset atomic.Int64
-	// clientVersion is that of every caller.
-	clientVersion uint32
+	// clientVersion is that of every caller, and waitedMs that of every request.
+	clientVersion, waitedMs uint32
 }
 
 const (
@@ -258,7 +258,7 @@ func (f *fixture) submitRequest(sender *grouptest.Member, body proto.Message) *k
 	caller.HandlesDeposits, caller.ActiveRevocationCount = sender != f.foreignMember, sender.RevocationCount
 	caller.ClientVersion = f.clientVersion
 	request := wrapRequest(f.id, body)
-	request.FollowsConflict = request.GetSend().GetDepositVersion() != 0
+	request.FollowsConflict, request.WaitedMs = request.GetSend().GetDepositVersion() != 0, f.waitedMs
 	response, err := servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.DeviceRequest{Caller: caller, Request: request})
 	if err != nil {
 		return servicepb.NewErrorResponse(err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -42,9 +43,11 @@ func (c *call) runInviter(coordinator *coordinator) {
 		if c.awaitAnswer(coordinator, epoch) {
 			failureCount = 0
 			continue
+		} else if coordinator.GetRefreshDelay(time.Now()) > 0 { // The hold has cancelled the invitation.
+			continue
 		}
 		failureCount++
-		isLast := !isInvited || failureCount >= group.MaxInvitations
+		isLast := !isInvited || failureCount >= scheduler.MaxInvitations
 		// The commits of several users' siblings would conflict, so they are the last resort.
 		if isLast || !coordinator.Offers.HasOtherOffer(plan.offers[0].User) {
 			c.reportUnattended(plan.offers)
@@ -69,7 +72,7 @@ func (c *call) awaitAnswer(coordinator *coordinator, epoch uint64) bool {
 		if remaining == 0 {
 			break
 		}
-		coordinator.waitForChange(c.ctx, min(remaining, group.SealPollInterval)) // The term shrinks with the count.
+		coordinator.waitForChange(c.ctx, min(remaining, scheduler.SealPollInterval)) // The term shrinks with the count.
 	}
 	return coordinator.GetEpoch() > epoch
 }
@@ -178,7 +181,7 @@ func (c *call) inviteSender(coordinator *coordinator) *korvelv1.CommitInvitation
 	return plan.invitation
 }
 
-// yieldToInvitation waits for the invited member, or a refresh for a starved commit. The handshake then usually has
+// yieldToInvitation waits for the invited member, or a refresh for a hold. The handshake then usually has
 // lost its epoch.
 func (c *handshakeCall) yieldToInvitation() {
 	for c.coordinator.GetEpoch() == c.epoch && c.ctx.Err() == nil {
@@ -191,7 +194,7 @@ func (c *handshakeCall) yieldToInvitation() {
 }
 
 func (c *handshakeCall) getCommitDelay() time.Duration {
-	if c.carriesReplacement || c.replacesStaleLeaf() {
+	if c.isRefreshCommit() {
 		return max(c.getInvitationDelay(), c.coordinator.GetRefreshDelay(time.Now()))
 	}
 	return c.getInvitationDelay()
@@ -200,7 +203,7 @@ func (c *handshakeCall) getCommitDelay() time.Duration {
 // getInvitationDelay returns for how long the handshake would make an invited member lose its epoch.
 func (c *handshakeCall) getInvitationDelay() time.Duration {
 	offers, refreshedUser := &c.coordinator.Offers, ""
-	if c.carriesReplacement || !offers.HasOffers() || c.coordinator.HasRepairTurn(c.key) {
+	if c.carriesReplacement || !offers.HasOffers() {
 		return 0
 	} else if c.isRefresh() {
 		refreshedUser = c.caller.User

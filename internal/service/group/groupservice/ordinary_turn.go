@@ -3,8 +3,8 @@ package groupservice
 import (
 	"time"
 
-	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/scheduler"
 )
 
 // ordinaryWait is the part of a request that waits for the scheduler's pause and ordinary queue.
@@ -17,7 +17,7 @@ type ordinaryWait struct {
 	// waitEnd bounds all waits of the request.
 	waitEnd time.Time
 	// arrival is set once the request has entered the queue.
-	arrival     *group.Arrival
+	arrival     *scheduler.Arrival
 	hasTimedOut bool
 }
 
@@ -38,7 +38,7 @@ func (c *handshakeCall) startOrdinaryWait(edit *group.PendingEdit, roundTripMs u
 }
 
 // awaitOrdinaryTurn queues the request until exitOrdinaryQueue, and waits with the lock released.
-func (c *handshakeCall) awaitOrdinaryTurn() group.Turn {
+func (c *handshakeCall) awaitOrdinaryTurn() scheduler.Turn {
 	if c.arrival == nil {
 		c.arrival = new(c.buildArrival())
 		c.coordinator.Enter(*c.arrival, c.memberCount, time.Now())
@@ -50,7 +50,7 @@ func (c *handshakeCall) awaitOrdinaryTurn() group.Turn {
 		if turn.PollAt.IsZero() {
 			return turn
 		} else if c.hasTimedOut {
-			return group.Turn{}
+			return scheduler.Turn{}
 		}
 		c.coordinator.waitForChange(c.ctx, min(turn.PollAt.Sub(now), c.waitEnd.Sub(now)))
 	}
@@ -76,29 +76,41 @@ func (c *handshakeCall) acquireOrdinaryTurn() error {
 }
 
 // pauseCommits waits for the lock, and so for a commit that was proposed just before the pause.
-func (c *call) pauseCommits(duration time.Duration) {
+func (c *call) pauseCommits(send scheduler.Send) {
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
-	coordinator.RequestPause(duration, time.Now())
+	coordinator.RequestPause(send, time.Now())
 }
 
-// yieldToSenders returns group.ErrConflict if the pause outlasts the request. A commit that is part of a revocation
-// does not wait, and neither does a repair without which the messages are refused. A seal ends the pause, because the
-// epoch accepts no further message.
-func (c *handshakeCall) yieldToSenders() error {
-	if len(c.removals) > 0 || c.isUrgent() || c.isRepair && c.needsRepair {
-		return nil
+func (c *call) endPause(device uint64) {
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	coordinator.EndPause(device, time.Now())
+}
+
+// getPause returns for how long the commit must wait for messages. Those of a closed epoch, or before a repair, would
+// be refused.
+func (c *handshakeCall) getPause() time.Duration {
+	if c.isRefreshCommit() {
+		return c.coordinator.GetRefreshDelay(time.Now())
+	} else if c.isEpochClosed || c.isRepair && c.needsRepair {
+		return 0
 	}
-	for pause := c.coordinator.GetPause(time.Now()); pause > 0; pause = c.coordinator.GetPause(time.Now()) {
-		if err := c.readGroup(); err != nil || c.staleLeafCount > 0 {
-			return err
-		}
+	return c.coordinator.GetPause(c.staleLeafCount > 0, c.isEviction(), time.Now())
+}
+
+// yieldToSenders returns group.ErrConflict if the pause outlasts the request.
+func (c *handshakeCall) yieldToSenders() error {
+	for pause := c.getPause(); pause > 0; pause = c.getPause() {
 		remaining := time.Until(c.waitEnd)
 		if remaining <= 0 || c.ctx.Err() != nil {
 			return group.ErrConflict
 		}
-		delay := min(pause, remaining, group.SealPollInterval)
-		_ = c.coordinator.runUnlocked(func() error { shard.SleepContext(c.ctx, delay); return nil })
+		c.coordinator.waitForChange(c.ctx, min(pause, remaining, scheduler.SealPollInterval))
+		c.readLockCount = 0 // A seal takes no lock.
+		if err := c.readGroup(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

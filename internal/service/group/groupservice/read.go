@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/protocol/treepatch"
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -233,7 +234,7 @@ func (c *call) readCurrentGroupInfo(response *korvelv1.GetGroupInfoResponse) (ep
 	return epoch, err
 }
 
-func (c *call) acquireResyncLease() (group.Turn, error) {
+func (c *call) acquireResyncLease() (scheduler.Turn, error) {
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
 	var member *grouppb.Member
@@ -246,9 +247,9 @@ func (c *call) acquireResyncLease() (group.Turn, error) {
 		return err
 	})
 	if err != nil || member.State != korvelv1.Membership_MEMBER || member.RevocationCount >= c.caller.RevocationCount {
-		return group.Turn{}, err
+		return scheduler.Turn{}, err
 	}
-	arrival := group.Arrival{User: c.caller.User, IsRefresh: true, RevocationCount: c.caller.RevocationCount, IsExternal: true}
+	arrival := scheduler.Arrival{User: c.caller.User, IsRefresh: true, RevocationCount: c.caller.RevocationCount, IsExternal: true}
 	return c.awaitRefreshTurn(coordinator, arrival, memberCount), nil
 }
 

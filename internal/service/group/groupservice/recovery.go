@@ -1,6 +1,7 @@
 package groupservice
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -74,20 +75,22 @@ func (c *call) findOutdatedUsers(plan *group.RepairPlan) ([]string, error) {
 			batches[destination] = append(batches[destination], user)
 		}
 	}
-	if err := c.queryClientVersions(batches, versions.isOutdated); err != nil {
+	if err := c.queryClientVersions(c.ctx, batches, false, versions.isOutdated); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(plan.RecoverableUsers), func(user string) bool { return !versions.isOutdated[user] }), nil
 }
 
 // queryClientVersions adds to isOutdated the users of each account shard that answers.
-func (c *call) queryClientVersions(batches map[shard.ID][]string, isOutdated map[string]bool) error {
+func (c *call) queryClientVersions(
+	ctx context.Context, batches map[shard.ID][]string, includesLinking bool, isOutdated map[string]bool,
+) error {
 	var calls errgroup.Group
 	var mutex sync.Mutex
 	for destination, users := range batches {
 		calls.Go(func() error {
-			query := &servicepb.ClientVersionQuery{Users: users, MinVersion: korvelv1.ClientVersion4}
-			result, err := servicepb.FindOutdatedUsers.Call(c.ctx, c.router, destination, query)
+			query := &servicepb.ClientVersionQuery{Users: users, MinVersion: korvelv1.ClientVersion4, IncludesLinking: includesLinking}
+			result, err := servicepb.FindOutdatedUsers.Call(ctx, c.router, destination, query)
 			if err != nil {
 				return newAccountUnavailableError(destination, err)
 			}

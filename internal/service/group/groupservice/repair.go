@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -100,7 +101,7 @@ func (c *call) acquireRepairLease(request *korvelv1.LeaseRepairRequest) (*korvel
 			response.RestoreSequence, response.RemovedUsers = row.GetRebuild().GetRestoreSequence(), row.GetRebuild().GetRemovedUsers()
 			isNeeded = response.RestoreSequence != 0
 		}
-		response.Granted = isNeeded && coordinator.AcquireRepair(group.RepairClaim{
+		response.Granted = isNeeded && coordinator.AcquireRepair(scheduler.RepairClaim{
 			User: c.caller.User, DeviceKey: c.caller.DeviceKey, MemberCount: int(row.GetMemberCount()), IsRebuild: request.OnlyForRebuild,
 			IsEvicted:  member.State == korvelv1.Membership_EVICTED && row.GetRebuild() == nil,
 			IsOutdated: c.caller.ClientVersion < korvelv1.ClientVersion4,

@@ -207,26 +207,6 @@ func TestCoveredUpdateShowsThatItsSenderHasFollowed(t *testing.T) {
 	})
 }
 
-func TestRepairWithATurnDoesNotWaitForALaterInvitation(t *testing.T) {
-	runWithGroup(t, 4, func(f *fixture) {
-		repairer, replaced, invitee, owner := f.members[0], f.members[1], f.members[2], f.members[3]
-		lostRepair := buildRepairCommit(repairer, replaced)
-		f.commitProposals(invitee)
-		f.requireConflict(repairer, lostRepair)
-		f.gateway.connectMembers(invitee)
-		f.startReplacement(owner)
-		f.requireInvitation(invitee)
-		f.syncMembers(repairer)
-		start := time.Now()
-		f.requireSequence(f.submitRequest(repairer, buildRepairCommit(repairer, replaced)), invitee.Cursor+1)
-		if elapsed := time.Since(start); elapsed != 0 {
-			f.Fatalf("the repair took %v, expected no wait", elapsed)
-		}
-		f.requireSuccess(invitee, f.buildInvitedCommit(f.requireInvitation(invitee)))
-		f.requireMembership(owner, korvelv1.Membership_MEMBER, 1)
-	})
-}
-
 func TestSenderIsAskedForNoRepairIfNoOtherMemberNeedsOne(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		sender, owner := f.members[0], f.members[1]

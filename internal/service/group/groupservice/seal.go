@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -36,16 +37,19 @@ func newStaleLeafError(user string) error {
 
 // sealState is what a member who wants to send must wait for.
 type sealState struct {
-	isSealed bool
-	// awaitedUsers have a stale leaf whose removal the service does not propose.
+	// isBlocked means that the sender must wait for a commit, and needsRepair that it must then repair the group.
+	isBlocked, needsRepair bool
+	// awaitedUsers have a stale leaf that blocks the sender, and whose removal the service does not propose.
 	awaitedUsers []string
 	epoch        uint64
+	// wrap is not nil if the group is sealed, but may accept a wrapped message.
+	wrap *group.WrapPlan
 	// invitation asks the sender to replace stale leaves itself.
 	invitation *korvelv1.CommitInvitation
 }
 
 // readSealState reuses the users of previous if it can. Within an epoch, leaves only become stale.
-func (c *call) readSealState(previous sealState) (state sealState, err error) {
+func (c *call) readSealState(previous sealState, wrapEpoch uint64) (state sealState, err error) {
 	err = c.readSnapshot(func(view *group.View) error {
 		row := view.GetGroup(c.id)
 		if view.GetMember(c.id, c.caller.User).GetState() != korvelv1.Membership_MEMBER {
@@ -54,42 +58,64 @@ func (c *call) readSealState(previous sealState) (state sealState, err error) {
 		if view.HasStaleLeaf(c.id, row, c.caller.User) {
 			return newStaleLeafError(c.caller.User)
 		}
-		state.isSealed, state.epoch = group.IsSealed(row), row.GetEpoch()
-		if state.epoch == previous.epoch && !row.GetHasRemovals() && int(row.GetStaleLeafCount()) == len(previous.awaitedUsers) {
-			state.awaitedUsers = previous.awaitedUsers
-		} else if state.isSealed {
-			state.awaitedUsers = slices.DeleteFunc(view.ListStaleUsers(c.id), func(user string) bool {
-				return row.HasRemovals && view.GetRemoval(c.id, user) != nil
-			})
+		state.isBlocked, state.needsRepair, state.epoch = group.IsSealed(row), row.GetRevokedCommits() != nil, row.GetEpoch()
+		if state.isBlocked && wrapEpoch != 0 && wrapEpoch <= state.epoch {
+			state.wrap = view.PlanWrap(c.id, c.caller.User)
 		}
+		switch {
+		case !state.isBlocked:
+			return nil
+		case state.wrap != nil:
+			state.awaitedUsers = view.ListRevokedCommitters(c.id, row)
+			state.isBlocked = len(state.awaitedUsers) > 0
+		case state.epoch == previous.epoch && !row.HasRemovals && int(row.StaleLeafCount) == len(previous.awaitedUsers):
+			state.awaitedUsers = previous.awaitedUsers
+			return nil
+		default:
+			state.awaitedUsers = view.ListStaleUsers(c.id)
+		}
+		state.awaitedUsers = slices.DeleteFunc(state.awaitedUsers, func(user string) bool {
+			return row.HasRemovals && view.GetRemoval(c.id, user) != nil
+		})
 		return nil
 	})
+	if err == nil && state.wrap != nil && c.obtainWrapTable(state.wrap) == nil {
+		return c.readSealState(previous, 0)
+	}
 	return state, err
 }
 
 func (c *call) awaitUnseal(request *korvelv1.AwaitUnsealRequest) (*korvelv1.AwaitUnsealResponse, error) {
-	state, err := c.waitAsSender(maxWaitTime, time.Duration(request.SealWaitMs)*time.Millisecond)
+	start := time.Now()
+	state, err := c.waitAsSender(maxWaitTime, request)
 	if err != nil {
 		return nil, err
 	}
-	response := &korvelv1.AwaitUnsealResponse{Sealed: state.isSealed, CommitInvitation: state.invitation}
-	response.CommitRequired = state.isSealed && len(state.awaitedUsers) == 0
-	if !state.isSealed && c.caller.HandlesDeposits {
-		response.EscrowRecipients = c.findRequiredRecipients(group.NewDepositor(c.caller.User, c.caller.DeviceKey))
+	response := &korvelv1.AwaitUnsealResponse{Sealed: state.isBlocked, CommitInvitation: state.invitation}
+	response.CommitRequired = state.isBlocked && len(state.awaitedUsers) == 0
+	sender, canWrap := group.NewDepositor(c.caller.User, c.caller.DeviceKey), request.WrapEpoch != 0
+	response.RepairRequired = !state.isBlocked && state.needsRepair && canWrap && !c.finishNeedlessRepair()
+	if !state.isBlocked && !response.RepairRequired && request.CommitPauseMs > 0 {
+		c.pauseCommits(scheduler.Send{
+			Device: sender.GetDeviceDigest(), Duration: time.Duration(request.CommitPauseMs) * time.Millisecond,
+			Waited: c.waited + time.Since(start), CanWrap: canWrap,
+		})
+	}
+	if !state.isBlocked && c.caller.HandlesDeposits {
+		response.EscrowRecipients = c.findRequiredRecipients(sender, canWrap)
 	}
 	response.Missed, err = c.fetchReplay(&korvelv1.FetchRequest{AfterSequence: request.AfterSequence, UseReplayLimit: true})
 	return response, err
 }
 
 // waitAsSender waits until no user is awaited, or for timeout, and keeps the accounts of the awaited users informed.
-// Seals have already blocked the message for earlierWait.
-func (c *call) waitAsSender(timeout, earlierWait time.Duration) (state sealState, err error) {
+func (c *call) waitAsSender(timeout time.Duration, request *korvelv1.AwaitUnsealRequest) (state sealState, err error) {
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
-	start := time.Now()
+	start, earlierWait := time.Now(), time.Duration(request.SealWaitMs)*time.Millisecond
 	for deadline := start.Add(timeout); ; {
 		version := coordinator.GetVersion()
-		err = coordinator.runUnlocked(func() (err error) { state, err = c.readSealState(state); return err })
+		err = coordinator.runUnlocked(func() (err error) { state, err = c.readSealState(state, request.WrapEpoch); return err })
 		if err != nil || len(state.awaitedUsers) == 0 {
 			return state, err
 		}
@@ -97,18 +123,18 @@ func (c *call) waitAsSender(timeout, earlierWait time.Duration) (state sealState
 			return state, nil
 		}
 		now := time.Now()
-		due := coordinator.PollSeal(group.SealPoll{
+		due := coordinator.PollSeal(scheduler.SealPoll{
 			AwaitedUsers: state.awaitedUsers, Waited: earlierWait + now.Sub(start),
 			MaxWait: c.config.MaxSealWait, HasBacklog: c.refreshWorkers.measureBacklog() > 0,
 		}, now)
 		if due != nil {
-			c.startPoll(due)
+			c.startPoll(due, coordinator.GetLastHoldEnd())
 		}
 		if !now.Before(deadline) || c.ctx.Err() != nil {
 			return state, nil
 		}
 		if version == coordinator.GetVersion() {
-			coordinator.waitForChange(c.ctx, min(deadline.Sub(now), group.SealPollInterval))
+			coordinator.waitForChange(c.ctx, min(deadline.Sub(now), scheduler.SealPollInterval))
 		}
 	}
 }
@@ -116,16 +142,18 @@ func (c *call) waitAsSender(timeout, earlierWait time.Duration) (state sealState
 // accountPoll is one round of calls to the accounts of a group's awaited users.
 type accountPoll struct {
 	*call
-	*group.AccountPoll
+	*scheduler.AccountPoll
+	// lastHoldEnd restarts the timeout of a sibling that makes no progress.
+	lastHoldEnd time.Time
 }
 
 // startPoll calls each account shard in a goroutine of its own, so that an unavailable one delays no other.
-func (c *call) startPoll(due *group.AccountPoll) {
+func (c *call) startPoll(due *scheduler.AccountPoll, lastHoldEnd time.Time) {
 	ctx := c.replica.LeaderContext() // The calls outlive the request.
 	if ctx == nil {
 		return
 	}
-	background, batches := accountPoll{&call{service: c.service, ctx: ctx, id: c.id}, due}, map[shard.ID][]string{}
+	background, batches := accountPoll{&call{service: c.service, ctx: ctx, id: c.id}, due, lastHoldEnd}, map[shard.ID][]string{}
 	for _, user := range due.Users {
 		destination := servicepb.LocateAccount(c.router.Layout(), user)
 		batches[destination] = append(batches[destination], user)
@@ -140,11 +168,11 @@ func (c accountPoll) expediteRefreshes(destination shard.ID, users []string) {
 	defer cancel()
 	request := &servicepb.ExpediteRequest{GroupId: c.id[:], Users: users, WaitedMs: c.WaitTime.Milliseconds()}
 	if start := c.leadershipStart.Load(); start != nil {
-		request.AvailableMs = time.Since(*start).Milliseconds()
+		request.AvailableMs = min(time.Since(*start), time.Since(c.lastHoldEnd)).Milliseconds()
 	}
 	response, _ := servicepb.Expedite.Call(ctx, c.router, destination, request) // No reply means UNDECIDED.
 	for index, user := range users {
-		verdict := group.GetVerdict(response, index)
+		verdict := scheduler.GetVerdict(response, index)
 		isOverdue := response != nil && slices.Contains(c.OverdueUsers, user)
 		if verdict == servicepb.ExpediteResponse_EVICT || isOverdue || c.chargeSealBudget(user) {
 			if err := c.evictStaleLeaf(user); err != nil { // The next poll repeats it.

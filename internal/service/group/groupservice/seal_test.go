@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouptest"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -193,7 +193,7 @@ func TestWaitingSenderCommitsTheEviction(t *testing.T) {
 func TestSealedTimeHasAnHourlyBudget(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		f.accounts.verdict = servicepb.ExpediteResponse_REFRESHING
-		for index, expected := range []time.Duration{group.HourlySealBudget, 0} {
+		for index, expected := range []time.Duration{scheduler.HourlySealBudget, 0} {
 			f.sealMember(f.members[1], uint64(index+1))
 			if waitTime := f.awaitEviction(f.members[0]); waitTime < expected || waitTime > expected+2*time.Second {
 				f.Fatalf("revocation %d blocked the sender for %v, expected %v", index+1, waitTime, expected)

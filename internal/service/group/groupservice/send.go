@@ -3,12 +3,14 @@ package groupservice
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -52,19 +54,21 @@ func (reply replyFunc) sendSequence(sequence uint64) {
 // messageCall is a send on its way to the log.
 type messageCall struct {
 	*service
-	ctx            context.Context
-	id             group.ID
-	user           string
-	depositor      group.Depositor
-	afterSequence  uint64
-	isDelayed      bool
-	canDeposit     bool
-	canRepair      bool
-	commitPause    time.Duration
+	ctx           context.Context
+	id            group.ID
+	user          string
+	depositor     group.Depositor
+	afterSequence uint64
+	isDelayed     bool
+	group.SenderAbilities
+	// nextAttempt describes the attempt that follows a refusal. Its Duration is zero for a first attempt.
+	nextAttempt    scheduler.Send
 	depositVersion uint64
 	deadline       traffic.Deadline
 	command        []byte
-	reply          replyFunc
+	// plainCommand is command before any hint or wrap. It is nil without CanWrap.
+	plainCommand []byte
+	reply        replyFunc
 }
 
 // sendMessage usually proposes a message without reading the store or starting a goroutine.
@@ -73,9 +77,17 @@ func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuff
 	command, err := group.EncodeMessage(id, caller.User, caller.DeviceKey, request, s.config.readUnixMs())
 	c := &messageCall{
 		service: s, ctx: ctx, id: id, user: caller.User, afterSequence: request.AfterSequence,
-		commitPause: time.Duration(request.CommitPauseMs) * time.Millisecond, command: command, reply: reply,
-		isDelayed: caller.IsDelayed, canDeposit: caller.HandlesDeposits, canRepair: request.CanRepair, deadline: deadline,
+		command: command, reply: reply,
+		isDelayed: caller.IsDelayed, deadline: deadline,
 		depositor: group.NewDepositor(caller.User, caller.DeviceKey),
+	}
+	c.CanDeposit, c.CanRepair = caller.HandlesDeposits, request.CanRepair
+	if c.CanWrap = request.CanWrap && c.CanDeposit && c.CanRepair; c.CanWrap {
+		c.plainCommand = slices.Clone(command)
+	}
+	c.nextAttempt = scheduler.Send{
+		Device: c.depositor.GetDeviceDigest(), Duration: time.Duration(request.CommitPauseMs) * time.Millisecond,
+		Waited: time.Duration(buffer.input.Request.WaitedMs) * time.Millisecond, CanWrap: c.CanWrap,
 	}
 	if buffer.input.Request.FollowsConflict { // The gateway takes no latency sample of such a wait.
 		c.depositVersion = request.DepositVersion
@@ -83,11 +95,32 @@ func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuff
 	sendBuffers.Put(buffer)
 	if err != nil {
 		reply.sendResponse(servicepb.NewErrorResponse(err), nil)
+	} else if s.siblingTurns.hasQueue(c.getSenderKey()) {
+		go c.screenInTurn()
 	} else if screened := s.TryScreenInCache(command); screened != nil {
 		c.command = screened
 		c.proposeMessage()
 	} else {
 		go c.screenMessage()
+	}
+}
+
+func (c *messageCall) getSenderKey() senderKey { return senderKey{c.id, c.user} }
+
+func (c *messageCall) screenInTurn() {
+	if c.siblingTurns.awaitTurn(c.ctx, c.getSenderKey(), c.nextAttempt) {
+		c.screenMessage()
+	} else {
+		c.reply.sendResponse(servicepb.NewErrorResponse(korvelv1.Errorf(korvelv1.Error_UNAVAILABLE,
+			"another device of user %q has the turn to send", c.user)), nil)
+	}
+}
+
+// endWaits lets the requests proceed that have waited for this message. It does not block.
+func (c *messageCall) endWaits() {
+	c.siblingTurns.endTurn(c.getSenderKey(), c.nextAttempt.Device)
+	if c.nextAttempt.Duration > 0 {
+		go c.buildSenderCall().endPause(c.nextAttempt.Device)
 	}
 }
 
@@ -115,14 +148,26 @@ func (c *messageCall) screenMessage() {
 			return
 		}
 	}
-	c.command = screening.Command
-	c.finishSearch(screening.CopySequence, err)
+	if c.command = screening.Command; screening.Wrap != nil {
+		err = c.wrapCommand(screening.Wrap)
+	}
+	if errors.Is(err, errCannotWrap) {
+		c.screenAgain()
+	} else {
+		c.finishSearch(screening.CopySequence, err)
+	}
+}
+
+// screenAgain follows a change of the group since the screening of a message that may be wrapped.
+func (c *messageCall) screenAgain() {
+	c.command = slices.Clone(c.plainCommand)
+	c.screenMessage()
 }
 
 func (c *messageCall) screenInStore() (screening group.Screening, err error) {
 	err = c.scanSnapshot(func(view *group.View) (err error) {
-		screening, err = view.ScreenMessage(c.command, c.canDeposit, c.canRepair)
-		if screening.EscrowUsers != nil && c.canDeposit {
+		screening, err = view.ScreenMessage(c.command, c.SenderAbilities)
+		if screening.EscrowUsers != nil && c.CanDeposit {
 			return group.NewEscrowRefusal(screening.EscrowUsers, c.recipients)
 		}
 		return err
@@ -151,9 +196,12 @@ func (c *messageCall) proposeMessage() {
 		case err != nil:
 			c.reply(nil, err)
 		case result.Err == nil:
+			c.endWaits()
 			c.reply.sendSequence(result.Sequence)
 		case errors.Is(result.Err, group.ErrCursorTooOld):
 			go c.searchForCopy()
+		case c.CanWrap && isWrapRefusal(result.Err):
+			go c.screenAgain()
 		case errors.Is(result.Err, group.ErrDepositRequired):
 			c.command = group.CopyWithoutHint(c.command)
 			go c.screenMessage()
@@ -190,11 +238,15 @@ func (c *messageCall) scanSnapshot(read func(*group.View) error) error {
 
 func (c *messageCall) finishSearch(copySequence uint64, err error) {
 	switch {
-	case isEpochRefusal(err):
+	case isEpochRefusal(err), korvelv1.GetErrorCode(err) == korvelv1.Error_DUPLICATE_GENERATION:
 		c.refuseMessage(err)
 	case err != nil:
+		if korvelv1.GetErrorCode(err) == korvelv1.Error_REPAIR_REQUIRED {
+			c.endWaits()
+		}
 		c.reply.sendResponse(c.confirmRefusal(c.ctx, nil, err))
 	case copySequence != 0:
+		c.endWaits()
 		c.reply.sendSequence(copySequence)
 	default:
 		c.proposeMessage()
@@ -206,6 +258,11 @@ func isEpochRefusal(err error) bool {
 	return code == korvelv1.Error_WRONG_EPOCH || code == korvelv1.Error_GROUP_SEALED
 }
 
+// isWrapRefusal reports a result of Apply that is not final, because a copy of the request may yet be wrapped.
+func isWrapRefusal(err error) bool {
+	return isEpochRefusal(err) || errors.Is(err, group.ErrWrapOutdated) || errors.Is(err, group.ErrDepositRequired)
+}
+
 func (c *messageCall) buildSenderCall() *call {
 	return &call{service: c.service, ctx: c.ctx, id: c.id, caller: &servicepb.Caller{User: c.user}}
 }
@@ -214,13 +271,16 @@ func (c *messageCall) buildSenderCall() *call {
 func (c *messageCall) refuseMessage(err error) {
 	refusal, sender := servicepb.ConvertError(err), c.buildSenderCall()
 	if refusal.Code == korvelv1.Error_GROUP_SEALED {
+		c.endWaits()
 		// The siblings learn of the sender one round trip before its AwaitUnseal, which repeats a failure here.
-		_, _ = sender.waitAsSender(0, 0)
-	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.commitPause > 0 {
-		sender.pauseCommits(c.commitPause)
+		_, _ = sender.waitAsSender(0, &korvelv1.AwaitUnsealRequest{})
+	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.nextAttempt.Duration > 0 {
+		sender.pauseCommits(c.nextAttempt)
+	} else if refusal.Code == korvelv1.Error_DUPLICATE_GENERATION && c.nextAttempt.Duration > 0 {
+		c.siblingTurns.requestTurn(c.getSenderKey(), c.nextAttempt)
 	}
-	if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.canDeposit {
-		refusal.EscrowRecipients = sender.findRequiredRecipients(c.depositor)
+	if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.CanDeposit {
+		refusal.EscrowRecipients = sender.findRequiredRecipients(c.depositor, c.CanWrap)
 	}
 	if isEpochRefusal(err) || refusal.Code == korvelv1.Error_DUPLICATE_GENERATION {
 		refusal.Missed = c.readMissedRecords(sender, refusal.Code == korvelv1.Error_GROUP_SEALED)

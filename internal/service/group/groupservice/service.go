@@ -19,6 +19,7 @@ import (
 	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/service/group/scheduler"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -72,6 +73,7 @@ type node struct {
 	epochs         *epochCache
 	recipients     *group.RecipientCache
 	clientVersions *clientVersionCache
+	wrappers       *wrapperCache
 	depositLeases  depositLeases
 	depositWaiters depositWaiters
 	// replicaCount includes stopped replicas until their memory is collected.
@@ -82,7 +84,7 @@ type node struct {
 	// fetchWorkers also bounds the memory of responses.
 	fetchWorkers   *workerPool
 	fillBudget     fillBudget
-	invitationLoad group.InvitationLoad
+	invitationLoad scheduler.InvitationLoad
 }
 
 type service struct {
@@ -91,6 +93,7 @@ type service struct {
 	replica      shard.Replica
 	router       shard.Router
 	coordinators coordinatorSet
+	siblingTurns siblingTurns
 	outbox       atomic.Pointer[outbox]
 	fillQueue    fillQueue
 	// leadershipStart is nil on a follower.
@@ -118,6 +121,7 @@ func NewFactory(config Config) shard.ServiceFactory {
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
 		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
 		recipients:      group.NewRecipientCache(config.SenderKey),
+		wrappers:        newWrapperCache(),
 		clientVersions:  newClientVersionCache(),
 		awaitedWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
 		refreshWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
@@ -200,7 +204,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	tasks.Go(func() { s.runRetention(ctx) })
 	tasks.Go(func() { s.runArchiver(ctx) })
 	tasks.Go(func() { s.runTreeFill(ctx) })
-	tasks.Go(func() { s.coordinators.runCleanup(ctx) })
+	tasks.Go(func() { s.runCleanup(ctx) })
 	s.runOutbox(ctx)
 	tasks.Wait()
 }

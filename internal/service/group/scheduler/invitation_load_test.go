@@ -1,10 +1,8 @@
-package group_test
+package scheduler
 
 import (
 	"testing"
 	"time"
-
-	"korvel.example/korvel/internal/service/group"
 )
 
 // Under overload, a short term made each group invite a second member and then the sibling.
@@ -21,8 +19,8 @@ func TestInvitationTermGrowsWithTheAnswersThatTheNodeAwaits(t *testing.T) {
 		{500, 2 * time.Second, time.Second, false},
 		{500, 4 * time.Second, 0, false},
 	} {
-		var offers group.OfferSet
-		var load group.InvitationLoad
+		var offers OfferSet
+		var load InvitationLoad
 		now := time.Now()
 		offers.StartInvitation(1, nil, 2, now.Add(-c.elapsed))
 		load.AddAwaitedCount(c.awaitedCount)

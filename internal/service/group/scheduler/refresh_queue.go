@@ -1,4 +1,4 @@
-package group
+package scheduler
 
 import (
 	"slices"
@@ -46,9 +46,12 @@ type waiter struct {
 	// requestCount is the number of the user's requests between Enter and Exit.
 	requestCount, turnCount int
 	// deadline ends the holder's turn, and the position of another user without a request.
-	deadline time.Time
+	deadline               time.Time
+	arrivalTime, turnStart time.Time
 	// isGranted is set from a turn until its epoch ends. A late commit is as good as the next holder's, and comes sooner.
 	isGranted bool
+	// isExclusive means that commits of Replacements also wait for the current turn.
+	isExclusive bool
 }
 
 func (q *refreshQueue) findFirst(matches func(*waiter) bool) *waiter {
@@ -84,8 +87,25 @@ func (q *refreshQueue) endEpoch(changes []*grouppb.MemberChange) {
 	q.version++
 }
 
-func (q *refreshQueue) blocks(user string, now time.Time) bool {
-	q.advance(now)
+// suspend starts no turn before end. The holder keeps its position, and its turn does not count.
+func (q *refreshQueue) suspend(end time.Time) {
+	if w := q.holder; w != nil {
+		q.holder, w.turnCount, w.deadline = nil, max(0, w.turnCount-1), end.Add(positionLifetime)
+	}
+	q.suspensionEnd = end
+	q.version++
+}
+
+func (q *refreshQueue) hasExclusiveTurn(now time.Time) bool {
+	return q.holder != nil && q.holder.isExclusive && now.Before(q.holder.deadline)
+}
+
+func (q *refreshQueue) resume() {
+	q.suspensionEnd = time.Time{}
+	q.version++
+}
+
+func (q *refreshQueue) blocks(user string) bool {
 	w := q.findWaiter(user)
 	return q.holder != nil && (w == nil || !w.isGranted)
 }
@@ -100,11 +120,10 @@ func (q *refreshQueue) exit(user string, now time.Time) {
 }
 
 func (q *refreshQueue) enter(arrival Arrival, now time.Time) bool {
-	q.advance(now)
 	w := q.findWaiter(arrival.User)
 	switch {
 	case w == nil:
-		w = &waiter{}
+		w = &waiter{arrivalTime: now}
 		q.waiters = append(q.waiters, w)
 	case arrival.RevocationCount > w.RevocationCount:
 		w.turnCount = min(w.turnCount, 1)
@@ -117,7 +136,6 @@ func (q *refreshQueue) enter(arrival Arrival, now time.Time) bool {
 }
 
 func (q *refreshQueue) poll(user string, now time.Time) Turn {
-	q.advance(now)
 	switch w := q.findWaiter(user); w {
 	case nil:
 		return Turn{}
@@ -158,5 +176,5 @@ func (q *refreshQueue) grantTurn(w *waiter, now time.Time) {
 	}
 	q.holder, w.deadline = w, now.Add(min(q.backlog+computeLeaseTerm(memberCount, w.turnCount), maxTerm))
 	q.version++
-	w.turnCount, w.isGranted = w.turnCount+1, true
+	w.turnCount, w.turnStart, w.isGranted, w.isExclusive = w.turnCount+1, now, true, false
 }

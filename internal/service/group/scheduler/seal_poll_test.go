@@ -1,4 +1,4 @@
-package group
+package scheduler
 
 import (
 	"slices"
@@ -51,22 +51,23 @@ func TestWaitForARepairContinuesTheWaitForSeals(t *testing.T) {
 	}
 }
 
-func TestNoUserBecomesOverdueWhileRefreshesAreSuspended(t *testing.T) {
+func TestNoUserBecomesOverdueDuringAHold(t *testing.T) {
 	s := &schedulerScript{now: time.Unix(1000, 0), requests: map[string]Arrival{}}
 	poll := SealPoll{AwaitedUsers: []string{"kofi"}, Waited: time.Minute, MaxWait: 15 * time.Second}
 	pollFor := func(duration time.Duration) (isOverdue bool) {
 		for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(SealPollInterval) {
-			isOverdue = len(s.PollSeal(poll, s.now).OverdueUsers) > 0 || isOverdue
+			due := s.PollSeal(poll, s.now)
+			isOverdue = isOverdue || due != nil && len(due.OverdueUsers) > 0
 		}
 		return isOverdue
 	}
 	s.enterRequest("update", "a", nil)
-	pollFor(starvationAge)
+	pollFor(updateStarvationTime)
 	s.executeLine([]string{"replace"})
-	if pollFor(maxDeviceWait) {
-		t.Error("the user is overdue during the suspension")
+	if pollFor(maxHold) {
+		t.Error("the user is overdue during the hold")
 	}
 	if !pollFor(time.Second) {
-		t.Error("the user is not overdue after the suspension")
+		t.Error("the user is not overdue after the hold")
 	}
 }

@@ -1,4 +1,4 @@
-package group
+package scheduler
 
 import (
 	"maps"
@@ -72,9 +72,10 @@ func (s *Scheduler) PollSeal(poll SealPoll, now time.Time) *AccountPoll {
 	}
 	w.lastPoll = now
 	due := &AccountPoll{Users: poll.AwaitedUsers, WaitTime: now.Sub(w.waitStart)}
-	if s.GetRefreshDelay(now) == 0 { // No user becomes overdue while the leader delays the refresh.
-		due.OverdueUsers = w.deadline.selectEvictions(poll.AwaitedUsers, poll.MaxWait, now)
+	if s.GetRefreshDelay(now) > 0 { // No user is evicted or charged while the leader delays the refresh.
+		return nil
 	}
+	due.OverdueUsers = w.deadline.selectEvictions(poll.AwaitedUsers, poll.MaxWait, now)
 	if len(due.OverdueUsers) == 0 {
 		due.Users = w.selectPolledUsers(poll.AwaitedUsers, poll.HasBacklog)
 	}

@@ -1,4 +1,4 @@
-package group
+package scheduler
 
 import (
 	"bytes"
@@ -7,6 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"korvel.example/korvel/internal/protocol/pendingchange"
+	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/grouppb"
 	"korvel.example/korvel/internal/service/servicepb"
 )
 
@@ -20,20 +23,12 @@ const (
 	invitationTermPerMember = 150 * time.Microsecond
 )
 
-// Offer is a Replacement that an account has offered to one shard.
-type Offer struct {
-	*servicepb.OfferRequest
-	ReceiptTime time.Time
-	// ReportUnattended tells the siblings that no other member commits the offer in a group. It does not block.
-	ReportUnattended func(ID)
-}
-
 // OfferSet holds the Replacements for one group, and the invitation to commit them. During that invitation's term, other
 // commits wait. It is soft state of the leader, and the caller serializes its methods.
 type OfferSet struct {
 	// Version changes when a waiting request should call the methods again.
 	Version uint64
-	offers  map[string]*Offer
+	offers  map[string]*group.Offer
 	// hasInviter is set between StartInviter and StopInviter. hasNewOffer is set until the next ListOffers.
 	hasInviter, hasNewOffer bool
 
@@ -50,9 +45,9 @@ type OfferSet struct {
 }
 
 // AddOffer keeps the user's offer with the highest revocation count.
-func (s *OfferSet) AddOffer(offer *Offer) {
+func (s *OfferSet) AddOffer(offer *group.Offer) {
 	if s.offers == nil {
-		s.offers = map[string]*Offer{}
+		s.offers = map[string]*group.Offer{}
 	}
 	if known := s.offers[offer.User]; known == nil || known.RevocationCount < offer.RevocationCount {
 		s.offers[offer.User], s.hasNewOffer = offer, true
@@ -63,13 +58,13 @@ func (s *OfferSet) AddOffer(offer *Offer) {
 }
 
 // ListOffers returns the offers in the order of their users.
-func (s *OfferSet) ListOffers() []*Offer {
+func (s *OfferSet) ListOffers() []*group.Offer {
 	s.hasNewOffer = false
-	return slices.SortedFunc(maps.Values(s.offers), func(a, b *Offer) int { return strings.Compare(a.User, b.User) })
+	return slices.SortedFunc(maps.Values(s.offers), func(a, b *group.Offer) int { return strings.Compare(a.User, b.User) })
 }
 
 // RemoveOffers removes those of listed, a result of ListOffers, that usable lacks.
-func (s *OfferSet) RemoveOffers(listed, usable []*Offer) {
+func (s *OfferSet) RemoveOffers(listed, usable []*group.Offer) {
 	for _, offer := range listed {
 		if len(usable) > 0 && usable[0] == offer {
 			usable = usable[1:]
@@ -91,13 +86,13 @@ func (s *OfferSet) HasOtherOffer(user string) bool {
 func (s *OfferSet) HasNewOffer() bool { return s.hasNewOffer }
 
 // CheckReplacements reports whether commit carries a Replacement. Only accounts verify a KeyPackage, so it returns
-// ErrConflict for one that is not offered, or was offered to an earlier leader.
-func (s *OfferSet) CheckReplacements(commit *Handshake) (hasReplacement bool, _ error) {
-	keyPackages := commit.listReplacements()
+// group.ErrConflict for one that is not offered, or was offered to an earlier leader.
+func (s *OfferSet) CheckReplacements(commit *group.Handshake) (hasReplacement bool, _ error) {
+	keyPackages := commit.ListReplacements()
 	for _, keyPackage := range keyPackages {
-		user := parseCredential(keyPackage.Leaf.Credential).User
+		user := pendingchange.ReadUser(keyPackage.Leaf)
 		if offer := s.offers[user]; offer == nil || !bytes.Equal(offer.Replacement.GetKeyPackage(), keyPackage.Marshal()) {
-			return false, ErrConflict
+			return false, group.ErrConflict
 		}
 	}
 	return len(keyPackages) > 0, nil
@@ -119,7 +114,7 @@ func (s *OfferSet) StopInviter() {
 }
 
 // StartInvitation starts the term of an invitation to commit offers in epoch.
-func (s *OfferSet) StartInvitation(epoch uint64, offers []*Offer, memberCount int, now time.Time) {
+func (s *OfferSet) StartInvitation(epoch uint64, offers []*group.Offer, memberCount int, now time.Time) {
 	if s.epoch != epoch {
 		s.epoch, s.invitedUsers, s.invitationCount = epoch, nil, 0
 	}
@@ -170,13 +165,19 @@ func (s *OfferSet) GetDelay(epoch uint64, refreshedUser string, now time.Time) t
 
 // IsIdle reports whether s holds no state that needs to be kept.
 func (s *OfferSet) IsIdle(now time.Time) bool {
-	maps.DeleteFunc(s.offers, func(_ string, offer *Offer) bool { return now.Sub(offer.ReceiptTime) >= offerLifetime })
+	maps.DeleteFunc(s.offers, func(_ string, offer *group.Offer) bool { return now.Sub(offer.ReceiptTime) >= offerLifetime })
 	return len(s.offers) == 0 && !s.hasInviter
 }
 
-// EndEpoch forgets the offers that the commit of admission has made unnecessary.
-func (s *OfferSet) EndEpoch(admission *Admission) {
-	for _, change := range admission.Command.Changes {
+// cancelInvitation lets the members who were invited in this epoch be invited again. Their commits wait for a hold.
+func (s *OfferSet) cancelInvitation() {
+	s.deadline, s.invitedUsers, s.invitationCount = time.Time{}, nil, 0
+	s.Version++
+}
+
+// endEpoch forgets the offers that changes have made unnecessary.
+func (s *OfferSet) endEpoch(changes []*grouppb.MemberChange) {
+	for _, change := range changes {
 		if offer := s.offers[change.User]; offer != nil && change.RevocationCount >= offer.RevocationCount {
 			delete(s.offers, change.User)
 		}

@@ -1,4 +1,4 @@
-package group
+package scheduler
 
 import (
 	"fmt"
@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/protocol/pendingchange"
+	"korvel.example/korvel/internal/service/group"
 	"korvel.example/korvel/internal/service/group/grouppb"
-	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -25,6 +25,7 @@ import (
 //	lease    the user gets the repair lease
 //	invite, replace  a member is invited to commit Replacements, and does
 //	pass     an ordinary commit that never queued ends the epoch
+//	starve   is pause for a message that has waited long, and accept takes a message
 //	sleep, pause DURATION; paused, suspended -> DURATION; idle -> true | false
 type schedulerScript struct {
 	Scheduler
@@ -49,9 +50,9 @@ func (s *schedulerScript) enterRequest(verb, name string, arguments []string) {
 			arrival.Epoch = uint64(parseMilliseconds(value).Milliseconds())
 		default:
 			content := &korvelv1.ChangeContent{Kind: &korvelv1.ChangeContent_Edit{Edit: edit}}
-			arrival.Edit = &PendingEdit{
+			arrival.Edit = &group.PendingEdit{
 				Change: pendingchange.Change{ChangeContent: content}, Key: name, Users: []string{key[1:]},
-				offered: &korvelv1.OfferedChange{KeyPackages: [][]byte{[]byte(key)}},
+				Offered: &korvelv1.OfferedChange{KeyPackages: [][]byte{[]byte(key)}},
 			}
 			if key[0] == '-' {
 				edit.RemovedUsers = arrival.Edit.Users
@@ -59,7 +60,7 @@ func (s *schedulerScript) enterRequest(verb, name string, arguments []string) {
 		}
 	}
 	if verb == "propose" {
-		arrival.Proposal = &HeldProposal{Record: &korvelv1.Record{User: arrival.User}, reference: name}
+		arrival.Proposal = &group.HeldProposal{Record: &korvelv1.Record{User: arrival.User}}
 	}
 	s.requests[name] = arrival
 	s.Enter(arrival, 0, s.now)
@@ -92,24 +93,25 @@ func (s *schedulerScript) pollRequest(name string) string {
 }
 
 func (s *schedulerScript) appendCommit(name string, items []string) string {
-	admission := &Admission{Command: &grouppb.Commit{}, summary: &mls.CommitSummary{External: s.requests[name].IsExternal}}
-	isRefresh := s.requests[name].IsRefresh
-	if s.IsBlockedByRefresh(&Handshake{User: name[:1]}, s.now) || !isRefresh && s.NeedsTurn(name, s.now) {
+	commit := Commit{Key: name, IsRefresh: s.requests[name].IsRefresh, IsExternal: s.requests[name].IsExternal}
+	if s.IsBlockedByRefresh(name[:1], false, s.now) || !commit.IsRefresh && s.NeedsTurn(name, s.now) {
 		return "blocked"
-	} else if isRefresh {
-		admission.addChange(name, korvelv1.Membership_MEMBER, 1)
+	} else if commit.IsRefresh {
+		commit.Changes = []*grouppb.MemberChange{{User: name, State: korvelv1.Membership_MEMBER, RevocationCount: 1}}
 	}
 	for _, item := range items {
+		change := &grouppb.MemberChange{User: item[1:], State: korvelv1.Membership_REMOVED}
 		switch item[0] {
 		case '+':
-			admission.addChange(item[1:], korvelv1.Membership_MEMBER, 0).JoinKind = korvelv1.GetJoinResponse_WELCOME
+			change.State, change.JoinKind = korvelv1.Membership_MEMBER, korvelv1.GetJoinResponse_WELCOME
+			fallthrough
 		case '-':
-			admission.addChange(item[1:], korvelv1.Membership_REMOVED, 0)
+			commit.Changes = append(commit.Changes, change)
 		default:
-			admission.Command.Proposers = append(admission.Command.Proposers, item[1:])
+			commit.Proposers = append(commit.Proposers, item[1:])
 		}
 	}
-	s.EndEpoch(name, admission, isRefresh, s.now)
+	s.EndEpoch(commit, s.now)
 	return "ok"
 }
 
@@ -122,7 +124,7 @@ func (s *schedulerScript) executeLine(fields []string) string {
 	case "exit":
 		s.Exit(s.requests[name], s.now)
 	case "defer":
-		s.DeferEdits([]*PendingEdit{s.requests[name].Edit}, s.now)
+		s.DeferEdits([]*group.PendingEdit{s.requests[name].Edit}, s.now)
 	case "fail":
 		s.ReleaseTurn(name)
 	case "lease":
@@ -130,20 +132,19 @@ func (s *schedulerScript) executeLine(fields []string) string {
 	case "sleep":
 		s.now = s.now.Add(parseMilliseconds(name))
 	case "pause":
-		s.RequestPause(parseMilliseconds(name), s.now)
+		s.RequestPause(Send{Duration: parseMilliseconds(name)}, s.now)
+	case "starve":
+		s.RequestPause(Send{Duration: parseMilliseconds(name), Waited: messageStarvationTime, CanWrap: true}, s.now)
+	case "accept":
+		s.EndPause(0, s.now)
 	case "paused":
-		return fmt.Sprint(s.GetPause(s.now).Milliseconds())
+		return fmt.Sprint(s.GetPause(false, false, s.now).Milliseconds())
 	case "suspended":
 		return fmt.Sprint(s.GetRefreshDelay(s.now).Milliseconds())
 	case "invite":
 		s.Offers.StartInvitation(s.epoch, nil, 0, s.now)
-	case "replace":
-		admission := &Admission{Command: &grouppb.Commit{}, summary: &mls.CommitSummary{}}
-		change := admission.addChange("stale", korvelv1.Membership_MEMBER, 1)
-		change.JoinKind, change.IsDelegated = korvelv1.GetJoinResponse_WELCOME, true
-		s.EndEpoch("", admission, true, s.now)
-	case "pass":
-		s.EndEpoch("", &Admission{Command: &grouppb.Commit{}, summary: &mls.CommitSummary{}}, false, s.now)
+	case "replace", "pass":
+		s.EndEpoch(Commit{IsRefresh: verb == "replace"}, s.now)
 	case "idle":
 		return fmt.Sprint(s.IsIdle(s.now))
 	default:
@@ -225,21 +226,26 @@ var schedulerScripts = map[string]string{
 		update b rtt=2000; update c rtt=2000; poll b -> propose; repair s; poll s -> turn`,
 	"the resync of the repair's holder passes other resyncs": `
 		lease b; rejoin a; rejoin b; poll a -> wait 250; poll b -> turn`,
-	"invitations suspend the turns for three epochs": `
-		edit a +x; invite; poll a -> wait 300; replace; invite; replace; invite; poll a -> wait 300; replace
-		invite; poll a -> turn; commit a +x -> ok
-		edit b +y; invite; poll b -> wait 300`,
-	"refreshes wait for the commit that they have starved": `
-		update a; update b; sleep 9999; replace; suspended -> 0; sleep 1; replace; suspended -> 5000
-		refresh r; poll r -> wait 5000; poll a -> propose; poll b -> propose; propose a; propose b
-		poll a -> turn ~b; commit a ~b -> ok; suspended -> 0; poll r -> turn`,
-	"a claimed age suspends refreshes for a third of the time at most": `
-		update a waited=60000; suspended -> 0; replace; sleep 4999; replace; suspended -> 1
-		sleep 10000; replace; suspended -> 0; sleep 1; replace; suspended -> 5000`,
-	"an ordinary commit that passes a starved one suspends no refresh": `
-		update a waited=60000; pass; suspended -> 0; refresh r; poll r -> turn`,
-	"a starved commit takes no turn from a refresh": `
-		update a waited=60000; refresh r; poll r -> turn; replace; suspended -> 0; commit r -> ok; suspended -> 5000`,
+	"invitations suspend the turns until an edit is starved": `
+		edit a +x; invite; poll a -> wait 300; sleep 2999; replace; invite; poll a -> wait 300; sleep 1; replace
+		suspended -> 10000; poll a -> turn; commit a +x -> ok; suspended -> 0`,
+	"refreshes wait one epoch for the updates that they have starved": `
+		update a; update b; sleep 9999; replace; suspended -> 0; sleep 1; replace; suspended -> 10000
+		refresh r; poll r -> wait 10000; poll a -> propose; poll b -> propose; propose a; propose b
+		poll a -> turn ~b; commit a -> ok; suspended -> 0; poll r -> turn`,
+	"time that is lost to ordinary commits delays no refresh": `
+		update a; sleep 30000; pass; update b waited=60000; sleep 1000; replace; suspended -> 0`,
+	"a claimed age holds refreshes for half of the time at most": `
+		update a waited=60000; suspended -> 0; replace; sleep 9999; suspended -> 1
+		sleep 10000; replace; suspended -> 0; sleep 1; replace; suspended -> 10000`,
+	"a hold does not use up the turn of a refresh": `
+		update a waited=60000; refresh r; poll r -> turn; replace; poll a -> turn; commit a -> ok
+		refresh r; poll r -> turn; sleep 999; commit b -> blocked; sleep 1; commit b -> ok`,
+	"a message holds refreshes only after it has lost to one, and until it is accepted": `
+		starve 1000; suspended -> 0; replace; pause 1000; suspended -> 0
+		starve 1000; suspended -> 1000; sleep 500; accept; accept; suspended -> 20`,
+	"a refresh lies between two holds": `
+		replace; starve 100; sleep 1000; pass; starve 100; suspended -> 0; replace; starve 100; suspended -> 100`,
 	"one long absence only doubles the term of a device that reports its round trip": `
 		update a rtt=100; poll a -> turn; sleep 4000; commit b -> ok
 		update a rtt=100; foreign c; poll a -> turn; poll c -> wait 1150`,
@@ -249,7 +255,7 @@ var schedulerScripts = map[string]string{
 	"a pause lasts until its senders have had their round trips": `
 		pause 1000; sleep 600; pause 500; paused -> 400; pause 1000; paused -> 1000
 		sleep 900; pause 1000; paused -> 100
-		sleep 100; commit a -> ok; pause 60000; paused -> 5000`,
+		sleep 100; commit a -> ok; pause 60000; paused -> 10000`,
 	"a pause consumes no turn": `
 		edit a +x; edit b +y rtt=100; poll a -> turn +y; pause 1000; sleep 900; poll b -> wait 350`,
 }

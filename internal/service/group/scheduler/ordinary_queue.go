@@ -1,9 +1,11 @@
-package group
+package scheduler
 
 import (
 	"cmp"
 	"slices"
 	"time"
+
+	"korvel.example/korvel/internal/service/group"
 )
 
 const (
@@ -34,17 +36,19 @@ type ordinaryQueue struct {
 	byKey       map[string]*operation
 	// repairCount is the number of repairs that have committed since another of these operations did.
 	repairCount int
+	// followsExternal reports that the latest of those others was an external commit.
+	followsExternal bool
+	// The latest commit was appended at epochStart, and the latest that was no refresh at lastTurnTime.
+	epochStart, lastTurnTime time.Time
 
 	// The remaining fields belong to the current epoch. While holder is set, no other operation gets a turn.
 	holder  *operation
 	turnEnd time.Time
 	// held has the proposals that the turns were given.
-	held         HeldProposals
+	held         group.HeldProposals
 	hasCollected bool
 	// lateUsers have let a turn expire.
 	lateUsers []string
-	// followsExternal reports that an external commit has started the epoch.
-	followsExternal bool
 }
 
 // operation is one call of a device, over all its requests. Its Arrival is the latest.
@@ -52,6 +56,8 @@ type operation struct {
 	Arrival
 	// arrivalTime is that of the first request, and startTime the start of the call.
 	arrivalTime, startTime time.Time
+	// lostTime is the part of the call's age that it has spent in epochs which a refresh has ended.
+	lostTime time.Duration
 	// requestCount is the number of requests between Enter and Exit. Without one, the next is due by dueTime.
 	requestCount      int
 	exitTime, dueTime time.Time
@@ -71,6 +77,17 @@ type operation struct {
 
 func (o *operation) isActive(now time.Time) bool {
 	return !o.isDone && (o.requestCount > 0 || now.Before(o.dueTime))
+}
+
+func (o *operation) isStarved() bool {
+	if o.CanPropose {
+		return !o.OnlyEndsEpoch && o.lostTime >= updateStarvationTime
+	}
+	return !o.OnlyEndsEpoch && o.lostTime >= editStarvationTime
+}
+
+func (q *ordinaryQueue) hasStarvedOperation(now time.Time) bool {
+	return slices.ContainsFunc(q.operations, func(o *operation) bool { return o.isActive(now) && o.isStarved() })
 }
 
 func (o *operation) needsProposal() bool {
@@ -133,6 +150,7 @@ func (q *ordinaryQueue) enter(arrival Arrival, now time.Time) {
 
 func (q *ordinaryQueue) insertOperation(o *operation, arrival Arrival, now time.Time) {
 	o.arrivalTime, o.startTime = now, now.Add(-arrival.Waited)
+	o.lostTime = now.Sub(selectLater(o.startTime, q.lastTurnTime))
 	index := len(q.operations)
 	for ; index > 0; index-- {
 		previous := q.operations[index-1]
@@ -259,9 +277,23 @@ func (q *ordinaryQueue) startCollection(active []*operation) {
 	}
 }
 
-// selectHolder returns the oldest operation that needs a turn, or else the waiting one with the shortest turnaround.
-// It avoids a user who has wasted a turn of this epoch, or whose commit would leave out what the others wait for.
-// External commits thereby get every other epoch, however many evicted users return at once. A repair precedes the rest.
+// rankClass lets the commits that carry nothing alternate with those that do. Repairs get up to maxRepairCount turns in
+// succession, and external commits every other one of the rest.
+func (q *ordinaryQueue) rankClass(o *operation) time.Duration {
+	switch {
+	case o.IsRepair && q.repairCount < maxRepairCount:
+		return 0
+	case o.IsRepair:
+		return 3
+	case o.IsExternal != q.followsExternal:
+		return 1
+	}
+	return 2
+}
+
+// selectHolder returns the oldest operation of the next class that needs a turn, or else the waiting one with the
+// shortest turnaround. It avoids a user who has wasted a turn of this epoch, or whose commit would leave out what the
+// others wait for.
 func (q *ordinaryQueue) selectHolder(active []*operation, now time.Time) (best *operation) {
 	isRemoved, hasProposal := map[string]bool{}, false
 	for _, o := range active {
@@ -271,7 +303,7 @@ func (q *ordinaryQueue) selectHolder(active []*operation, now time.Time) (best *
 			}
 		}
 	}
-	var bestRank [3]time.Duration
+	var bestRank [5]time.Duration
 	for _, o := range active {
 		// An update that has missed this epoch's collection is in the next one.
 		needsTurn := o.needsTurn(now) && (!hasProposal || !o.needsProposal())
@@ -279,16 +311,17 @@ func (q *ordinaryQueue) selectHolder(active []*operation, now time.Time) (best *
 		if o.isGranted || (!needsTurn || !o.CarriesEdits) && o.requestCount == 0 {
 			continue
 		}
-		var rank [3]time.Duration
+		rank := [5]time.Duration{1: q.rankClass(o)}
 		if slices.Contains(q.lateUsers, o.User) {
 			rank[0] = 2
-		} else if o.IsRepair && q.repairCount < maxRepairCount {
-			rank[0] = -1
-		} else if isRemoved[o.User] || o.IsExternal && q.followsExternal || hasProposal && !o.CanPropose && !o.CarriesEdits {
+		} else if isRemoved[o.User] && rank[1] > 0 {
 			rank[0] = 1
 		}
+		if hasProposal && !o.CanPropose && !o.CarriesEdits {
+			rank[2] = 1
+		}
 		if !needsTurn {
-			rank[1], rank[2] = 1, o.turnaround
+			rank[3], rank[4] = 1, o.turnaround
 		}
 		if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			best, bestRank = o, rank
@@ -304,28 +337,37 @@ func (q *ordinaryQueue) buildTurn(holder *operation, now time.Time) Turn {
 		switch {
 		case o == holder || holder.IsRepair: // A repair would have to be built and uploaded again.
 		case o.Proposal != nil && (holder.CanPropose || holder.CarriesEdits):
-			q.held.add(o.Proposal)
+			q.held.Add(o.Proposal)
 			turn.Proposals = append(turn.Proposals, o.Proposal.Record)
 		case o.canOfferEdit(now) && userCount+len(o.Edit.Users) <= maxOfferedUsers:
 			if o.isOffered, userCount = true, userCount+len(o.Edit.Users); holder.CarriesEdits {
-				turn.Changes = append(turn.Changes, o.Edit.offered)
+				turn.Changes = append(turn.Changes, o.Edit.Offered)
 			}
 		}
 	}
 	return turn
 }
 
-// recordWinner takes the operation key whose commit ends the epoch.
-func (q *ordinaryQueue) recordWinner(key string) {
-	if o := q.byKey[key]; o != nil && !o.isDone && o.IsRepair {
+// recordWinner takes the commit that ends the epoch.
+func (q *ordinaryQueue) recordWinner(commit Commit, now time.Time) {
+	winner := q.byKey[commit.Key]
+	if winner != nil && !winner.isDone && winner.IsRepair {
 		q.repairCount++
-	} else if o != nil && !o.isDone {
-		q.repairCount = 0
+	} else if winner != nil && !winner.isDone {
+		q.repairCount, q.followsExternal = 0, commit.IsExternal
 	}
+	if commit.IsRefresh && (winner == nil || !winner.isGranted) {
+		for _, o := range q.operations {
+			o.lostTime += now.Sub(selectLater(o.arrivalTime, q.epochStart))
+		}
+	} else {
+		q.lastTurnTime = now
+	}
+	q.epochStart = now
 }
 
 // endEpoch completes the operations for which isCompleted is true. epoch is the one that has ended.
-func (q *ordinaryQueue) endEpoch(epoch uint64, isExternal bool, isCompleted func(*operation) bool) {
+func (q *ordinaryQueue) endEpoch(epoch uint64, isCompleted func(*operation) bool) {
 	for _, o := range q.operations {
 		if !o.isDone && (o.OnlyEndsEpoch || isCompleted(o)) {
 			o.isDone, o.doneEpoch, o.Edit = true, epoch, nil
@@ -333,6 +375,6 @@ func (q *ordinaryQueue) endEpoch(epoch uint64, isExternal bool, isCompleted func
 		o.wasOmitted, o.Proposal = o.wasOmitted || o.isOffered, nil
 		o.isGranted, o.isOffered, o.owesProposal, o.isAsked = false, false, false, false
 	}
-	q.holder, q.held, q.hasCollected, q.lateUsers, q.followsExternal = nil, nil, false, nil, isExternal
+	q.holder, q.held, q.hasCollected, q.lateUsers = nil, nil, false, nil
 	q.version++
 }

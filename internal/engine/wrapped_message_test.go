@@ -1,0 +1,153 @@
+package engine_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/protocol/wrap"
+	"korvel.example/korvel/internal/sim/fixture"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// wrappingGroup is sealed by the leaf of stalePhone's user. Each message of sender has can_wrap.
+type wrappingGroup struct {
+	*harness
+	id                 engine.GroupID
+	sender, stalePhone *fixture.Device
+	senderProxy        *proxy
+	texts              []string
+}
+
+func createWrappingGroup(h *harness, members ...*fixture.Device) *wrappingGroup {
+	g := &wrappingGroup{harness: h, senderProxy: h.startProxy(), stalePhone: h.enrolUser()}
+	g.sender = h.enrolUser(g.senderProxy.configureDevice, func(config *engine.Config) { config.DeliverOwnMessages = true })
+	g.id = h.createGroup(g.sender, append(members, g.stalePhone)...)
+	return g
+}
+
+// sealGroup returns once a message has been wrapped.
+func (g *wrappingGroup) sealGroup() {
+	laptop := g.linkDevice(g.stalePhone)
+	g.stalePhone.Disconnect()
+	g.senderProxy.observeRequest.Store(new(func(request *korvelv1.Request) {
+		if send := request.GetSend(); send != nil {
+			send.CanWrap = true
+		}
+	}))
+	var isWrapped atomic.Bool
+	g.senderProxy.setRecordEditor(func(record *korvelv1.Record) {
+		if wrap.Parse(record.Body) != nil {
+			isWrapped.Store(true)
+		}
+	})
+	g.requireSuccess(laptop.Revoke(g.ctx, laptop.ID()))
+	g.waitUntil("a message is wrapped", func() bool {
+		g.sendText()
+		g.requireNoError(g.sender.SyncGroup(g.ctx, g.id))
+		return isWrapped.Load()
+	})
+}
+
+func (g *wrappingGroup) sendText() {
+	g.texts = append(g.texts, fmt.Sprint("message ", len(g.texts)))
+	g.requireSuccess(g.sender.Send(g.ctx, g.id, []byte(g.texts[len(g.texts)-1])))
+}
+
+func TestEveryKindOfDeviceReadsWrappedMessages(t *testing.T) {
+	h := newHarness(t)
+	restarted, offline, evictedLaptop := h.enrolUser(), h.enrolUser(), h.enrolUser()
+	evictedPhone, offlineSibling := h.linkDevice(evictedLaptop), h.linkDevice(offline)
+	g := createWrappingGroup(h, restarted, offline, evictedPhone)
+	h.requireNoError(offlineSibling.SyncGroup(h.ctx, g.id))
+	h.evictUser(g.id, g.sender, evictedLaptop, evictedPhone)
+	offline.Disconnect()
+	g.sealGroup()
+
+	// These two devices start after the record with the table.
+	h.requireTexts(restarted, g.id, g.texts...)
+	restarted = h.reopenDevice(restarted, restarted.Config.Store)
+	linked, earlierCount := h.linkDevice(restarted), len(g.texts)
+	g.sendText()
+	g.sendText()
+	h.requireTexts(linked, g.id, g.texts[earlierCount:]...)
+	if texts := h.readMessages(restarted, g.id); len(texts) < 2 {
+		t.Fatalf("the restarted device read %q, expected the last two of %q", texts, g.texts)
+	}
+
+	// The offline device reads them after its leaf's keys have changed, and its own resync.
+	h.requireSuccess(offlineSibling.UpdateLeaf(h.ctx, g.id))
+	g.sendText()
+	for _, d := range []*fixture.Device{offline, evictedPhone, g.stalePhone} {
+		d.Connect()
+		if d == offline {
+			h.requireNoError(d.ResyncGroup(h.ctx, g.id))
+		}
+		h.requireTexts(d, g.id, g.texts...)
+	}
+	h.requireTexts(g.sender, g.id, g.texts...)
+}
+
+func TestDeviceThatAStaleUserLinksReadsEveryLaterMessage(t *testing.T) {
+	h := newHarness(t)
+	g := createWrappingGroup(h)
+	g.sealGroup()
+	g.stalePhone.Connect()
+	tablet := h.linkDevice(g.stalePhone)
+	g.sendText()
+	h.requireTexts(tablet, g.id, g.texts[len(g.texts)-1])
+}
+
+func TestUnusableWrapTableIsAGapAndAnUnavailableOneIsNot(t *testing.T) {
+	h := newHarness(t)
+	damagingProxy, failingProxy := h.startProxy(), h.startProxy()
+	damaged, restarted := h.enrolUser(damagingProxy.configureDevice), h.enrolUser()
+	damagingProxy.setRecordEditor(func(record *korvelv1.Record) {
+		if wrapped := wrap.Parse(record.Body); wrapped != nil && wrapped.TableSequence == 0 {
+			clear(wrapped.Table)
+		}
+	})
+	g := createWrappingGroup(h, damaged, restarted)
+	g.sealGroup()
+	h.requireTexts(restarted, g.id, g.texts...)
+	h.receiveEvent(damaged, engine.EventGap)
+
+	var failureCount atomic.Int32
+	failingProxy.setExchangeEditor(func(request *korvelv1.Request, response *korvelv1.Response) {
+		if request.GetFetch().GetMaxBytes() == 1 && failureCount.Add(1) <= 2 {
+			response.Body = &korvelv1.Response_Error{Error: korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the segment is missing")}
+		}
+	})
+	h.requireNoError(restarted.Close())
+	restarted = h.startDevice(openDevice, restarted.User(), withStore(restarted.Config.Store), failingProxy.configureDevice)
+	g.sendText()
+	if texts := h.readMessages(restarted, g.id); len(texts) == 0 || failureCount.Load() < 3 {
+		t.Fatalf("the device read %q after %d fetches of the table, expected a message after 3", texts, failureCount.Load())
+	}
+	g.stalePhone.Connect()
+	h.requireSuccess(g.stalePhone.UpdateLeaf(h.ctx, g.id))
+	g.sendText()
+	h.receiveEvent(damaged, engine.EventMessage)
+}
+
+func TestLinkOfAnOlderSDKWaitsUntilNoGroupWraps(t *testing.T) {
+	h := newHarness(t)
+	member := h.enrolUser()
+	g := createWrappingGroup(h, member)
+	g.sealGroup()
+	start := time.Now()
+	outdated := h.linkDevice(member, withClientVersion3)
+	if elapsed := time.Since(start); elapsed < korvelv1.ClientVersionLifetime {
+		t.Fatalf("the link took %v, expected at least %v", elapsed, korvelv1.ClientVersionLifetime)
+	}
+	h.requireNoError(g.sender.SyncGroup(h.ctx, g.id))
+	g.senderProxy.setRecordEditor(func(record *korvelv1.Record) {
+		if record.Kind == korvelv1.Record_MESSAGE && wrap.Parse(record.Body) != nil {
+			t.Errorf("record %d is wrapped", record.Sequence)
+		}
+	})
+	g.sendText()
+	h.requireTexts(outdated, g.id, g.texts[len(g.texts)-1])
+}

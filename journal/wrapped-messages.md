@@ -1,0 +1,23 @@
+# Sending while seals overlap
+
+## Problem
+If revocations arrive faster than a sender's round trip, every current epoch is known to some revoked device, and no order of commits lets a message pass.
+At round trips of 1 s, 136 of 330 sends timed out in `audit_stream`, and 49 in `shared_revocations`.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Delay a seal, or only its report, until the waiting messages have passed | No new format. But the thief reads those messages, and any member could delay the main job by 10 s |
+| The service keeps the key and releases it to surviving devices | Its disk and the stolen laptop would open the message, so P8 would hold only in its wording |
+| The leader encrypts to the tree without the stale paths | Chosen |
+| A horizon: only seals of earlier epochs block a message | Dropped. It adds no safety, since the leader sees every first attempt, and it needs the epoch in each stale leaf's row. A message waits for one commit instead, which keeps a single revocation free of wraps |
+| A table in each message | The prototype doubled the bytes sent |
+| A table beside the record, fetched by each device | A waiting sender would miss its pause while it fetches |
+| The table in the first record, and its sequence in the others | Chosen. Segments, backups and retention need no change. It limits a table to 1,024 entries |
+
+## Seals that need a repair
+A message that passed such a seal would be a new gap for the thief's victims, so it waits. A deposit to the due recovery keys was rejected on paper: further keys become due within the sender's round trip,
+so it bounds nothing, and it would cost forward secrecy.
+
+## A refusal must be final
+A copy of a refused request could be wrapped later in the same epoch, for example once an account shard answers. So the leader fences the epoch's wraps through the log before it refuses for such a reason.
