@@ -4,6 +4,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // O1. The approver reads the log of each of its groups.
@@ -60,7 +62,25 @@ func TestFaultLostAccountOfANumberedUserIsUnrecoverable(t *testing.T) {
 			former.closeDevice()
 		}
 		c.enrolAndLoseAccount(installDevice("current", "phone"))
-		harness.RequireSuccess(t, "recover the account", installDevice("current", "tablet").startDevice(device.Recover))
+		id := "kofi"
+		if isNumbered {
+			id = "kofi#2"
+			former := installDevice("former", "former-tablet")
+			former.config.User = id
+			if err := former.startDevice(device.Recover); korvelv1.GetErrorCode(err) != korvelv1.Error_PERMISSION_DENIED {
+				t.Errorf("Recover of %s by the name's former holder returned %v, expected PERMISSION_DENIED", id, err)
+			}
+		}
+		tablet := installDevice("current", "tablet")
+		tablet.config.ShowRecoveryCode = nil
+		if err := tablet.startDevice(device.Recover); !errors.Is(err, device.ErrApprovalRequired) {
+			t.Fatalf("Recover without an approval returned %v, expected ErrApprovalRequired", err)
+		}
+		tablet.config.ShowRecoveryCode = func(code string) { _, _ = c.runAdmin("approve-recovery", id, code) }
+		harness.RequireSuccess(t, "recover the account", tablet.startDevice(device.Recover))
+		if groups := tablet.ListGroups(); tablet.User() != id || len(groups) != 1 {
+			t.Errorf("the tablet has user %q and %d groups, expected %q and 1", tablet.User(), len(groups), id)
+		}
 	})
 }
 

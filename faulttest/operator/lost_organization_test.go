@@ -51,7 +51,7 @@ func (s lostAccountScenario) recoverWithApproval(a *application, provider *harne
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		config.ShowRecoveryCode = func(code string) {
-			output, err := s.runAdmin("approve-recovery", "kofi", code)
+			output, err := s.runAdmin("approve-recovery", config.User, code)
 			s.t.Logf("the help desk of %s: %v: %s", organization, err, output)
 			if err != nil {
 				cancel()
@@ -71,6 +71,28 @@ func TestFaultForeignHelpDeskApprovesRecoveryOfALostAccount(t *testing.T) {
 		}
 	}
 	harness.RequireSuccess(t, "Recover", s.recoverWithApproval(s.installDevice("owner", "home", "tablet"), s.provider, "home"))
+}
+
+// The lost account is of a user of beta, the additional provider's organization. Only that help desk approves.
+func TestFaultLostAccountOfAnAdditionalProviderIsUnrecoverable(t *testing.T) {
+	s := startLostAccountScenario(t)
+	installDevice := func(name string) *application {
+		a := s.installApplication("ama", name)
+		a.config.SignIn = func(_ context.Context, nonce string) (string, error) {
+			return s.additionalProvider.SignToken("ama", nonce), nil
+		}
+		return a
+	}
+	s.enrolAndLoseAccount(installDevice("phone"))
+	tablet := installDevice("tablet")
+	tablet.config.ShowRecoveryCode = nil
+	if err := tablet.startDevice(device.Recover); !errors.Is(err, device.ErrApprovalRequired) {
+		t.Fatalf("Recover without an approval returned %v, expected ErrApprovalRequired", err)
+	}
+	harness.RequireSuccess(t, "Recover", s.recoverWithApproval(tablet, s.additionalProvider, "beta"))
+	if groups := tablet.ListGroups(); tablet.User() != "ama" || len(groups) != 1 {
+		t.Errorf("the tablet has user %q and %d groups, expected ama and 1", tablet.User(), len(groups))
+	}
 }
 
 // S14. The provider has given the name to a user of acme, whose own help desk approves.

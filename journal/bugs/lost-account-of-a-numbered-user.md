@@ -1,11 +1,11 @@
-# A numbered user cannot recover an account whose creation is lost (open)
+# A numbered user could not recover an account whose creation is lost
 
 - **Found by** an independent model tester of sign-in.
 - **Symptom.** An unsafe recovery without the ledger loses the creation of `kofi#2`, whom a group still lists. `Recover` says to enrol, and `Enrol` returns `PERMISSION_DENIED`.
   A user of an `[[additional_sign_in]]` provider can enrol, but gets a new ID with no groups.
 - **Cause**, by reading. The account is recreated with only its ID, which then counts as its name. `awaitsBinding` requires a token of `[sign_in]` with that name.
-- **Why it is open.** Nothing that survives has the owner's name, subject or provider. A wider match could give the groups to another person, and changes how account commands are applied.
-  A fix needs an approval by which the help desk binds a sign-in to an ID. It was not attempted.
-  Matching the ID without its number would let any holder of the name ask for it, and an ID has a number because that name has had several holders, perhaps in several organizations.
-- **Cost.** None: there is no fix.
-- **Test.** `TestFaultLostAccountOfANumberedUserIsUnrecoverable`, an expected failure. It does not cover the additional provider.
+- **Fix.** A sign-in that owns no account may ask for a lost one whose ID is its name, with any number. `Recover` selects the first unused number, and takes another as `Config.User`.
+  That recovery always needs the approval of the recorded organization's help desk, or of an operator if none is recorded. A new field of the command selects the rule.
+- **Wrong guess.** We had feared that any holder of the name could then ask for the account. That was already so for an ID without a number, and the approval is the guard in both cases.
+- **What remains.** A user who was renamed since the enrolment must get the old name back for the recovery. Until the recovery, a further holder of the name cannot enrol.
+- **Tests.** `TestFaultLostAccountOfANumberedUserIsUnrecoverable` and `TestFaultLostAccountOfAnAdditionalProviderIsUnrecoverable`.

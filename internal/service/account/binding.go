@@ -99,9 +99,18 @@ func SelectOwnAccount(entries []*servicepb.DirectoryEntry, signIn *servicepb.Ver
 	return user, CheckUser(user)
 }
 
+// IsCreationLost reports whether account, which may be nil, exists only because a group has listed it after a restore.
+func IsCreationLost(account *accountpb.Account) bool {
+	return account.GetHeadSequence() > 0 && account.GetCredentialEpoch() == 0 && account.GetBinding() == nil
+}
+
 // checkSignIn refuses the token of anybody but an existing account's owner. revokeDevice checks its device.
 func (t *transaction) checkSignIn(command *accountpb.Command) error {
 	if command.SignIn == nil {
+		return nil
+	}
+	if command.SignIn.ClaimsLostAccount && IsCreationLost(GetAccount(t.store, t.caller.User)) {
+		t.unboundSignIn = command.SignIn
 		return nil
 	}
 	entry := GetDirectoryEntry(t.store, t.caller.User)

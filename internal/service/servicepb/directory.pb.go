@@ -109,8 +109,11 @@ type VerifiedSignIn struct {
 	StandardSubjectDigest []byte `protobuf:"bytes,5,opt,name=standard_subject_digest,json=standardSubjectDigest,proto3" json:"standard_subject_digest,omitempty"`
 	// The name alone binds no account: an active device or the help desk must approve. Earlier releases did not set it.
 	NeedsApprovalToBind bool `protobuf:"varint,6,opt,name=needs_approval_to_bind,json=needsApprovalToBind,proto3" json:"needs_approval_to_bind,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only in a recovery: the subject owns no account, and the caller's has lost its creation and has the name as its ID,
+	// perhaps numbered. An approval then binds it.
+	ClaimsLostAccount bool `protobuf:"varint,20,opt,name=claims_lost_account,json=claimsLostAccount,proto3" json:"claims_lost_account,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VerifiedSignIn) Reset() {
@@ -181,6 +184,13 @@ func (x *VerifiedSignIn) GetStandardSubjectDigest() []byte {
 func (x *VerifiedSignIn) GetNeedsApprovalToBind() bool {
 	if x != nil {
 		return x.NeedsApprovalToBind
+	}
+	return false
+}
+
+func (x *VerifiedSignIn) GetClaimsLostAccount() bool {
+	if x != nil {
+		return x.ClaimsLostAccount
 	}
 	return false
 }
@@ -545,14 +555,15 @@ const file_internal_service_servicepb_directory_proto_rawDesc = "" +
 	"\x0esubject_digest\x18\x01 \x01(\fR\rsubjectDigest\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
-	"\fscope_digest\x18\x04 \x01(\fR\vscopeDigest\"\xb5\x02\n" +
+	"\fscope_digest\x18\x04 \x01(\fR\vscopeDigest\"\xe5\x02\n" +
 	"\x0eVerifiedSignIn\x121\n" +
 	"\abinding\x18\x01 \x01(\v2\x17.korvel.service.BindingR\abinding\x12\"\n" +
 	"\forganization\x18\x02 \x01(\tR\forganization\x123\n" +
 	"\x16is_from_first_provider\x18\x03 \x01(\bR\x13isFromFirstProvider\x12*\n" +
 	"\x11is_name_permanent\x18\x04 \x01(\bR\x0fisNamePermanent\x126\n" +
 	"\x17standard_subject_digest\x18\x05 \x01(\fR\x15standardSubjectDigest\x123\n" +
-	"\x16needs_approval_to_bind\x18\x06 \x01(\bR\x13needsApprovalToBind\"\x97\x01\n" +
+	"\x16needs_approval_to_bind\x18\x06 \x01(\bR\x13needsApprovalToBind\x12.\n" +
+	"\x13claims_lost_account\x18\x14 \x01(\bR\x11claimsLostAccount\"\x97\x01\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +

@@ -58,6 +58,7 @@ func (m *VerifiedSignIn) CloneVT() *VerifiedSignIn {
 	r.IsFromFirstProvider = m.IsFromFirstProvider
 	r.IsNamePermanent = m.IsNamePermanent
 	r.NeedsApprovalToBind = m.NeedsApprovalToBind
+	r.ClaimsLostAccount = m.ClaimsLostAccount
 	if rhs := m.StandardSubjectDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -306,6 +307,18 @@ func (m *VerifiedSignIn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClaimsLostAccount {
+		i--
+		if m.ClaimsLostAccount {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.NeedsApprovalToBind {
 		i--
@@ -774,6 +787,9 @@ func (m *VerifiedSignIn) SizeVT() (n int) {
 	}
 	if m.NeedsApprovalToBind {
 		n += 2
+	}
+	if m.ClaimsLostAccount {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1277,6 +1293,26 @@ func (m *VerifiedSignIn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsApprovalToBind = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimsLostAccount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClaimsLostAccount = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

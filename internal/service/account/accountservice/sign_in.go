@@ -71,20 +71,37 @@ func buildVerifiedSignIn(identity *signin.Identity) *servicepb.VerifiedSignIn {
 	return verified
 }
 
-// checkRecoverable refuses a recovery that would revoke nothing and create the account user. It passes an account
-// whose creation a restore has lost and that a group has reported, which has no index row.
-func (c deviceCall) checkRecoverable(entries []*servicepb.DirectoryEntry, user, name string) error {
-	if slices.ContainsFunc(entries, func(entry *servicepb.DirectoryEntry) bool { return entry.User == user }) {
-		return nil
-	}
-	mayBeLost, err := readLinearizably(c.ctx, c.service, func(reader shard.Reader) (bool, error) {
-		return user == c.caller.User && account.GetAccount(reader, user) != nil, nil
+// selectRecoveredAccount is account.SelectOwnAccount for a recovery. A sign-in that owns no account gets one whose creation
+// a restore has lost, which entries may lack. It refuses a recovery that would revoke nothing.
+func (c deviceCall) selectRecoveredAccount(entries []*servicepb.DirectoryEntry, signIn *servicepb.VerifiedSignIn) (string, error) {
+	name := signIn.Binding.Name
+	isClaimed, err := readLinearizably(c.ctx, c.service, func(reader shard.Reader) (bool, error) {
+		return username.TrimNumber(c.caller.User) == name && account.IsCreationLost(account.GetAccount(reader, c.caller.User)), nil
 	})
-	if mayBeLost || err != nil {
-		return err
+	if err != nil {
+		return "", err
 	}
-	return korvelv1.Errorf(korvelv1.Error_NOT_FOUND,
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry *servicepb.DirectoryEntry) bool {
+		isLost := username.TrimNumber(entry.User) != entry.User && len(entry.Binding.SubjectDigest) == 0 // Enrolment binds a numbered ID.
+		return isLost || isClaimed && entry.User == c.caller.User
+	})
+	user, err := account.SelectOwnAccount(entries, signIn)
+	if err != nil || listsUser(entries, user) {
+		return user, err
+	} else if isClaimed {
+		signIn.ClaimsLostAccount = true
+		return c.caller.User, nil
+	}
+	exact, err := lookUp.Call(c.ctx, c.router, servicepb.LocateAccount(c.router.Layout(), user), &servicepb.LookupRequest{User: user})
+	if err != nil || len(exact.Entries) > 0 {
+		return user, err
+	}
+	return "", korvelv1.Errorf(korvelv1.Error_NOT_FOUND,
 		"the sign-in of %q owns no account, so no device was revoked: ask the help desk to revoke lost devices, and enrol", name)
+}
+
+func listsUser(entries []*servicepb.DirectoryEntry, user string) bool {
+	return slices.ContainsFunc(entries, func(entry *servicepb.DirectoryEntry) bool { return entry.User == user })
 }
 
 // checkOwnAccount returns nil if the caller names the account that belongs to signIn or will be created for it.
@@ -95,10 +112,11 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 	if err != nil {
 		return err
 	}
-	user, err := account.SelectOwnAccount(entries, signIn)
-	if err == nil && action == korvelv1.SignIn_RECOVER {
-		err = c.checkRecoverable(entries, user, name)
+	selectAccount := account.SelectOwnAccount
+	if action == korvelv1.SignIn_RECOVER {
+		selectAccount = c.selectRecoveredAccount
 	}
+	user, err := selectAccount(entries, signIn)
 	if err != nil {
 		return err
 	} else if user != c.caller.User {
@@ -111,7 +129,7 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 	if action == korvelv1.SignIn_LINK {
 		return nil
 	}
-	if !slices.ContainsFunc(entries, func(entry *servicepb.DirectoryEntry) bool { return entry.User == user }) {
+	if !listsUser(entries, user) {
 		err := c.requestReservation(&servicepb.Binding{SubjectDigest: signIn.Binding.SubjectDigest, Name: user})
 		if err != nil {
 			return err
