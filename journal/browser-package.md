@@ -57,3 +57,32 @@ as the list of messages grew. The list now has a fixed height, and the test chec
 Three runs on another host linked in 7.3 to 9.2 s, and revoked in 0.36 to 0.41 s with a colleague and 13.5 to 14.4 s without. An earlier build had taken 4.3 to 4.7, 0.18 to 0.40
 and 7.1 to 7.3 s. On the new host, one run each without a colleague took 14.9 s at 13d31ed, 14.0 s at d868e4e and 12.7 s on the final code. So no change since 13d31ed
 caused the difference. Whether the host or an earlier change did is unknown.
+
+## X25519 from WebCrypto
+
+Microseconds for one operation in a batch of 64, the best of 6 to 8 repetitions, on 32 cores at a load average of 105 to 115:
+
+| Variant | Chromium: public key; secret | Firefox: public key; secret |
+|---|---|---|
+| WebAssembly | 189; 304 | 176; 332 |
+| WebCrypto, each call through `syscall/js` | 148; 257 | 273; 246 |
+| WebCrypto from JavaScript, in one worker | 65; 100 | 217; 176 |
+| The same in 2 workers | 34; 57 | 213; 139 |
+| The same in 8 workers | 44; 55 | 209; 168 |
+
+The first guess was that calling WebCrypto from Go would suffice. The calls through `syscall/js` used up most of the gain, so Go now passes one buffer for each batch.
+Ed25519 stays in Go: one signature took 222 µs instead of 154 in Chromium, and 777 instead of 180 in Firefox.
+
+Two nested workers were built next. One run each of `TestFaultLoneBrowserRefreshesTooSlowly`, at the same time and at that load:
+
+| WebAssembly, 1 slot | 2 workers, 1 slot | 2 workers, 8 slots | The same with `GOGC=400` |
+|---|---|---|---|
+| 4.6 s | 3.5 s | 2.3 s | 2.8 s |
+
+With those workers, three Firefox tests that reload the page or reopen a session hung, and without them they pass. The cause was not found. A terminated
+worker that keeps its Web Lock would explain it. The device's own worker now calls WebCrypto, with 8 slots, so that Go can work while a batch waits.
+
+## Size
+
+The module has 21.4 MB: 4.85 with gzip, 3.91 with Brotli at quality 9 and 3.43 at quality 11, which takes 80 s. Of the gzip size, 1.9 MB is data, and
+no package's code has more than 0.4 MB, so nothing was removed. The package ships the Brotli file.

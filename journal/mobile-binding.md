@@ -26,3 +26,6 @@ The run takes 0.35-0.77 s instead of 0.30-0.77 s. Concurrent fetches of many gro
 A queue of 1 MiB was tried again in `TestFitInNotificationExtension`, with no runtime limit and one run of each. The photos took 19.3 MiB instead of 31.9,
 but 3,000 short messages took 27.1 instead of 23.3. The same work fits in 14 with a limit, so the rest is garbage. A library should not set the
 collector of its host process, so the test stays an expected failure.
+
+An extension is written with package `mobile`, which owns the process's only Go runtime and so may set its limit. The test now builds its extension that way.
+With the limit alone and `GOMAXPROCS=32`, 3,000 messages in 300 groups took 21.5 and 22.3 MiB, so an extension also gets only two threads. They then took 10.9 and 11.0 MiB, and the photos 12.2 and 15.2.

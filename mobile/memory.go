@@ -10,12 +10,12 @@ import (
 // ExtensionMemoryBytes is the default of SetMemoryLimit in an iOS extension, whose whole process may use 24 MiB.
 const ExtensionMemoryBytes = 12 << 20
 
+// The executable of an extension is in a bundle with the suffix .appex.
 func init() {
-	if runtime.GOOS != "ios" {
-		return
-	}
 	if path, err := os.Executable(); err == nil && filepath.Ext(filepath.Dir(path)) == ".appex" {
 		SetMemoryLimit(ExtensionMemoryBytes)
+		// Each further thread adds allocation caches, a decryption in progress and an SQLite connection.
+		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
 	}
 }
 

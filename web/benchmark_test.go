@@ -3,9 +3,6 @@
 package web_test
 
 import (
-	"context"
-	"crypto/tls"
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -13,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/device"
-	"korvel.example/korvel/internal/test/browsertest"
 )
 
 // BenchmarkRevocation links Chromium to a user with 3,000 groups of two, and revokes the laptop from it.
@@ -25,9 +21,7 @@ func BenchmarkRevocation(b *testing.B) {
 
 func measureRevocation(b *testing.B, isColleagueOnline bool) {
 	const groupCount = 3000
-	p := startChatPage(b, func(ctx context.Context, config *tls.Config, addresses ...string) browsertest.Page {
-		return browsertest.OpenChromium(ctx, b, config, addresses...)
-	})
+	p := startChromiumPage(b)
 	var creators errgroup.Group
 	creators.SetLimit(16)
 	for range groupCount {
@@ -44,13 +38,7 @@ func measureRevocation(b *testing.B, isColleagueOnline bool) {
 	if !isColleagueOnline {
 		p.colleague.Disconnect()
 	}
-	p.ClickElement("#devices button")
-	p.WaitForText("#sign-in", "abena")
-	start = time.Now()
-	p.signInUntil("#revocation", "laptop is")
-	b.ReportMetric(time.Since(start).Seconds(), "recorded-s")
-	p.WaitForText("#revocation", fmt.Sprintf("laptop is revoked: %d of", groupCount))
-	b.ReportMetric(time.Since(start).Seconds(), "done-s")
+	b.ReportMetric(p.revokeLaptop(groupCount).Seconds(), "done-s")
 
 	p.colleague.Connect()
 	start = time.Now()

@@ -1,4 +1,4 @@
-//go:build browsertest
+//go:build browsertest || faulttest
 
 // Package web_test installs the packed npm package beside a copy of the example chat, and drives that in browsers.
 package web_test
@@ -6,6 +6,7 @@ package web_test
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -107,9 +108,18 @@ func startChatPage(t testing.TB, openPage browsertest.OpenFunc) chatPage {
 	return p
 }
 
-func (p chatPage) enrolDevice(user string) *device.Device {
+func startChromiumPage(t testing.TB) chatPage {
+	return startChatPage(t, func(ctx context.Context, config *tls.Config, addresses ...string) browsertest.Page {
+		return browsertest.OpenChromium(ctx, t, config, addresses...)
+	})
+}
+
+func (p chatPage) enrolDevice(user string, edits ...func(*device.Config)) *device.Device {
 	client := transport.Dial(transport.Config{Addresses: p.cluster.ClientAddresses(), TLS: p.cluster.ClientTLSConfig()})
 	config := device.Config{User: user, Name: "laptop", Client: client, DisableStore: true, SignIn: p.cluster.SignIn(user)}
+	for _, edit := range edits {
+		edit(&config)
+	}
 	enrolled := requireValue(device.Enrol(p.ctx, config))
 	p.Cleanup(func() {
 		enrolled.Close()
@@ -157,4 +167,13 @@ func (p chatPage) approveLink(code string) device.ID {
 	id := requireValue(p.laptop.ApproveLink(p.ctx, code))
 	p.WaitForText("#status", "Signed in as abena")
 	return id
+}
+
+// revokeLaptop returns the time from the confirmation of the sign-in until the page shows that the revocation is done.
+func (p chatPage) revokeLaptop(groupCount int) time.Duration {
+	p.ClickElement("#devices button")
+	p.ClickElement(`#sign-in [value="continue"]`)
+	start := time.Now()
+	p.WaitForText("#revocation", fmt.Sprintf("laptop is revoked: %d of %[1]d groups", groupCount))
+	return time.Since(start)
 }

@@ -26,7 +26,7 @@ async function readKeyDigest(address) {
   return createHash("sha256").update(key).digest("base64");
 }
 
-async function buildResponse({ method, url }) {
+async function buildResponse({ method, url, headers }) {
   const { pathname, search } = new URL(url, "http://localhost");
   if (method === "POST" && pathname === "/token") {
     // The development issuer answers no cross-origin request.
@@ -40,13 +40,15 @@ async function buildResponse({ method, url }) {
   const path = pathname === "/" ? "/index.html" : pathname;
   const contentType = CONTENT_TYPES[extname(path)];
   if (!contentType) throw new Error(`${path} is not part of the page`);
-  return [contentType, await readFile(new URL(`.${path}`, import.meta.url))];
+  const isCompressed = path.endsWith("/korvel.wasm") && /\bbr\b/.test(headers["accept-encoding"] ?? "");
+  const body = await readFile(new URL(`.${path}${isCompressed ? ".br" : ""}`, import.meta.url));
+  return [contentType, body, isCompressed ? { "Content-Encoding": "br" } : {}];
 }
 
 const keyDigests = await Promise.all(profile.addresses.map(readKeyDigest));
 const server = createServer((request, response) =>
   buildResponse(request).then(
-    ([contentType, body]) => response.writeHead(200, { "Content-Type": contentType }).end(body),
+    ([contentType, body, headers]) => response.writeHead(200, { "Content-Type": contentType, ...headers }).end(body),
     (error) => response.writeHead(404, { "Content-Type": "text/plain" }).end(error.message),
   ),
 );

@@ -256,15 +256,8 @@ func TestReadMessagesInNotificationExtension(t *testing.T) {
 
 // element-hq/element-ios 3868: iOS ends a notification extension that uses more than 24 MB.
 func TestFitInNotificationExtension(t *testing.T) {
-	t.Parallel()
-	for _, limit := range []string{"GOMEMLIMIT=16MiB", "GOMEMLIMIT=off"} {
-		t.Run(limit, func(t *testing.T) { measureExtension(t, limit) })
-	}
-}
-
-func measureExtension(t *testing.T, limit string) {
 	c := startCluster(t, clusterOptions{})
-	extension := program{path: c.buildPath("extension"), environment: []string{limit}}
+	extension := program{path: c.buildPath("Notification.appex/extension"), environment: []string{"GOMEMLIMIT=off"}}
 	output, err := exec.Command("go", "build", "-o", extension.path, "./testdata/extension").CombinedOutput()
 	harness.RequireSuccess(t, string(output), err)
 	s := c.prepareTheft()

@@ -1,6 +1,7 @@
 // The worker that owns a device: it holds the Web Lock, the database and the Go program.
 
 import "../dist/wasm_exec.js";
+import "./x25519.js";
 import { Database } from "./database.js";
 
 const APPLICATION_TABLE = "application";

@@ -22,6 +22,9 @@ var sessionCalls = map[string]callSpecification{
 	"close":         {(*session).closeDevice, nil},
 }
 
+// slotCount exceeds the one thread, because a computation keeps its slot while it waits for IndexedDB or WebCrypto.
+const slotCount = 8
+
 // session needs no lock, because WebAssembly runs one goroutine at a time and does not preempt it.
 type session struct {
 	config device.Config
@@ -35,9 +38,11 @@ func (s *session) configureClient(addresses []string, encodedRootKey string) err
 	if err = errors.Join(err, binding.CheckAddresses(addresses)); err != nil {
 		return err
 	}
+	shared := device.NewShared(1)
+	shared.SetSlotCount(slotCount)
 	s.config = device.Config{
 		Client: transport.Dial(transport.Config{Addresses: addresses}), Store: databaseStore{host.Get("database")},
-		RootKey: rootKey, DeliverOwnMessages: true,
+		RootKey: rootKey, Shared: shared, DeliverOwnMessages: true,
 		SignIn: binding.WrapSignIn(func(_ context.Context, nonce string) (string, error) {
 			token, err := jsvalue.AwaitPromise(host.Call("signIn", nonce))
 			return token.String(), err

@@ -1,7 +1,7 @@
 // Package curve25519 provides X25519 and Ed25519.
 //
 // On processors with AVX-512 IFMA or AVX2 it uses its own vectorised scalar
-// multiplications. Elsewhere, with the purego build tag, or with
+// multiplications, and in the npm package WebCrypto. Elsewhere, with the purego build tag, or with
 // GODEBUG=cpu.avx2=off, it calls CIRCL and the standard library. All
 // implementations return the same bytes and accept the same signatures.
 // journal/curve25519.md has the measurements.
