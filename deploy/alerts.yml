@@ -98,8 +98,8 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} cannot write to its ledger directory."
-          runbook: "Repair or replace the volume of ledger_directory, and restart the node."
+          summary: "{{ $labels.instance }} cannot write its commit marks."
+          runbook: "Repair or replace the volume of ledger_directory. The node opens it again each second."
       - alert: KorvelArchiveBehind
         expr: max(korvel_archive_lag_seconds) > 10
         for: 30s
@@ -127,13 +127,6 @@ groups:
         annotations:
           summary: "Deleted data stays in the archive, which keeps growing."
           runbook: "Find the error in the node's log. The credentials need to delete under backup/ and segments/."
-      - alert: KorvelLedgerCopyBehind
-        expr: min(korvel_ledger_copy_lag_seconds) > 60
-        for: 2m
-        labels: { severity: ticket }
-        annotations:
-          summary: "No korvel backup ledger --follow has a current copy."
-          runbook: "Restart korvel backup ledger --follow, and check the space on its disk."
       - alert: KorvelDiskSlow
         expr: rate(korvel_shard_log_sync_seconds_total[5m]) / rate(korvel_shard_log_syncs_total[5m]) > 0.05
         for: 10m

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,10 +20,9 @@ import (
 
 func newBackupCommand() *cobra.Command {
 	options := &membershipOptions{}
-	command := &cobra.Command{Use: "backup", Short: "Back up and restore a cluster", Args: cobra.NoArgs, RunE: printHelp}
+	command := &cobra.Command{Use: "backup", Short: "Back up a cluster; korvel recover restores it", Args: cobra.NoArgs, RunE: printHelp}
 	command.PersistentFlags().StringVar(&options.configPath, "config", "/etc/korvel/node.toml", "configuration `file` of the operator or of a data node")
-	command.AddCommand(options.newBackupCreateCommand(), newBackupVerifyCommand(), options.newBackupRestoreCommand())
-	command.AddCommand(options.newBackupResumeCommand(), options.newBackupLedgerCommand())
+	command.AddCommand(options.newBackupCreateCommand(), newBackupVerifyCommand())
 	return command
 }
 
@@ -111,62 +109,5 @@ func verifyBackup(ctx context.Context, output io.Writer, source *backup.Backup) 
 	}
 	printLostSegments(output, source)
 	fmt.Fprintf(output, "The backup of %s is intact.\n", source.StartTime.Format(time.RFC3339))
-	return nil
-}
-
-func (o *membershipOptions) newBackupRestoreCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "restore DIRECTORY", Short: "Load one stopped node's shards from a backup", Args: cobra.ExactArgs(1),
-		Long: "Load one stopped node's shards from a backup. Run it for every node in cluster.initial_members.",
-	}
-	dataDirectory := command.Flags().String("data-directory", "", "override data_directory")
-	isOwnOnly := command.Flags().Bool("own-shards-only", false, "do not verify the files that only other nodes load")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		config, err := node.LoadConfig(o.configPath)
-		if err != nil {
-			return err
-		}
-		config.DataDirectory = cmp.Or(*dataDirectory, config.DataDirectory)
-		return restoreNode(command.Context(), command.OutOrStdout(), config, arguments[0], *isOwnOnly)
-	}
-	return command
-}
-
-func restoreNode(ctx context.Context, output io.Writer, nodeConfig *node.Config, directory string, isOwnOnly bool) error {
-	source, err := backup.Open(directory)
-	if err != nil {
-		return err
-	}
-	keys, err := pki.LoadServiceKeys(filepath.Join(nodeConfig.SecretsDirectory, pki.ServiceKeysFile))
-	if err != nil {
-		return err
-	} else if err := source.CheckDeployment(keys.ComputeDeploymentID()); err != nil {
-		return err
-	} else if err := source.SetKey(keys.DeriveStorageKey(backup.KeyLabel)); err != nil {
-		return err
-	}
-	if !source.IsEncrypted() {
-		fmt.Fprintf(output, "The backup has format %d, from a release before 0.4.0. Nothing proves who wrote it.\n", source.Version)
-	}
-	config := nodeConfig.BuildClusterConfig()
-	ids, err := cluster.ListRestoredShards(config, source)
-	if err == nil && !isOwnOnly {
-		err = verifyBackup(ctx, output, source)
-	}
-	if err != nil {
-		return err
-	}
-	replacedDirectory, err := cluster.RestoreNode(ctx, config, source, cluster.RestoreOptions{
-		PrepareShard:   func(_ shard.ID, store shard.Store) { shard.MarkRolledBack(store, shard.CauseRestore) },
-		ReportProgress: newProgressPrinter(output, "loaded", len(ids)),
-	})
-	if err != nil {
-		return fmt.Errorf("restore %s: %w", config.DataDirectory, err)
-	}
-	if replacedDirectory != "" {
-		fmt.Fprintf(output, "The previous data is in %s. Delete it when the cluster is healthy.\n", replacedDirectory)
-	}
-	fmt.Fprintf(output, "Node %d is restored. Restore the other initial members, start all nodes, "+
-		"then run `korvel backup resume`.\n", config.NodeID)
 	return nil
 }

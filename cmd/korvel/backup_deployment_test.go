@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +12,7 @@ import (
 	"korvel.example/korvel/internal/sim/localcluster"
 )
 
-func TestCommandsRefuseTheFilesOfAnotherDeployment(t *testing.T) {
+func TestRecoverRefusesTheBackupOfAnotherDeployment(t *testing.T) {
 	startNode := func() *localcluster.Node {
 		local, err := localcluster.Start(t.Context(), localcluster.Options{NodeCount: 1, Configure: func(config *node.Config) {
 			config.Cluster.AccountShards, config.Cluster.GroupShards = 1, 1
@@ -39,16 +37,8 @@ func TestCommandsRefuseTheFilesOfAnotherDeployment(t *testing.T) {
 	const success, refusal = "<nil>", "another deployment"
 	staging, production, directory := startNode(), startNode(), t.TempDir()
 	expectResult(success, staging, "backup", "create", directory)
-	expectResult(success, staging, "backup", "resume") // Each shard then has a ledger.
-	expectResult(success, staging, "backup", "ledger", directory)
-
-	expectResult(refusal, production, "backup", "ledger", directory)
-	expectResult(refusal, production, "backup", "ledger", directory, "--follow")
-	expectResult(refusal, production, "backup", "resume", "--ledger", directory)
-	if err := errors.Join(staging.Kill(), production.Kill(), production.EraseLedger(),
-		os.Rename(staging.DataDirectory+"-ledger", production.DataDirectory+"-ledger")); err != nil {
+	if err := production.Kill(); err != nil {
 		t.Fatal(err)
 	}
-	expectResult(refusal, production, "backup", "restore", directory)
-	expectResult(refusal, production, "node")
+	expectResult(refusal, production, "recover", "--backup", directory)
 }

@@ -29,26 +29,27 @@ func TestBackupCommands(t *testing.T) {
 		t.Helper()
 		command, output := newRootCommand(), &strings.Builder{}
 		command.SetOut(output)
-		command.SetArgs([]string{"backup", action, directory, "--config", member.ConfigPath})
+		name := map[bool]string{true: "recover", false: "backup"}[action == "--backup"]
+		command.SetArgs([]string{name, action, directory, "--config", member.ConfigPath})
 		fmt.Fprint(output, command.ExecuteContext(t.Context()))
 		if !strings.Contains(output.String(), expected) {
 			t.Fatalf("%s printed %q, expected %q", action, output, expected)
 		}
 	}
-	runBackup(nodes[0], "restore", "is not a backup or is incomplete")
+	runBackup(nodes[0], "--backup", "is not a backup or is incomplete")
 	runBackup(nodes[0], "create", "(2 of 2 shards")
 	runBackup(nodes[0], "create", "already holds a backup")
 	runBackup(nodes[0], "verify", "is intact.\n<nil>")
-	runBackup(nodes[0], "restore", "another process may hold")
+	runBackup(nodes[0], "--backup", "another process may hold")
 	for _, member := range nodes {
 		requireNoError(member.Kill())
 	}
 	path := filepath.Join(directory, "group-0.rows")
 	requireNoError(os.Rename(path, path+".moved"))
-	runBackup(nodes[0], "restore", "verify the backup: open "+path)
+	runBackup(nodes[0], "--backup", "verify the backup: open "+path)
 	requireNoError(os.Rename(path+".moved", path))
 	for _, member := range nodes {
-		runBackup(member, "restore", "The previous data is in "+filepath.Join(member.DataDirectory, "replaced-"))
+		runBackup(member, "--backup", "The previous data is in "+filepath.Join(member.DataDirectory, "replaced-"))
 		requireNoError(member.Restart())
 	}
 	directory = t.TempDir()

@@ -36,7 +36,7 @@ func newSetInitialMembersCommand() *cobra.Command {
 			}
 			err = deployment.Directory(arguments[0]).SetInitialMembers(ids)
 			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), `Install each node.toml, and then run "korvel backup restore" on these nodes.`)
+				fmt.Fprintln(command.OutOrStdout(), `Install each node.toml, start these nodes empty, and then run "korvel recover".`)
 			}
 			return err
 		},

@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newMembershipCommand(),
 		newBackupCommand(),
+		newRecoverCommand(),
 		newQuotaCommand(),
 		newDemoCommand(),
 		newDeviceCommand(),

@@ -18,11 +18,6 @@ import (
 	"korvel.example/korvel/internal/service/node"
 )
 
-const unsafeRecoveryWarning = `Unsafe recovery restarts a shard from its most current reachable replica.
-Acknowledged messages and commits that only the lost replicas held are gone. The shard then
-serves nothing until "korvel backup resume" has repeated its lost revocations and removals.
-Never start the lost disks again.`
-
 // membershipOptions holds the flags that the membership subcommands share.
 type membershipOptions struct{ configPath string }
 
@@ -30,8 +25,8 @@ func newMembershipCommand() *cobra.Command {
 	options := &membershipOptions{}
 	command := &cobra.Command{
 		Use:   "membership",
-		Short: "Inspect, drain, remove and recover delivery nodes",
-		Long:  "Inspect, drain, remove and recover delivery nodes, with the operator's or a data node's certificate. To add a node, start it.",
+		Short: "Inspect, drain and remove delivery nodes",
+		Long:  "Inspect, drain and remove delivery nodes, with the operator's or a data node's certificate. To add a node, start it.",
 		Args:  cobra.NoArgs,
 		RunE:  printHelp,
 	}
@@ -43,7 +38,6 @@ func newMembershipCommand() *cobra.Command {
 		options.newEvacuationCommand("remove", "Rebuild a stopped node's replicas elsewhere and delete it from the cluster",
 			(*cluster.Node).RemoveNode),
 		options.newMaintenanceCommand(),
-		options.newRecoverCommand(),
 		options.newFinalizeCommand(),
 	)
 	return command
@@ -156,46 +150,4 @@ func (o *membershipOptions) newFinalizeCommand() *cobra.Command {
 			})
 		},
 	}
-}
-
-func (o *membershipOptions) newRecoverCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "recover-unsafely SHARD...", Short: "Restart shards whose quorum is permanently lost", Long: unsafeRecoveryWarning,
-		Args: cobra.MinimumNArgs(1),
-	}
-	isAccepted := command.Flags().Bool("accept-data-loss", false, "perform the recovery instead of describing it")
-	command.RunE = func(_ *cobra.Command, names []string) error {
-		return o.runWithClient(command.Context(), func(client *cluster.Node) error {
-			return recoverShards(command.Context(), command.OutOrStdout(), client, names, *isAccepted)
-		})
-	}
-	return command
-}
-
-func recoverShards(ctx context.Context, output io.Writer, client *cluster.Node, names []string, isAccepted bool) error {
-	shards, ids := client.GetStatus(ctx).Shards, make([]shard.ID, 0, len(names))
-	for _, name := range names {
-		index := slices.IndexFunc(shards, func(s cluster.ShardStatus) bool { return s.Name == name })
-		if index < 0 {
-			return fmt.Errorf("the cluster has no shard %q", name)
-		}
-		source, err := client.SelectRecoverySource(ctx, shards[index].ID)
-		if err != nil {
-			return err
-		}
-		ids = append(ids, shards[index].ID)
-		fmt.Fprintf(output, "%s: the source is node %d (disk %s); any entry after index %d is lost\n",
-			name, source.ID.NodeID(), source.Trust, source.Tail.Index)
-	}
-	fmt.Fprintln(output, unsafeRecoveryWarning)
-	if !isAccepted {
-		return errors.New("nothing was changed; repeat with --accept-data-loss to proceed")
-	}
-	for _, id := range ids {
-		if err := client.RecoverShardUnsafely(ctx, id); err != nil {
-			return err
-		}
-		fmt.Fprintf(output, "%s: recovered\n", id)
-	}
-	return nil
 }

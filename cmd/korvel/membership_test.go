@@ -40,21 +40,14 @@ func TestMembershipCommands(t *testing.T) {
 	runUntil("add a node first", "drain", "1")
 	runUntil("the cluster has no node 9", "remove", "9")
 	runUntil("expected a positive integer", "resume", "one")
-	runUntil("needs no recovery", "recover-unsafely", "group-0", "--accept-data-loss")
+	requireRecoverOutput(t, nodes[0], "No shard is fenced\n<nil>")
 
 	if err := errors.Join(nodes[1].Kill(), nodes[2].Kill(), nodes[1].EraseDisk(), nodes[2].EraseDisk(), nodes[1].Restart(), nodes[2].Restart()); err != nil {
 		t.Fatal(err)
 	}
 	runUntil("waiting for a quorum", "status")
-	runUntil("nothing was changed", "recover-unsafely", "group-0")
-	runUntil("the cluster is not healthy", "status")
-	runUntil("group-0: recovered\n<nil>", "recover-unsafely", "placement-0", "account-0", "group-0", "--accept-data-loss")
-	runUntil("fenced (recovered unsafely)", "status")
-	resume := newBackupCommand()
-	resume.SetOut(t.Output())
-	resume.SetArgs([]string{"resume", "--config", nodes[0].ConfigPath})
-	if err := resume.ExecuteContext(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	requireRecoverOutput(t, nodes[0], "Nothing was changed\n<nil>", "--dry-run")
+	runUntil("waiting for a quorum", "status")
+	requireRecoverOutput(t, nodes[0], "All shards are serving\n<nil>")
 	runUntil(`{"healthy":true`, "status", "--json")
 }

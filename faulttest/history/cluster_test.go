@@ -17,7 +17,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -220,13 +219,13 @@ func (c *cluster) createBackup() (directory string, err error) {
 // restoreBackup follows docs/operations.md#backup-and-restore.
 func (c *cluster) restoreBackup(directory string) error {
 	loadBackup := func(n *node) error {
-		return c.runCommand("backup", "restore", directory, "--config", n.getPath("operator.toml"), "--data-directory", n.getPath("data"))
+		return c.runCommand("recover", "--backup", directory, "--config", n.getPath("operator.toml"), "--data-directory", n.getPath("data"))
 	}
 	return errors.Join(applyToNodes(c.nodes, (*node).killProcess), applyToNodes(c.nodes[:c.dataNodeCount], loadBackup), applyToNodes(c.nodes, (*node).startProcess),
-		retryCall(healthTimeout, func() error { return c.runOperator("backup", "resume") }), c.waitUntilHealthy())
+		retryCall(healthTimeout, func() error { return c.runOperator("recover") }), c.waitUntilHealthy())
 }
 
-// recoverUnsafely follows docs/operations.md#unsafe-recovery.
+// recoverUnsafely follows docs/restore.md.
 func (c *cluster) recoverUnsafely() error {
 	time.Sleep(4 * time.Second)
 	return retryCall(healthTimeout, func() error {
@@ -234,12 +233,7 @@ func (c *cluster) recoverUnsafely() error {
 		if status == nil {
 			return nil
 		}
-		for line := range strings.Lines(status.Error()) {
-			if fields := strings.Fields(line); len(fields) > 1 && fields[1] == "unavailable" {
-				c.history.addNote("FAULT recover-unsafely %s: %v", fields[0], c.runOperator("membership", "recover-unsafely", "--accept-data-loss", fields[0]))
-			}
-		}
-		return errors.Join(status, c.runOperator("backup", "resume"))
+		return errors.Join(status, c.runOperator("recover"))
 	})
 }
 

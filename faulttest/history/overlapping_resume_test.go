@@ -23,7 +23,7 @@ func TestFaultResumeStartsAsAnotherFinishes(t *testing.T) {
 		harness.RequireSuccess(t, "backup create", err)
 		bob.sendMessage(id, "lost")
 		loadBackup := func(n *node) error {
-			return c.runCommand("backup", "restore", backup, "--config", n.getPath("operator.toml"), "--data-directory", n.getPath("data"))
+			return c.runCommand("recover", "--backup", backup, "--config", n.getPath("operator.toml"), "--data-directory", n.getPath("data"))
 		}
 		harness.RequireSuccess(t, "restore", errors.Join(applyToNodes(c.nodes, (*node).killProcess), applyToNodes(c.nodes[:c.dataNodeCount], loadBackup), applyToNodes(c.nodes, (*node).startProcess)))
 		end := time.Now().Add(3 * time.Second).Truncate(5 * time.Second).Add(10 * time.Second)
@@ -36,15 +36,15 @@ func TestFaultResumeStartsAsAnotherFinishes(t *testing.T) {
 			runs.Go(func() {
 				time.Sleep(time.Until(end.Add(-time.Duration(offset) * time.Millisecond)))
 				start := time.Now()
-				output, err := exec.CommandContext(t.Context(), c.binary, "backup", "resume", "--config", c.nodes[0].getPath("operator.toml")).CombinedOutput()
+				output, err := exec.CommandContext(t.Context(), c.binary, "recover", "--config", c.nodes[0].getPath("operator.toml")).CombinedOutput()
 				t.Logf("run at -%d ms took %v: %v\n%s", offset, time.Since(start), err, output)
 				if strings.Contains(string(output), "yet to store its ledger") { // A run may fail because another has taken over.
-					t.Error("backup resume has advanced a serving shard")
+					t.Error("recover has advanced a serving shard")
 				}
 			})
 		}
 		runs.Wait()
-		t.Logf("a last run, in case all have failed: %v", c.runOperator("backup", "resume"))
+		t.Logf("a last run, in case all have failed: %v", c.runOperator("recover"))
 		bob.sendMessage(id, "after")
 		harness.RequireSuccess(t, "wait", alice.waitForEvent(matchMessage("after")))
 		count := 0

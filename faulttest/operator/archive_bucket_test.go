@@ -27,7 +27,7 @@ func TestHeldUpgradeToABucket(t *testing.T) {
 	if output, isFenced := c.waitUntilHealthyOrFenced(); !isFenced {
 		t.Fatalf("no shard is fenced:\n%s", output)
 	}
-	c.requireOperator("backup", "resume")
+	c.requireOperator("recover")
 	if _, err := previous.runDevice("kofi-laptop", "send", group, "stolen"); err == nil {
 		t.Error("send of the revoked laptop succeeded")
 	}

@@ -45,7 +45,7 @@ func TestHeldRollbackOfABusyCluster(t *testing.T) {
 			cancel()
 			workers.Wait()
 			c.waitUntilHealthyOrFenced()
-			c.requireOperator("backup", "resume")
+			c.requireOperator("recover")
 			if fence := c.findFencedShard(); fence != "" {
 				t.Fatalf("the cluster is fenced again: %s", fence)
 			}

@@ -31,8 +31,8 @@ func TestHeldResumeAfterTheLossOfAChunk(t *testing.T) {
 			harness.RequireSuccess(t, "delete a chunk", os.Remove(paths[min(distance, len(paths)-1)]))
 			c.bootSnapshot("snapshot")
 			c.waitUntilHealthyOrFenced()
-			for _, option := range []string{"--all-shards=false", "--trust-ledger", "--revoke-all-devices"} {
-				if _, err := c.runOperator("backup", "resume", option); err == nil {
+			for _, option := range []string{"--all-shards=false", "--new-archive", "--revoke-all-devices"} {
+				if _, err := c.runOperator("recover", option); err == nil {
 					t.Log("resume has succeeded with", option)
 					break
 				}

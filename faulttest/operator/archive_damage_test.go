@@ -50,7 +50,7 @@ func TestFaultDamagedChunkHidesARevocationFromResume(t *testing.T) {
 		}
 		c.bootSnapshot("snapshot")
 		c.waitUntilHealthyOrFenced()
-		output, err := c.runOperator("backup", "resume")
+		output, err := c.runOperator("recover")
 		if t.Log(output); err != nil && isDamaged {
 			return
 		}

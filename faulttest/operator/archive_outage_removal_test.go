@@ -52,7 +52,7 @@ func TestHeldCarriedRemovalsWaitForTheArchive(t *testing.T) {
 		resumeArchive()
 		c.bootSnapshot("snapshot")
 		if _, isFenced := c.waitUntilHealthyOrFenced(); isFenced {
-			c.requireOperator("backup", "resume")
+			c.requireOperator("recover")
 		}
 		witness.openDevice().sendMessages(group, "after the rollback")
 		members, err := witness.ListMembers(group)

@@ -27,11 +27,11 @@ func TestFaultReceiptFencesAClusterThatResumedFromTheArchive(t *testing.T) {
 		time.Sleep(3 * time.Second) // The archive is current.
 		c.bootSnapshot("snapshot")
 		c.waitUntilHealthyOrFenced()
-		c.requireOperator("backup", "resume")
+		c.requireOperator("recover")
 		c.waitUntilHealthy()
 		ama.openDevice()
 		if fence := c.findFencedShard(); fence != "" {
-			_, err := c.runOperator("backup", "resume")
+			_, err := c.runOperator("recover")
 			t.Errorf("the cluster is fenced again: %s\nanother resume returns: %v", fence, err)
 		}
 	})

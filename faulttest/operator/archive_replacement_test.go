@@ -27,12 +27,12 @@ func TestHeldReplacementOfTheArchive(t *testing.T) {
 			c.startNodes(c.listNodes()...)
 			if _, isFenced := c.waitUntilHealthyOrFenced(); isFenced {
 				t.Log("the cluster needs a resume")
-				c.requireOperator("backup", "resume")
+				c.recoverShards("--new-archive")
 			}
 			c.waitUntilHealthy()
 			c.bootSnapshot("snapshot")
 			c.waitUntilHealthyOrFenced()
-			c.requireOperator("backup", "resume", "--trust-ledger") // After a resume, no node has a ledger of its incarnation.
+			c.recoverShards()
 			s.laptop.expectLockout(s.colleague.openDevice(), s.group)
 		})
 	}

@@ -58,9 +58,9 @@ func (c *cluster) waitUntilHealthyOrFenced() (output string, isFenced bool) {
 func (c *cluster) expectLockoutAfterRollback(s theft, resumeOptions ...string) {
 	c.t.Helper()
 	if _, isFenced := c.waitUntilHealthyOrFenced(); isFenced {
-		output, err := c.runOperator(append([]string{"backup", "resume"}, resumeOptions...)...)
+		output, err := c.runOperator(append([]string{"recover"}, resumeOptions...)...)
 		if c.t.Log(output); err != nil {
-			c.t.Errorf("backup resume failed: %v", err)
+			c.t.Errorf("recover failed: %v", err)
 			return
 		}
 	}
@@ -70,8 +70,7 @@ func (c *cluster) expectLockoutAfterRollback(s theft, resumeOptions ...string) {
 	}
 }
 
-// P9. The volumes, with their ledgers, return to a snapshot from before a restore. The restore has started
-// other chains in the archive, and the snapshot matches the earlier ones.
+// P9. The volumes, with their ledgers, return to a snapshot from before a restore.
 func TestFaultSnapshotFromBeforeARestoreReadmitsADevice(t *testing.T) {
 	runWithControl(t, func(t *testing.T, hasRestore bool) {
 		c := startCluster(t, clusterOptions{})
@@ -89,7 +88,7 @@ func TestFaultSnapshotFromBeforeARestoreReadmitsADevice(t *testing.T) {
 		c.waitUntilHealthy()
 		c.requireAdmin("revoke", "kofi", "laptop")
 		c.bootSnapshot("snapshot")
-		c.expectLockoutAfterRollback(s, "--trust-ledger") // No node has a ledger of the restore's incarnation.
+		c.expectLockoutAfterRollback(s)
 	})
 }
 
@@ -178,7 +177,7 @@ func TestHeldRollbackToTheVolumesOfTheThirdRelease(t *testing.T) {
 			if output, isFenced := c.waitUntilHealthyOrFenced(); !isFenced {
 				t.Errorf("no shard is fenced:\n%s", output)
 			}
-			t.Log(c.requireCommand("backup", "resume", "--config", c.buildPath("config/operator/operator.toml")))
+			t.Log(c.requireCommand("recover", "--config", c.buildPath("config/operator/operator.toml")))
 			c.waitUntilHealthy()
 			if output, err := previous.runDevice("kofi-laptop", "send", group, "stolen"); err == nil || !strings.Contains(output, "revoked") {
 				t.Errorf("send of the revoked laptop printed %q and returned %v", output, err)

@@ -31,8 +31,7 @@ func TestHeldUnsafeRecoveryReplaysTheArchive(t *testing.T) {
 			}
 			c.startNodes(3)
 			time.Sleep(2 * time.Second)
-			c.requireOperator("membership", "recover-unsafely", "placement-0", "account-0", "group-0", "--accept-data-loss")
-			c.requireOperator("backup", "resume", "--trust-ledger")
+			c.requireOperator("recover")
 			s.laptop.expectLockout(s.colleague, s.group)
 			later.revokeLaptop()
 			if options.stopsSurvivor {

@@ -112,7 +112,11 @@ func (c *cluster) loseAccountChanges(changeAccounts func()) {
 	harness.RequireSuccess(t, "delete the data", os.RemoveAll(c.getDataDirectory(nodeID)))
 	harness.RequireSuccess(t, "roll back the data", os.Rename(c.buildPath("snapshot"), c.getDataDirectory(nodeID)))
 	c.startNodes(nodeID)
-	for _, command := range []string{"membership recover-unsafely account-0 --accept-data-loss", "backup resume --trust-ledger"} {
+	commands := []string{"recover --new-archive"}
+	if c.binary != os.Getenv("KORVEL_BINARY") {
+		commands = []string{"membership recover-unsafely account-0 --accept-data-loss", "backup resume --trust-ledger"}
+	}
+	for _, command := range commands {
 		harness.RequireSuccess(t, command, retryCall(callTimeout, func() error {
 			output, err := c.runOperator(strings.Fields(command)...)
 			t.Log(output)

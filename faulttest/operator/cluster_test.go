@@ -12,11 +12,15 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,7 +55,9 @@ type cluster struct {
 	t                 *testing.T
 	binary, directory string
 	// site names a set of machines. Each has its own data, ledger and runtime directories.
-	site      string
+	site string
+	// isClone adds --clone to the loading of a backup.
+	isClone   bool
 	addresses []string
 	provider  *harness.Provider
 	processes map[int]*exec.Cmd
@@ -245,17 +251,39 @@ func (c *cluster) createBackup(name string) string {
 func (c *cluster) restoreNodes(backupDirectory string, ids ...int) {
 	c.t.Helper()
 	for _, id := range ids {
-		c.requireCommand("backup", "restore", backupDirectory, "--config", c.getConfigPath(id), "--data-directory", c.getDataDirectory(id))
+		c.requireCommand(c.buildLoadArguments(backupDirectory, id)...)
 	}
 	c.startNodes(ids...)
 }
 
-// restoreCluster follows docs/operations.md for a cluster whose nodes are all initial members.
+// buildLoadArguments returns the command that loads a backup on a stopped node, for the release that c runs.
+func (c *cluster) buildLoadArguments(backupDirectory string, id int) []string {
+	arguments := []string{"recover", "--backup"}
+	if c.binary != os.Getenv("KORVEL_BINARY") {
+		arguments = []string{"backup", "restore"}
+	}
+	arguments = append(arguments, backupDirectory, "--config", c.getConfigPath(id), "--data-directory", c.getDataDirectory(id))
+	if c.isClone {
+		arguments = append(arguments, "--clone")
+	}
+	return arguments
+}
+
+// recoverShards runs korvel recover, or the resume of an earlier release.
+func (c *cluster) recoverShards(options ...string) string {
+	c.t.Helper()
+	if c.binary != os.Getenv("KORVEL_BINARY") {
+		return c.requireOperator("backup", "resume")
+	}
+	return c.requireOperator(append([]string{"recover"}, options...)...)
+}
+
+// restoreCluster follows docs/restore.md for a cluster whose nodes are all initial members.
 func (c *cluster) restoreCluster(backupDirectory string, resumeOptions ...string) string {
 	c.t.Helper()
 	c.stopAllNodes()
 	c.restoreNodes(backupDirectory, c.listNodes()...)
-	return c.requireOperator(append([]string{"backup", "resume"}, resumeOptions...)...)
+	return c.recoverShards(resumeOptions...)
 }
 
 var (
@@ -300,4 +328,17 @@ func retryCall(timeout time.Duration, call func() error) error {
 			return err
 		}
 	}
+}
+
+// readMetric returns the value of a metric without labels.
+func (c *cluster) readMetric(id int, name string) (value float64) {
+	address := regexp.MustCompile(`operations = .(.*).`).FindSubmatch(harness.ReadFile(c.t, c.getConfigPath(id)))[1]
+	response, err := http.Get(fmt.Sprintf("http://%s/metrics", address))
+	harness.RequireSuccess(c.t, "fetch the metrics", err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	_, text, _ := strings.Cut(string(body), "\n"+name+" ")
+	_, scanErr := fmt.Sscan(text, &value)
+	harness.RequireSuccess(c.t, "read "+name, errors.Join(err, scanErr))
+	return value
 }

@@ -121,7 +121,7 @@ func TestFaultStartOnEmptyVolumesErasesCommitMarks(t *testing.T) {
 		}
 		c.deleteRuntimeDirectories(1, 2, 3)
 		c.startNodes(1, 2, 3)
-		t.Log(c.requireOperator("backup", "resume"))
+		t.Log(c.requireOperator("recover"))
 		later, err := bob.openDevice().Send(bob.createContext(), group, []byte("later"))
 		harness.RequireSuccess(t, "send after the rollback", err)
 		if later.Sequence <= lost.Sequence {
@@ -256,7 +256,7 @@ func TestFaultRightVolumesAreFencedAfterAStartOnOldOnes(t *testing.T) {
 		}
 		bootVolumes("right")
 		if fence := c.findFencedShard(); fence != "" {
-			t.Errorf("the right volumes are fenced: %s\n%s", fence, c.requireOperator("backup", "resume"))
+			t.Errorf("the right volumes are fenced: %s\n%s", fence, c.requireOperator("recover"))
 		}
 	})
 }

@@ -30,9 +30,9 @@ func TestFaultRightVolumesAreRefusedAfterEmptyVolumes(t *testing.T) {
 		}
 		rebootMachines()
 		c.startNodes(c.listNodes()...)
-		harness.RequireSuccess(t, "wait for the fence", retryCall(3*callTimeout, func() error {
-			if c.findFencedShard() == "" {
-				return errors.New("no shard is fenced")
+		harness.RequireSuccess(t, "wait for the refusal", retryCall(3*callTimeout, func() error {
+			if len(c.findLogLines("the archive has a history")) == 0 {
+				return errors.New("no node reports the archive's history")
 			}
 			return nil
 		}))

@@ -25,7 +25,7 @@ func TestFaultRestoreReadmitsARemovedEvictedUser(t *testing.T) {
 		s.colleague.removeMembers(s.group, "kofi")
 		c.loseArchive()
 		c.site = "standby"
-		c.restoreCluster(backupDirectory, "--trust-ledger")
+		c.restoreCluster(backupDirectory, "--new-archive")
 		s.colleague.sendMessages(s.group, text)
 		s.phone.openDevice()
 		if _, err := s.phone.Send(s.phone.createContext(), s.group, []byte("from kofi")); !errors.Is(err, device.ErrNotMember) {

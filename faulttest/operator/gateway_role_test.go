@@ -54,8 +54,7 @@ func TestHeldRolesPermitTheDocumentedCommands(t *testing.T) {
 	runAsOperator("membership", "remove", "4")
 	c.waitUntilHealthy()
 	c.signalNodes(syscall.SIGKILL, 2, 3)
-	runAsOperator("membership", "recover-unsafely", "placement-0", "account-0", "account-1", "group-0", "group-1", "--accept-data-loss")
-	runAsOperator("backup", "resume", "--ledger", c.getLedgerDirectory(2))
+	runAsOperator("recover")
 	groupID, _ := device.ParseGroupID(group)
 	tablet.sendMessages(groupID, "after the recovery")
 	if lines := c.findLogLines(`peer call refused.*`); len(lines) > 0 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -37,80 +36,6 @@ func (c *cluster) prepareTheft(user string) theft {
 func (s theft) revokeLaptop() {
 	harness.RequireSuccess(s.phone.t, "revoke the laptop", s.phone.revokeDevice(s.laptop.ID()))
 	s.phone.closeDevice()
-}
-
-// The standby machines have been used for a trial restore. The real restore is given the intact
-// ledger directories of all three primary nodes, and ignores them (P9, O15, O16).
-func TestFaultLedgersOfATrialRestoreHideARevocation(t *testing.T) {
-	runWithControl(t, func(t *testing.T, hasTrialRestore bool) {
-		c := startCluster(t, clusterOptions{})
-		s := c.prepareTheft("kofi")
-		if hasTrialRestore {
-			// Both sites use the same addresses, so the primary nodes and the devices are stopped meanwhile.
-			backupDirectory := c.createBackup("trial-backup")
-			c.requireOperator("backup", "ledger", c.buildPath("ledger-copy"))
-			s.phone.closeDevice()
-			s.colleague.closeDevice()
-			c.site = "standby"
-			c.restoreCluster(backupDirectory, "--ledger", c.buildPath("ledger-copy"), "--trust-ledger", "--trial")
-			c.waitUntilHealthy()
-			c.requireAdmin("users")
-			c.stopAllNodes()
-			c.site = "primary"
-			c.startNodes(1, 2, 3)
-			c.waitUntilHealthy()
-			s.phone.openDevice()
-			s.colleague.openDevice()
-		}
-		backupDirectory := c.createBackup("backup")
-		s.revokeLaptop()
-		c.loseArchive()
-		arguments := append([]string{"backup", "resume"}, c.buildLedgerOptions()...)
-		c.site = "standby"
-		c.restoreNodes(backupDirectory, 1, 2, 3)
-		output, err := c.runOperator(arguments...)
-		t.Log(output)
-		if err != nil && hasTrialRestore {
-			return // A refusal is correct too.
-		}
-		harness.RequireSuccess(t, "resume", err)
-		s.laptop.expectLockout(s.colleague, s.group)
-	})
-}
-
-// The cluster has moved to standby machines by a restore, and moves back by another. The ledgers that remained on
-// the primary machines are older than the backup, yet resume accepts them as a complete majority (P9, O14).
-func TestFaultLedgersOlderThanTheBackupCountAsAMajority(t *testing.T) {
-	runWithControl(t, func(t *testing.T, keepsOldLedgers bool) {
-		c := startCluster(t, clusterOptions{})
-		s := c.prepareTheft("kofi")
-		backupDirectory, ledgerOptions := c.createBackup("first-backup"), c.buildLedgerOptions()
-		c.site = "standby"
-		c.restoreCluster(backupDirectory, ledgerOptions...)
-		s.laptop.openDevice().expectMessage(s.group, s.colleague.sendMessages(s.group, "second")[0])
-		s.laptop.closeDevice()
-
-		backupDirectory, ledgerOptions = c.createBackup("second-backup"), c.buildLedgerOptions()
-		s.revokeLaptop()
-		c.loseArchive()
-		if c.site = "primary"; !keepsOldLedgers {
-			for _, id := range c.listNodes() {
-				harness.RequireSuccess(t, "delete a ledger directory", os.RemoveAll(c.getLedgerDirectory(id)))
-			}
-		}
-		c.restoreNodes(backupDirectory, 1, 2, 3)
-		if _, err := c.runOperator("backup", "resume"); err != nil { // The refusal asks for the current ledgers.
-			c.requireOperator(append([]string{"backup", "resume"}, ledgerOptions...)...)
-		}
-		s.laptop.expectLockout(s.colleague, s.group)
-	})
-}
-
-func (c *cluster) buildLedgerOptions() (options []string) {
-	for _, id := range c.listNodes() {
-		options = append(options, "--ledger", c.getLedgerDirectory(id))
-	}
-	return options
 }
 
 // The surviving replica is a former leader with uncommitted commands. Unsafe recovery applies them, and they
@@ -147,20 +72,14 @@ func TestFaultUnsafeRecoverySkipsARevocationOfTheLedger(t *testing.T) {
 		c.startNodes(followers...)
 		s.revokeLaptop()
 
-		// Both followers lose their data volumes. All three ledger directories are intact.
+		// Both followers lose their data volumes.
 		c.signalNodes(syscall.SIGKILL, followers...)
 		for _, id := range followers {
 			harness.RequireSuccess(t, "empty a data directory", os.RemoveAll(c.getDataDirectory(id)))
 		}
 		c.startNodes(1, 2, 3)
 		time.Sleep(2 * time.Second)
-		c.requireOperator("membership", "recover-unsafely", "placement-0", "account-0", "group-0", "--accept-data-loss")
-		output, err := c.runOperator("backup", "resume")
-		t.Log(output)
-		if hasUncommittedCommands && strings.Contains(output, "No shard was opened") {
-			return // A refusal is correct too.
-		}
-		harness.RequireSuccess(t, "resume", err)
+		t.Log(c.recoverShards())
 		s.laptop.expectLockout(s.colleague, s.group)
 	})
 }
@@ -185,33 +104,5 @@ func TestFaultLedgersOfAnEmptyClusterCountAsAMajority(t *testing.T) {
 		colleague := c.installApplication(s.colleague.User(), "recovered")
 		harness.RequireSuccess(t, "recover", colleague.startDevice(device.Recover))
 		s.laptop.expectLockout(colleague, s.group)
-	})
-}
-
-// The directory has a copy with higher positions, here from a staging cluster. The command copies
-// nothing and reports that the copy is current (O16).
-func TestFaultLedgerCopyIsReportedCurrentWithoutARevocation(t *testing.T) {
-	runWithControl(t, func(t *testing.T, hasOtherCopy bool) {
-		c := startCluster(t, clusterOptions{shardCount: 1})
-		copyDirectory := c.buildPath("ledger-copy")
-		if hasOtherCopy {
-			staging := startCluster(t, clusterOptions{shardCount: 1})
-			for index := range 20 {
-				staging.enrolUser(fmt.Sprint("staging-", index), "phone").closeDevice()
-			}
-			staging.requireOperator("backup", "ledger", copyDirectory)
-			staging.stopAllNodes()
-		}
-		s := c.prepareTheft("kofi")
-		backupDirectory := c.createBackup("backup")
-		s.revokeLaptop()
-		output, err := c.runOperator("backup", "ledger", copyDirectory)
-		if t.Log(output); err != nil && hasOtherCopy {
-			return // A refusal is correct.
-		}
-		c.loseArchive()
-		c.site = "replacement"
-		c.restoreCluster(backupDirectory, "--ledger", copyDirectory, "--trust-ledger")
-		s.laptop.expectLockout(s.colleague, s.group)
 	})
 }

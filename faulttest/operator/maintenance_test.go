@@ -149,7 +149,7 @@ func TestHeldMaintenanceUnderLoad(t *testing.T) {
 		c.restoreNodes(c.buildPath("backup-%d", index), 1, 2, 3)
 		c.startNodes(4, 5)
 		harness.RequireSuccess(t, "resume", retryCall(callTimeout, func() error {
-			_, err := c.runOperator("backup", "resume")
+			_, err := c.runOperator("recover")
 			return err
 		}))
 		s, reader := thefts[index], readers[index].openDevice()
@@ -188,8 +188,7 @@ func TestHeldUnsafeRecoveryFromAMajorityLosesNothing(t *testing.T) {
 				c.startNodes(id)
 			}
 			time.Sleep(2 * time.Second)
-			c.requireOperator("membership", "recover-unsafely", "placement-0", "account-0", "group-0", "--accept-data-loss")
-			c.requireOperator("backup", "resume")
+			c.requireOperator("recover")
 			s.laptop.expectLockout(s.colleague, s.group)
 			s.phone.openDevice().expectCondition(callTimeout, s.group, fmt.Sprint(len(texts), " messages"), func() bool {
 				received := s.phone.listMessages(s.group)
@@ -229,10 +228,10 @@ func TestHeldInterruptedCreateAndRestore(t *testing.T) {
 	s.revokeLaptop()
 	c.stopAllNodes()
 	for _, id := range c.listNodes() {
-		repeatWithKills("backup", "restore", c.buildPath("backup"), "--config", c.getConfigPath(id), "--data-directory", c.getDataDirectory(id))
+		repeatWithKills(c.buildLoadArguments(c.buildPath("backup"), id)...)
 	}
 	c.startNodes(1, 2, 3)
-	repeatWithKills("backup", "resume", "--config", c.getConfigPath(1))
+	repeatWithKills("recover", "--config", c.getConfigPath(1))
 	s.laptop.expectLockout(s.colleague, s.group)
 	s.phone.openDevice().expectMessage(s.group, s.colleague.sendMessages(s.group, "last")[0])
 }

@@ -78,7 +78,7 @@ func TestFaultRemountedLedgerVolumeGetsNoCommitMarks(t *testing.T) {
 		}
 		c.deleteRuntimeDirectories(1, 2, 3)
 		c.startNodes(1, 2, 3)
-		t.Log(c.requireOperator("backup", "resume"))
+		t.Log(c.requireOperator("recover"))
 		later, err := bob.openDevice().Send(bob.createContext(), group, []byte("later"))
 		harness.RequireSuccess(t, "send after the rollback", err)
 		if later.Sequence <= lost.Sequence {
@@ -180,30 +180,4 @@ func TestFaultFormerMachinesFormAQuorumBesideADrainedNode(t *testing.T) {
 	c.startNodes(2, 3)
 	time.Sleep(5 * time.Second)
 	s.expectFailedSend()
-}
-
-// Node 2 stops once membership status has passed after node 3's move (P9, O15). In the control, it stops 15 s later.
-func TestFaultHealthyStatusPrecedesTheRecordOfAMove(t *testing.T) {
-	runWithControl(t, func(t *testing.T, stopsAtOnce bool) {
-		c := startCluster(t, clusterOptions{shardCount: 1})
-		s := c.prepareTheft("kofi")
-		backupDirectory, directory := c.createBackup("backup"), c.getLedgerDirectory(3)
-		s.colleague.closeDevice()
-		time.Sleep(3 * time.Second)
-		c.signalNodes(syscall.SIGTERM, 3)
-		copyDirectory(t, directory, directory+"-former")
-		c.startNodes(3)
-		c.waitUntilHealthy()
-		if !stopsAtOnce {
-			time.Sleep(15 * time.Second)
-		}
-		c.signalNodes(syscall.SIGTERM, 2)
-		s.revokeLaptop()
-		c.signalNodes(syscall.SIGKILL, 1, 3)
-		c.loseArchive()
-		harness.RequireSuccess(t, "lose a ledger", os.RemoveAll(c.getLedgerDirectory(1)))
-		copyDirectory(t, directory+"-former", directory)
-		c.restoreNodes(backupDirectory, 1, 2, 3)
-		c.expectRefusalOrLockout(s)
-	})
 }

@@ -13,25 +13,18 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// No acknowledgement waits for the copy beside the backups, so --trust-ledger must also replay the archive (P9).
-func TestFaultTrustedCopyLacksAnAcknowledgedRevocation(t *testing.T) { trustCopyOfLedgers(t, false) }
-
-func TestFaultTrustedCopyWithoutTheArchiveLacksARevocation(t *testing.T) { trustCopyOfLedgers(t, true) }
-
-func trustCopyOfLedgers(t *testing.T, losesArchive bool) {
-	runWithControl(t, func(t *testing.T, isCopyBehind bool) {
-		c := startCluster(t, clusterOptions{})
+// All nodes and the archive are lost, and the operator overrides the refusal with --new-archive (P9). In the control,
+// the archive survives.
+func TestFaultNewArchiveLacksARevocation(t *testing.T) {
+	runWithControl(t, func(t *testing.T, losesArchive bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1})
 		s := c.prepareTheft("kofi")
 		backupDirectory := c.createBackup("backup")
-		c.requireOperator("backup", "ledger", backupDirectory)
-		if s.revokeLaptop(); !isCopyBehind {
-			c.requireOperator("backup", "ledger", backupDirectory)
-		}
-		if losesArchive {
+		if s.revokeLaptop(); losesArchive {
 			c.loseArchive()
 		}
 		c.site = "standby"
-		c.restoreCluster(backupDirectory, "--ledger", backupDirectory, "--trust-ledger")
+		c.restoreCluster(backupDirectory, "--new-archive")
 		s.laptop.expectLockout(s.colleague, s.group)
 	})
 }
@@ -46,7 +39,7 @@ func TestFaultRollbackAfterAPowerLossReusesASequence(t *testing.T) {
 	rollBackLastSecond(t, rollbackFaults{losesPower: true})
 }
 
-// A shard acknowledges messages while all its ledger volumes have failed, so no commit mark records them.
+// While all ledger volumes have failed, the archive's head is the commit mark.
 func TestFaultRollbackWithFailedLedgersReusesASequence(t *testing.T) {
 	rollBackLastSecond(t, rollbackFaults{losesPower: true, failsLedgerVolumes: true})
 }
@@ -56,7 +49,12 @@ func TestFaultRollbackWithSlowLedgersReusesASequence(t *testing.T) {
 	rollBackLastSecond(t, rollbackFaults{losesPower: true, delaysLedgerSyncs: true})
 }
 
-type rollbackFaults struct{ losesPower, failsLedgerVolumes, delaysLedgerSyncs bool }
+// A shard acknowledges messages while the archive has failed too, so nothing outside the data directories records them.
+func TestFaultRollbackWithFailedLedgersAndArchiveReusesASequence(t *testing.T) {
+	rollBackLastSecond(t, rollbackFaults{losesPower: true, failsLedgerVolumes: true, failsArchive: true})
+}
+
+type rollbackFaults struct{ losesPower, failsLedgerVolumes, delaysLedgerSyncs, failsArchive bool }
 
 func rollBackLastSecond(t *testing.T, faults rollbackFaults) {
 	c := startCluster(t, clusterOptions{shardCount: 1})
@@ -88,8 +86,13 @@ func rollBackLastSecond(t *testing.T, faults rollbackFaults) {
 			harness.DelaySyncs(t, process.Process.Pid, c.getLedgerDirectory(id), 10*time.Second)
 		}
 	}
+	resumeArchive := func() {}
+	if faults.failsArchive {
+		resumeArchive = c.interruptArchive()
+	}
 	lost, err := ama.Send(ama.createContext(), group, []byte("lost"))
 	c.signalNodes(syscall.SIGKILL, c.listNodes()...)
+	resumeArchive()
 	harness.RequireSuccess(t, "send", err)
 	ama.closeDevice()
 	for _, id := range c.listNodes() {
@@ -101,7 +104,7 @@ func rollBackLastSecond(t *testing.T, faults rollbackFaults) {
 		}
 	}
 	c.startNodes(c.listNodes()...)
-	t.Log(c.requireOperator("backup", "resume"))
+	t.Log(c.requireOperator("recover"))
 	later, err := bob.openDevice().Send(bob.createContext(), group, []byte("later"))
 	harness.RequireSuccess(t, "send after the rollback", err)
 	if later.Sequence > lost.Sequence {

@@ -5,7 +5,7 @@ package operator
 import "testing"
 
 // O16. Each documented operator command works with the operator's certificate, as it does with a data node's in the control.
-func TestFaultOperatorCertificateCannotCopyLedgersRepeatedly(t *testing.T) {
+func TestHeldOperatorCertificatePermitsEachCommand(t *testing.T) {
 	runWithControl(t, func(t *testing.T, usesOperatorCertificate bool) {
 		c := startCluster(t, clusterOptions{shardCount: 1})
 		configPath := c.getConfigPath(1)
@@ -14,16 +14,15 @@ func TestFaultOperatorCertificateCannotCopyLedgersRepeatedly(t *testing.T) {
 		}
 		runAsOperator := func(arguments ...string) {
 			if _, err := c.runCommand(append(arguments, "--config", configPath)...); err != nil {
-				t.Errorf("korvel %v: %v", arguments[:2], err)
+				t.Errorf("korvel %v: %v", arguments, err)
 			}
 		}
 		s := c.prepareTheft("kofi")
-		runAsOperator("backup", "ledger", c.buildPath("copy"))
 		s.revokeLaptop()
-		runAsOperator("backup", "ledger", c.buildPath("copy"))
 		backupDirectory := c.createBackup("backup")
-		c.restoreCluster(backupDirectory)
-		runAsOperator("backup", "ledger", c.buildPath("copy"))
+		c.stopAllNodes()
+		c.restoreNodes(backupDirectory, c.listNodes()...)
+		runAsOperator("recover")
 		runAsOperator("membership", "finalize")
 		runAsOperator("quota", "kofi")
 		if lines := c.findLogLines(`peer call refused.*`); len(lines) > 0 {

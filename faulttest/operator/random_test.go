@@ -13,7 +13,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -116,21 +115,14 @@ func (m *model) restoreBackup(backup *modelBackup) {
 		harness.RequireSuccess(m.t, "copy a data directory", os.CopyFS(m.getDataDirectory(3), os.DirFS(backup.directory)))
 		m.startNodes(1, 2, 3)
 		time.Sleep(4 * time.Second)
-		arguments := []string{"membership", "recover-unsafely", "--accept-data-loss"}
-		for _, status := range m.listShards() {
-			if status.Leader == 0 {
-				arguments = append(arguments, status.Name)
-			}
-		}
-		recoveryOutput = m.requireOperator(arguments...)
-		m.t.Log(regexp.MustCompile(`\S+: the source is node \d`).FindAllString(recoveryOutput, -1))
+		recoveryOutput = m.requireOperator("recover", "--dry-run")
 	} else {
 		m.restoreNodes(backup.directory, 1, 2, 3)
 	}
 	for range m.random.IntN(3) {
 		lineCount := 1 + m.random.IntN(9)
 		m.t.Log("kill resume after line", lineCount)
-		command := m.buildCommand(harness.CreateContext(m.t, callTimeout), "backup", "resume", "--config", m.getConfigPath(1))
+		command := m.buildCommand(harness.CreateContext(m.t, callTimeout), "recover", "--config", m.getConfigPath(1))
 		output, _ := command.StdoutPipe()
 		harness.RequireSuccess(m.t, "start resume", command.Start())
 		for buffer := make([]byte, 4096); lineCount > 0; {
@@ -143,10 +135,10 @@ func (m *model) restoreBackup(backup *modelBackup) {
 		_ = command.Process.Kill()
 		_ = command.Wait()
 	}
-	m.requireOperator("backup", "resume")
+	m.requireOperator("recover")
 	for _, group := range m.groups {
 		name := servicepb.LocateGroup(shard.Layout{GroupShardCount: m.shardCount}, group[:]).String()
-		if m.usesUnsafeRecovery && !strings.Contains(recoveryOutput, name+": the source is node 3") {
+		if m.usesUnsafeRecovery && !regexp.MustCompile(name+`: restarting from entry \d+ on node 3`).MatchString(recoveryOutput) {
 			continue
 		}
 		m.members[group] = backup.members[group]

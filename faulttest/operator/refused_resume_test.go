@@ -16,7 +16,6 @@ func TestFaultRefusedResumesRaiseTheIncarnationAboveTheClock(t *testing.T) {
 		group := ama.createGroup("bob")
 		bob.expectMessage(group, ama.sendMessages(group, "first")[0])
 		backupDirectory := c.createBackup("backup")
-		c.requireOperator("backup", "ledger", backupDirectory)
 		restoreOnSite := func(site string, refusalCount int) {
 			ama.closeDevice()
 			bob.closeDevice()
@@ -24,17 +23,17 @@ func TestFaultRefusedResumesRaiseTheIncarnationAboveTheClock(t *testing.T) {
 			c.site = site
 			c.restoreNodes(backupDirectory, 1, 2, 3)
 			for range refusalCount {
-				if output, _ := c.runOperator("backup", "resume", "--ledger", backupDirectory); !strings.Contains(output, "No shard was opened") {
+				if output, _ := c.runOperator("recover"); !strings.Contains(output, "No shard was opened") {
 					t.Fatalf("resume printed %q, expected a refusal", output)
 				}
 			}
-			output := c.requireOperator("backup", "resume", "--ledger", backupDirectory, "--trust-ledger")
+			output := c.requireOperator("recover", "--new-archive")
 			t.Log(strings.SplitN(output[strings.Index(output, "Starting"):], "\n", 2)[0])
 			bob.openDevice()
 			ama.openDevice()
 			if fence := c.findFencedShard(); fence != "" {
 				t.Errorf("after the resume, membership status prints %q", fence)
-				t.Log(c.requireOperator("backup", "resume", "--trust-ledger"))
+				t.Log(c.requireOperator("recover", "--new-archive"))
 			}
 			bob.expectMessage(group, ama.sendMessages(group, "on site "+site)[0])
 		}

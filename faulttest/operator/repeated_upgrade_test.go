@@ -23,11 +23,11 @@ func TestFaultSecondUpgradeReplacesTheStorageKey(t *testing.T) {
 		t.Log(c.runCommand("cluster", "upgrade", c.buildPath("config")))
 		c.stopAllNodes()
 		for _, id := range c.listNodes() {
-			_, err := c.runCommand("backup", "restore", backupDirectory, "--config", c.getConfigPath(id), "--data-directory", c.getDataDirectory(id))
+			_, err := c.runCommand(c.buildLoadArguments(backupDirectory, id)...)
 			harness.RequireSuccess(t, "restore a backup from before the second upgrade", err)
 		}
 		c.startNodes(c.listNodes()...)
-		c.requireOperator("backup", "resume")
+		c.requireOperator("recover")
 		c.expectConversation(group)
 	})
 }

@@ -20,7 +20,7 @@ func startReplacedSite(t *testing.T, reboots bool) (c *cluster, s theft, backupD
 	s.phone.closeDevice()
 	backupDirectory = c.createBackup("backup")
 	c.site = "standby"
-	c.restoreCluster(backupDirectory, "--trust-ledger")
+	c.restoreCluster(backupDirectory)
 	c.requireAdmin("revoke", "kofi", "laptop")
 	c.stopAllNodes()
 	if c.site = "primary"; reboots {
@@ -47,7 +47,7 @@ func TestFaultReplacedMachinesEraseTheirSuccessor(t *testing.T) {
 		c, s, backupDirectory := startReplacedSite(t, !keepsRuntimeDirectories)
 		c.signalNodes(syscall.SIGKILL, c.listNodes()...)
 		c.site = "third"
-		t.Log(c.restoreCluster(backupDirectory, "--trust-ledger"))
+		t.Log(c.restoreCluster(backupDirectory))
 		if _, err := s.laptop.openDevice().Send(s.laptop.createContext(), s.group, []byte("stolen")); !errors.Is(err, device.ErrRevoked) {
 			t.Errorf("Send of the revoked device %s returned %v, expected ErrRevoked", s.laptop, err)
 		}

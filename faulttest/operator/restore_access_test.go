@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -51,31 +50,10 @@ func TestFaultRestoreOfPreviousReleaseBackupFencesTheCluster(t *testing.T) {
 		_, err := current.runDevice("kofi-phone", "sync")
 		harness.ExpectSuccess(t, "sync after the resume", err)
 		if fence := c.findFencedShard(); fence != "" {
-			output, _ := c.runOperator("backup", "resume")
+			output, _ := c.runOperator("recover")
 			t.Fatalf("after a successful resume with intact ledgers, membership status prints %q, expected no fence. Another resume prints:\n%s", fence, output)
 		}
 		c.expectConversation(group)
-	})
-}
-
-// backup ledger is given a directory with the copy of an unrelated, earlier cluster that has other keys.
-func TestFaultLedgerCopyOfAnotherClusterFencesAllShards(t *testing.T) {
-	runWithControl(t, func(t *testing.T, hasOtherCopy bool) {
-		staging, directory := startCluster(t, clusterOptions{}), t.TempDir()
-		staging.requireAdmin("users")
-		if hasOtherCopy {
-			staging.requireOperator("backup", "ledger", directory)
-		}
-		staging.stopAllNodes()
-		c := startCluster(t, clusterOptions{})
-		s := c.prepareTheft("kofi")
-		output, _ := c.runOperator("backup", "ledger", directory)
-		t.Log(output)
-		if fence := c.findFencedShard(); fence != "" {
-			output, _ := c.runOperator("backup", "resume")
-			t.Fatalf("the cluster has lost nothing, but membership status prints %q. Resume prints:\n%s", fence, output)
-		}
-		s.revokeLaptop()
 	})
 }
 
@@ -95,45 +73,9 @@ func TestFaultReportAfterRevokeAllDevicesStartsNoHold(t *testing.T) {
 		c.prepareTheft("kofi")
 		backupDirectory := c.createBackup("backup")
 		c.site = "standby"
-		c.restoreCluster(backupDirectory, map[bool]string{true: "--revoke-all-devices", false: "--trust-ledger"}[revokesAll])
+		c.restoreCluster(backupDirectory, map[bool]string{true: "--revoke-all-devices", false: "--all-shards"}[revokesAll])
 		t.Log(c.requireAdmin("revoke", "kofi", "laptop"))
 		c.expectRecoveryHold("kofi")
-	})
-}
-
-// With the ledger volumes of two nodes full, no revocation is acknowledged, yet both health commands exit with 0 (O2, H8).
-func TestFaultStatusIsHealthyWithFailedLedgers(t *testing.T) {
-	runWithControl(t, func(t *testing.T, isMajorityFull bool) {
-		c := startCluster(t, clusterOptions{})
-		s := c.prepareTheft("kofi")
-		c.stopAllNodes()
-		ids := map[bool][]int{true: {1, 2}, false: {1}}[isMajorityFull]
-		for _, id := range ids {
-			directory := c.getLedgerDirectory(id)
-			copyDirectory(t, directory, directory+"-copy")
-			harness.RequireSuccess(t, "mount", syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=16m"))
-			defer func() { _ = syscall.Unmount(directory, syscall.MNT_DETACH) }()
-			harness.RequireSuccess(t, "copy", os.CopyFS(directory, os.DirFS(directory+"-copy")))
-		}
-		c.startNodes(1, 2, 3)
-		c.waitUntilHealthy()
-		for _, id := range ids {
-			_ = os.WriteFile(c.getLedgerDirectory(id)+"/filler", make([]byte, 16<<20), 0o600)
-		}
-		for index := 0; index < 1000 && len(c.findLogLines("the ledger directory has failed")) < len(ids); index++ { // It uses up the preallocated log.
-			a := c.installApplication(fmt.Sprint("user-", index), "phone")
-			_ = a.startDevice(device.Enrol)
-			a.closeDevice()
-		}
-		if _, err := c.runAdmin("revoke", "kofi", "laptop", "--watch", "--timeout", "65s"); err != nil {
-			revocation, _ := c.runAdmin("status", "kofi")
-			status, statusError := c.runOperator("membership", "status")
-			_, healthError := c.runAdmin("health")
-			t.Log("Sync of the laptop:", s.laptop.openDevice().Sync(harness.CreateContext(t, 5*time.Second)))
-			if statusError == nil || healthError == nil {
-				t.Errorf("the revocation fails, but membership status returned %v and admin health %v, expected failures:\n%s\n%s", statusError, healthError, revocation, status)
-			}
-		}
 	})
 }
 

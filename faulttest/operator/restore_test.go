@@ -5,7 +5,6 @@ package operator
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,9 +24,8 @@ func TestFaultSecondRestoreOnNewMachinesReusesSequences(t *testing.T) {
 		cat.expectMessages(group, ama.sendMessages(group, "first")...)
 		cat.closeDevice()
 		backupDirectory := c.createBackup("backup")
-		c.requireOperator("backup", "ledger", backupDirectory)
 		c.site = "second"
-		t.Log(c.restoreCluster(backupDirectory, "--ledger", backupDirectory, "--trust-ledger"))
+		t.Log(c.restoreCluster(backupDirectory))
 		for index := range 5 {
 			bob.expectMessage(group, ama.sendMessages(group, fmt.Sprint("lost ", index))[0])
 		}
@@ -35,7 +33,7 @@ func TestFaultSecondRestoreOnNewMachinesReusesSequences(t *testing.T) {
 			c.loseArchive()
 			c.site = "third"
 		}
-		t.Log(c.restoreCluster(backupDirectory, "--ledger", backupDirectory, "--trust-ledger"))
+		t.Log(c.restoreCluster(backupDirectory, "--new-archive"))
 		cat.openDevice()
 		for index := range 8 {
 			cat.sendMessages(group, fmt.Sprint("new ", index))
@@ -135,7 +133,7 @@ func TestFaultNodesThatMissedTheRestoreServeARevokedDevice(t *testing.T) {
 		s.colleague.closeDevice()
 		c.stopAllNodes()
 		c.restoreNodes(backupDirectory, 1, 2, 3)
-		c.requireOperator("backup", "resume", "--trust-ledger") // Node 3 has every entry, and no device is revoked yet.
+		c.recoverShards()
 		s.revokeLaptop()
 		if !keepsOldData {
 			for _, id := range lateNodes {
@@ -170,9 +168,9 @@ func TestFaultBackupOfAnotherClusterCorruptsTheLedgers(t *testing.T) {
 		s.revokeLaptop()
 		if restoresWrongBackupFirst {
 			c.stopAllNodes()
-			if _, err := c.runCommand("backup", "restore", wrongBackup, "--config", c.getConfigPath(1), "--data-directory", c.getDataDirectory(1)); err == nil {
+			if _, err := c.runCommand(c.buildLoadArguments(wrongBackup, 1)...); err == nil {
 				c.restoreNodes(wrongBackup, 1, 2, 3)
-				output, _ := c.runOperator("backup", "resume")
+				output, _ := c.runOperator("recover")
 				t.Log(output)
 				time.Sleep(5 * time.Second)
 				harness.ExpectSuccess(t, "the state of an online device", s.colleague.Err())
@@ -230,7 +228,7 @@ func TestFaultRestoredDirectoryOfAnotherNodeIsAccepted(t *testing.T) {
 		backupDirectory := c.createBackup("backup")
 		c.stopAllNodes()
 		for _, id := range c.listNodes() {
-			c.requireCommand("backup", "restore", backupDirectory, "--config", c.getConfigPath(id), "--data-directory", c.getDataDirectory(id))
+			c.requireCommand(c.buildLoadArguments(backupDirectory, id)...)
 		}
 		if isCopied {
 			harness.RequireSuccess(t, "empty a data directory", os.RemoveAll(c.getDataDirectory(5)))
@@ -242,11 +240,7 @@ func TestFaultRestoredDirectoryOfAnotherNodeIsAccepted(t *testing.T) {
 			c.signalNodes(syscall.SIGKILL, 5) // The operator follows the advice of the refusal.
 			c.restoreNodes(backupDirectory, 5)
 		}
-		if output, err := c.runOperator("backup", "resume"); err != nil {
-			// All ledgers are intact and no device was revoked, which is the documented condition for this option.
-			t.Log(regexp.MustCompile(`.*may be incomplete.*`).FindString(output))
-			c.requireOperator("backup", "resume", "--trust-ledger")
-		}
+		c.recoverShards()
 		var failures []error
 		for index, a := range applications {
 			if _, err := a.Send(harness.CreateContext(t, 10*time.Second), groups[index], []byte("text")); err != nil {

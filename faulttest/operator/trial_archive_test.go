@@ -11,7 +11,7 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// A trial restore has production's node.toml, and so its archive. It is declared with --trial, and production is stopped
+// A trial restore has production's node.toml, and so its archive. It is declared with --clone, and production is stopped
 // meanwhile. A tester recovers an account in the trial, which must have no effect on production.
 func TestFaultDeclaredTrialChangesProduction(t *testing.T) {
 	runWithControl(t, func(t *testing.T, hasTrial bool) {
@@ -21,8 +21,8 @@ func TestFaultDeclaredTrialChangesProduction(t *testing.T) {
 		s.phone.closeDevice()
 		backupDirectory := c.createBackup("backup")
 		if hasTrial {
-			c.site = "standby"
-			c.restoreCluster(backupDirectory, "--trial", "--revoke-all-devices")
+			c.site, c.isClone = "standby", true
+			c.restoreCluster(backupDirectory, "--revoke-all-devices")
 			c.waitUntilHealthy()
 		}
 		c.stopAllNodes()
@@ -31,8 +31,6 @@ func TestFaultDeclaredTrialChangesProduction(t *testing.T) {
 		c.startNodes(c.listNodes()...)
 		if output, isFenced := c.waitUntilHealthyOrFenced(); isFenced {
 			t.Errorf("production is fenced:\n%s", output)
-			t.Log(c.runOperator("backup", "resume"))
-			t.Log(c.runOperator("backup", "resume", "--trust-ledger"))
 		}
 		s.phone.openDevice()
 		if _, err := s.phone.ListDevices(harness.CreateContext(t, callTimeout/4)); errors.Is(err, device.ErrRevoked) {
@@ -50,7 +48,7 @@ func TestHeldRestoresOnNewMachinesReplayTheArchive(t *testing.T) {
 	for index, s := range thefts {
 		s.revokeLaptop()
 		c.site = strings.Repeat("new", index+1)
-		t.Log(c.restoreCluster(backupDirectory, "--trust-ledger"))
+		t.Log(c.restoreCluster(backupDirectory))
 		c.waitUntilHealthy()
 	}
 	for _, s := range thefts {

@@ -41,20 +41,20 @@ func (c *cluster) retireNodes(retiredIDs, remainingIDs []int) {
 // startTrialRestore restores a new backup on the machine of node id alone, with empty directories and no other seed.
 func (c *cluster) startTrialRestore(id int) {
 	c.t.Helper()
-	c.restoreBesideProduction(id, "--trial")
+	c.isClone = true
+	c.loadBesideProduction(id)
+	c.isClone = false
+	c.requireCommand("recover", "--clone", "--config", c.getConfigPath(id))
 }
 
-func (c *cluster) restoreBesideProduction(id int, resumeFlags ...string) {
+func (c *cluster) loadBesideProduction(id int) {
 	c.t.Helper()
 	backupDirectory := c.createBackup("trial-backup")
-	c.requireOperator("backup", "ledger", c.buildPath("trial-ledger"))
 	c.replaceConfigText(id, `(?s)\[\[cluster.initial_members.*`,
 		fmt.Sprintf("replication_factor = 1\ninitial_members = [{ id = %d, address = %q }]\n", id, c.computePeerAddress(id)))
 	c.site = "trial"
 	c.restoreNodes(backupDirectory, id)
 	c.site = "primary"
-	resume := []string{"backup", "resume", "--config", c.getConfigPath(id), "--ledger", c.buildPath("trial-ledger"), "--trust-ledger"}
-	c.requireCommand(append(resume, resumeFlags...)...)
 }
 
 // waitForClusterID returns the ID in the stored topology of node id.
@@ -145,5 +145,5 @@ func TestFaultCommandsOfALostNodeIgnoreARestore(t *testing.T) {
 	c.stopAllNodes()
 	c.setInitialMembers(1, 2, 3)
 	c.restoreNodes(backupDirectory, 1, 2, 3)
-	c.requireOperator("backup", "resume", "--trust-ledger")
+	c.requireOperator("recover")
 }

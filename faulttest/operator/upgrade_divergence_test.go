@@ -88,14 +88,14 @@ func TestHeldUpgradeOfDivergentReplicas(t *testing.T) {
 		c.waitForStatusText("fenced")
 		c.startUpgradedNodes()
 		c.waitForStatusText("fenced")
-		t.Log(c.requireOperator("backup", "resume"))
+		t.Log(c.recoverShards("--new-archive"))
 		c.expectIntactAccounts(group)
 	})
 	t.Run("a user has recovered after a resume", func(t *testing.T) {
 		t.Parallel()
 		c, leader, group := startDivergentCluster(t, true)
 		c.waitForStatusText("fenced")
-		c.requireOperator("backup", "resume")
+		c.recoverShards()
 		commandLine{c, c.binary}.requireDevice("kofi-tablet", "recover", "kofi", "tablet")
 		time.Sleep(2 * time.Second) // The followers apply it.
 		c.signalNodes(syscall.SIGKILL, excludeElement(c.listNodes(), leader)...)

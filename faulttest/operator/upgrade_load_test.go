@@ -178,7 +178,7 @@ func upgradeUnderLoad(t *testing.T, binaries ...string) {
 	harness.RequireSuccess(t, "wait for a healthy cluster", retryCall(4*callTimeout, func() error {
 		output, err := c.runOperator("membership", "status")
 		if len(binaries) > 1 && strings.Contains(output, "fenced") {
-			t.Log(c.requireOperator("backup", "resume"))
+			t.Log(c.recoverShards("--new-archive"))
 		}
 		return err
 	}))

@@ -16,7 +16,7 @@ func TestHeldUpgradeInUnusualStates(t *testing.T) {
 	for name, scenario := range map[string]func(c *cluster){
 		"restored but not started": func(c *cluster) {
 			for _, id := range c.listNodes() {
-				c.requireCommand("backup", "restore", c.buildPath("backup"), "--config", c.getConfigPath(id), "--data-directory", c.getDataDirectory(id))
+				c.requireCommand(c.buildLoadArguments(c.buildPath("backup"), id)...)
 			}
 			c.startUpgradedNodes()
 		},
@@ -49,7 +49,7 @@ func TestHeldUpgradeInUnusualStates(t *testing.T) {
 			c.upgradeNodes()
 			c.bootSnapshot("snapshot")
 			c.waitUntilHealthyOrFenced()
-			c.requireOperator("backup", "resume")
+			c.requireOperator("recover")
 			c.bootSnapshot("snapshot")
 		},
 		"rollback with empty ledgers": func(c *cluster) {
@@ -77,9 +77,9 @@ func TestHeldUpgradeInUnusualStates(t *testing.T) {
 			c.stopAllNodes()
 			scenario(c)
 			if _, isFenced := c.waitUntilHealthyOrFenced(); isFenced {
-				if _, err := c.runOperator("backup", "resume"); err != nil {
-					t.Log("resume needs --trust-ledger:", err)
-					c.requireOperator("backup", "resume", "--trust-ledger")
+				if _, err := c.runOperator("recover"); err != nil {
+					t.Log("recover needs --new-archive:", err)
+					c.requireOperator("recover", "--new-archive")
 				}
 			}
 			c.waitUntilHealthy()

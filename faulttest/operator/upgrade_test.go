@@ -239,7 +239,7 @@ func TestFaultUpgradeRevokesDevicesAndLosesARecovery(t *testing.T) {
 		resumeIfFenced := func() {
 			if fence := c.findFencedShard(); fence != "" {
 				t.Errorf("membership status prints %q, expected no fence", fence)
-				t.Log(c.requireOperator("backup", "resume"))
+				t.Log(c.requireOperator("recover"))
 			}
 		}
 		resumeIfFenced()

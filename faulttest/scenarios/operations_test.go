@@ -323,8 +323,8 @@ func TestSurviveStartWithoutVolumes(t *testing.T) {
 			c.launchNodes(c.korvel)
 			time.Sleep(8 * time.Second)
 			if _, err := c.runOperator("membership", "status"); err != nil {
-				output, err := c.runOperator("backup", "resume")
-				t.Log("korvel backup resume:", output, err)
+				output, err := c.runOperator("recover")
+				t.Log("korvel recover:", output, err)
 			}
 			c.waitUntilHealthy(c.korvel)
 			for _, a := range []*application{s.host, s.phone, s.laptop} {

@@ -77,14 +77,14 @@ func (c *cluster) backUpData() {
 func (c *cluster) restoreData() {
 	c.stopNodes()
 	for id := 1; id <= nodeCount; id++ {
-		_, err := c.korvel.runCommand("backup", "restore", c.buildPath("backup"),
+		_, err := c.korvel.runCommand("recover", "--backup", c.buildPath("backup"),
 			"--config", c.buildPath("config/node-%d/node.toml", id), "--data-directory", c.buildPath("data/%d", id))
-		harness.RequireSuccess(c.t, "korvel backup restore", err)
+		harness.RequireSuccess(c.t, "korvel recover --backup", err)
 	}
 	harness.RequireSuccess(c.t, "reboot", os.RemoveAll(c.buildPath("runtime")))
 	c.launchNodes(c.korvel)
-	harness.RequireSuccess(c.t, "korvel backup resume", retryCall(2*callTimeout, func() error {
-		_, err := c.runOperator("backup", "resume")
+	harness.RequireSuccess(c.t, "korvel recover", retryCall(2*callTimeout, func() error {
+		_, err := c.runOperator("recover")
 		return err
 	}))
 	c.waitUntilHealthy(c.korvel)

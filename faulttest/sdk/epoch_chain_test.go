@@ -44,7 +44,6 @@ func TestFaultTransferReplacesChainAfterRollback(t *testing.T) {
 		ama.stopProcess()
 		backup := c.buildPath("backup")
 		harness.RequireSuccess(t, "create", runOperator(1, "backup", "create", backup))
-		harness.RequireSuccess(t, "ledger", runOperator(1, "backup", "ledger", backup))
 		phone.linkDevice("watch").stopProcess()
 		phone.callGroup("update", group)
 		tablet.syncDevice()
@@ -57,11 +56,11 @@ func TestFaultTransferReplacesChainAfterRollback(t *testing.T) {
 		objects := c.buildPath("config/archive/objects")
 		harness.RequireSuccess(t, "empty the archive", errors.Join(os.RemoveAll(objects), os.Mkdir(objects, 0o700)))
 		for index := range nodeCount {
-			harness.RequireSuccess(t, "restore", runOperator(index+1, "backup", "restore", backup, "--data-directory", c.buildPath("data/%d", index+1)))
+			harness.RequireSuccess(t, "restore", runOperator(index+1, "recover", "--backup", backup, "--data-directory", c.buildPath("data/%d", index+1)))
 			c.startNode(index)
 		}
 		waitUntil(t, "resume", time.Minute, func() bool {
-			err := runOperator(1, "backup", "resume", "--ledger", backup, "--trust-ledger")
+			err := runOperator(1, "recover", "--new-archive")
 			if err != nil {
 				t.Log(err)
 				time.Sleep(3 * time.Second)

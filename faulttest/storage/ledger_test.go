@@ -51,8 +51,7 @@ func (a *application) revokeUntilDone(id device.ID) {
 	harness.RequireSuccess(a.t, "WatchRevocation", err)
 }
 
-// recoveryScenario loses the two nodes that stored a revocation, and recovers the shards from the third. Only one
-// of the three current ledgers remains, so "backup resume" must refuse until it gets --revoke-all-devices.
+// recoveryScenario loses the two nodes that stored a revocation, and recovers the shards from the third.
 type recoveryScenario struct {
 	*cluster
 	alice, phone, laptop *application
@@ -62,8 +61,7 @@ type recoveryScenario struct {
 	leaderID, formerID, laggingID int
 }
 
-// startRecoveryScenario leaves Kofi out of the group unless isMember is set. If a group shard that has seen the
-// revocation survives, "backup resume" revokes all his devices.
+// startRecoveryScenario leaves Kofi out of the group unless isMember is set.
 func startRecoveryScenario(t *testing.T, isMember bool) *recoveryScenario {
 	t.Parallel()
 	s := &recoveryScenario{cluster: startCluster(t, clusterOptions{})}
@@ -94,16 +92,10 @@ func (s *recoveryScenario) revokeAndLoseNodes(lostIDs ...int) {
 	}
 	s.startNode(s.laggingID)
 	time.Sleep(3 * time.Second)
-	s.runRequiredOperator("membership", "recover-unsafely", "placement-0", "account-0", "group-0", "--accept-data-loss")
-	time.Sleep(5 * time.Second)
+	s.t.Log(s.runRequiredOperator("recover"))
 }
 
-func (s *recoveryScenario) resumeAndVerifyLockout() {
-	output, err := s.runOperator(time.Minute, "backup", "resume")
-	s.t.Logf("backup resume: %s %.300v", output, err)
-	if err != nil {
-		s.t.Logf("with --revoke-all-devices: %s", s.runRequiredOperator("backup", "resume", "--revoke-all-devices"))
-	}
+func (s *recoveryScenario) verifyLockout() {
 	s.laptop.openDevice()
 	if err := s.laptop.Sync(s.laptop.createContext()); !errors.Is(err, device.ErrRevoked) {
 		s.alice.openDevice()
@@ -116,9 +108,8 @@ func (s *recoveryScenario) resumeAndVerifyLockout() {
 	}
 }
 
-// TestFaultOutdatedLedgerReadmitsRevokedDevice checks P9, O14 and O15. The ledger of a machine that had
-// stopped being a replica before the revocation must not count towards the majority. The drain
-// fails in about one run of three: no ledger tick may fall between the promotion and the removal.
+// TestFaultOutdatedLedgerReadmitsRevokedDevice checks P9, O14 and O15. A machine that had
+// stopped being a replica before the revocation must not undo it.
 func TestFaultOutdatedLedgerReadmitsRevokedDevice(t *testing.T) {
 	for name, hasTrigger := range map[string]bool{"fault": true, "control": false} {
 		t.Run("replaced machine boots/"+name, func(t *testing.T) {
@@ -136,7 +127,7 @@ func TestFaultOutdatedLedgerReadmitsRevokedDevice(t *testing.T) {
 			}
 			s.startNode(s.formerID)
 			time.Sleep(3 * time.Second)
-			s.resumeAndVerifyLockout()
+			s.verifyLockout()
 		})
 		t.Run("drain while a node is down/"+name, func(t *testing.T) {
 			s := startRecoveryScenario(t, false)
@@ -157,22 +148,19 @@ func TestFaultOutdatedLedgerReadmitsRevokedDevice(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			s.stopNode(s.laggingID, syscall.SIGKILL)
 			s.revokeAndLoseNodes(s.leaderID, addedID)
-			s.resumeAndVerifyLockout()
+			s.verifyLockout()
 		})
 	}
 }
 
-// TestFaultRemovalIsAcknowledgedWithoutLedger checks O16, O15 and P9. The ledger volumes stall, Alice removes Bob, and the group's
+// TestFaultRemovalIsAcknowledgedWithoutLedger checks O16, O15 and P9. The archive's volume stalls, Alice removes Bob, and the group's
 // leader crashes. Later all nodes lose power and their data volumes. If the removal was acknowledged, a restore must keep it.
 func TestFaultRemovalIsAcknowledgedWithoutLedger(t *testing.T) {
-	for name, isStalled := range map[string]bool{"stalled ledger volumes": true, "control": false} {
+	for name, isStalled := range map[string]bool{"stalled archive": true, "control": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := createCluster(t, clusterOptions{})
-			var volumes []*volume
-			for id := range c.nodes {
-				volumes = append(volumes, createVolume(t, c.buildPath("ledger-%d", id), 96, "defaults"))
-			}
+			volumes := []*volume{c.createArchiveVolume()}
 			c.startNodes()
 			alice, bob, carol := c.enrolUser("alice"), c.enrolUser("bob"), c.enrolUser("carol")
 			group := alice.createGroup(bob, carol)
@@ -206,14 +194,14 @@ func TestFaultRemovalIsAcknowledgedWithoutLedger(t *testing.T) {
 			for id := range c.nodes {
 				c.stopNode(id, syscall.SIGKILL)
 				harness.RequireSuccess(t, "delete the data", errors.Join(os.RemoveAll(c.buildPath("disk-%d", id)), os.RemoveAll(c.buildPath("runtime/%d", id))))
-				_, err := c.runCommand(callTimeout, "backup", "restore", c.buildPath("backup"), "--config", c.buildPath("config/node-%d/node.toml", id))
+				_, err := c.runCommand(callTimeout, "recover", "--backup", c.buildPath("backup"), "--config", c.buildPath("config/node-%d/node.toml", id))
 				harness.RequireSuccess(t, "restore", err)
 			}
 			for id := range c.nodes {
 				c.startNode(id)
 			}
 			c.waitForLeaders()
-			t.Log(c.runRequiredOperator("backup", "resume"))
+			t.Log(c.runRequiredOperator("recover"))
 			bob.openDevice()
 			carol.openDevice()
 			carol.sendMessages(group, "after the restore", 1, 0)
@@ -221,49 +209,6 @@ func TestFaultRemovalIsAcknowledgedWithoutLedger(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			if texts := bob.listMessages(group); len(texts) > 0 {
 				t.Errorf("Bob, whose removal was acknowledged, decrypted %q", texts)
-			}
-		})
-	}
-}
-
-// TestFaultLedgerOfAnotherClusterIsReplayed checks O4 and O15. Node 3 is replaced as docs/operations.md describes, by
-// a machine with an empty data directory. That machine has served another cluster, and still has its ledger_directory.
-func TestFaultLedgerOfAnotherClusterIsReplayed(t *testing.T) {
-	for name, hasOldLedger := range map[string]bool{"reused machine": true, "control": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			other := startCluster(t, clusterOptions{})
-			for index := range 20 {
-				other.enrolUser(fmt.Sprint("user", index)).closeDevice()
-			}
-			other.enrolUser("kofi").closeDevice()
-			outsider := other.enrolUser("ama")
-			outsider.closeDevice()
-			time.Sleep(2 * time.Second)
-			for id := range other.nodes {
-				other.stopNode(id, syscall.SIGKILL)
-			}
-
-			c := startCluster(t, clusterOptions{})
-			phone := c.enrolUser("kofi")
-			group := phone.createGroup()
-			c.detachDisks(3, "replaced")
-			if hasOldLedger {
-				harness.RequireSuccess(t, "move the ledger", os.Rename(other.buildPath("ledger-3"), c.buildPath("ledger-3")))
-			}
-			c.startNode(3)
-			time.Sleep(8 * time.Second)
-			if _, err := phone.sendMessage(10*time.Second, group, "after the replacement", 0); err != nil {
-				t.Errorf("Send with two intact nodes of three: %v\n%v", err, c.getStatus())
-				t.Log(c.runRequiredOperator("backup", "resume"))
-			}
-			if err := phone.Sync(phone.createContext()); err != nil {
-				t.Errorf("Sync of a device that nobody revoked: %v", err)
-			}
-			outsider.cluster = c
-			session := outsider.openSession(c.listAddresses()[0], nil)
-			if response, err := session.Call(phone.createContext(), listDevicesRequest); err == nil {
-				t.Errorf("the key of a device that enrolled only in the other cluster is served as %v", response.GetDevices().Devices[0].State)
 			}
 		})
 	}

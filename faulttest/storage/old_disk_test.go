@@ -43,12 +43,12 @@ func rollBackOneDisk(t *testing.T, copyName string, isRebooted bool) {
 	harness.RequireSuccess(t, "create a backup", err)
 	stopNodesAndCopyDisk("before")
 	for id := range c.nodes {
-		_, err := c.runCommand(callTimeout, "backup", "restore", c.buildPath("backup"), "--config", c.buildPath("config/node-%d/node.toml", id))
+		_, err := c.runCommand(callTimeout, "recover", "--backup", c.buildPath("backup"), "--config", c.buildPath("config/node-%d/node.toml", id))
 		harness.RequireSuccess(t, "restore", err)
 		c.startNode(id)
 	}
 	harness.RequireSuccess(t, "resume", retryCall(callTimeout, func() error {
-		_, err := c.runOperator(callTimeout, "backup", "resume")
+		_, err := c.runOperator(callTimeout, "recover")
 		return err
 	}))
 	stopNodesAndCopyDisk("after")

@@ -233,7 +233,7 @@ func TestHeldPowerLoss(t *testing.T) {
 }
 
 // TestHeldPowerLossDuringRestore checks O11, O12 and O14. The power fails after "backup create", and on all nodes during
-// or after "backup restore", during the first start and during "backup resume". Each step is then repeated.
+// or after "recover --backup", during the first start and during "recover". Each step is then repeated.
 func TestHeldPowerLossDuringRestore(t *testing.T) {
 	for round := range harness.ReadIntegerVariable("ROUND_COUNT", 10) {
 		t.Run(fmt.Sprint(round), func(t *testing.T) {
@@ -276,7 +276,7 @@ func TestHeldPowerLossDuringRestore(t *testing.T) {
 			for _, timeout := range []time.Duration{rand.N(150 * time.Millisecond), callTimeout} {
 				cutAllPower()
 				for id := range c.nodes {
-					_, err := c.runCommand(timeout, "backup", "restore", c.buildPath("backups/daily/1"), "--config", c.buildPath("config/node-%d/node.toml", id))
+					_, err := c.runCommand(timeout, "recover", "--backup", c.buildPath("backups/daily/1"), "--config", c.buildPath("config/node-%d/node.toml", id))
 					if timeout == callTimeout {
 						harness.RequireSuccess(t, "restore", err)
 					}
@@ -288,11 +288,11 @@ func TestHeldPowerLossDuringRestore(t *testing.T) {
 			cutAllPower()
 			startAllNodes()
 			c.waitForLeaders()
-			_, _ = c.runOperator(rand.N(300*time.Millisecond), "backup", "resume")
+			_, _ = c.runOperator(rand.N(300*time.Millisecond), "recover")
 			cutAllPower()
 			startAllNodes()
 			c.waitForLeaders()
-			c.runRequiredOperator("backup", "resume")
+			c.runRequiredOperator("recover")
 			texts = append(texts, alice.sendMessages(group, "restored", 1, 0)...)
 			reader.openDevice()
 			reader.expectMessages(callTimeout, group, texts)

@@ -11,8 +11,6 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-var listDevicesRequest = &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}}
-
 // openSession authenticates at one node with the device key in the application's store, without the SDK's engine.
 func (a *application) openSession(address string, handleUpdate func(*korvelv1.GroupUpdate)) *transport.Session {
 	value, err := a.config.Store.Get("account")

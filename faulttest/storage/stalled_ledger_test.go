@@ -5,6 +5,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -14,11 +15,11 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// TestFaultStalledLedgersBlockARevocation checks P3, P6, P8 and P9. No ledger volume completes a write, and a colleague and the
+// TestFaultStalledLedgersBlockARevocation checks P3, P6, P8 and P9. Neither the archive nor a ledger volume completes a write, and a colleague and the
 // reporter each wait for a removal. The lockout, the seals and the refreshes need no ledger. The acknowledgements do.
 func TestFaultStalledLedgersBlockARevocation(t *testing.T) {
 	c := createCluster(t, clusterOptions{})
-	var volumes []*volume
+	volumes := []*volume{c.createArchiveVolume()}
 	for id := range c.nodes {
 		volumes = append(volumes, createVolume(t, c.buildPath("ledger-%d", id), 96, "defaults"))
 	}
@@ -73,4 +74,11 @@ func TestFaultStalledLedgersBlockARevocation(t *testing.T) {
 	}
 	_, err = phone.WatchRevocation(phone.createContext(), laptop.ID(), nil)
 	harness.RequireSuccess(t, "finish the revocation and the removals", errors.Join(err, <-removals, <-removals))
+}
+
+// createArchiveVolume precedes the start of the nodes.
+func (c *cluster) createArchiveVolume() *volume {
+	created := createVolume(c.t, c.buildPath("config/archive"), 96, "defaults")
+	harness.RequireSuccess(c.t, "create the archive", os.Mkdir(c.buildPath("config/archive/objects"), 0o700))
+	return created
 }

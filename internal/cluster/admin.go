@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/rafthost"
 	"korvel.example/korvel/internal/cluster/shard"
 )
@@ -189,53 +188,4 @@ func (n *Node) repeatEditUntilDrained(ctx context.Context, edit nodeEdit) error 
 			return fmt.Errorf("%d shards still depend on node %d: %w", shardCount, edit.ID, ctx.Err())
 		}
 	}
-}
-
-// recoveryInspectionTimeout is long because overlooking a replica loses data.
-const recoveryInspectionTimeout = 10 * time.Second
-
-// SelectRecoverySource returns the reachable replica with the most current log,
-// from which RecoverShardUnsafely would continue. It fails if the shard has a
-// leader or can elect one.
-func (n *Node) SelectRecoverySource(ctx context.Context, id shard.ID) (rafthost.ReplicaStatus, error) {
-	topology := n.topology.Load()
-	if topology == nil {
-		return rafthost.ReplicaStatus{}, errors.New("this node has not joined a cluster")
-	}
-	replicas := rafthost.InspectReplicas(ctx, n.transport, id, n.ListDataNodes(), recoveryInspectionTimeout)
-	replicas = slices.DeleteFunc(replicas, func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version == 0 })
-	if len(replicas) == 0 {
-		return rafthost.ReplicaStatus{}, fmt.Errorf("no reachable node has a replica of shard %s", id)
-	}
-	best := slices.MaxFunc(replicas, func(a, b rafthost.ReplicaStatus) int { return a.Tail.Compare(b.Tail) })
-	voters, electorCount := rafthost.FindNewestMembership(replicas).Voters, 0
-	for _, replica := range replicas {
-		if slices.Contains(voters, replica.ID) && replica.Trust == rafthost.TrustVerified && !replica.NeedsWitness &&
-			best.Tail.Compare(replica.VoteFloor) >= 0 {
-			electorCount++
-		}
-	}
-	if 2*electorCount > len(voters) {
-		return best, fmt.Errorf("shard %s: %w", id, ErrHasQuorum)
-	}
-	return best, nil
-}
-
-// ErrHasQuorum means that a shard needs no unsafe recovery.
-var ErrHasQuorum = errors.New("the shard has a quorum and needs no recovery")
-
-// RecoverShardUnsafely restarts a shard that has lost its quorum for good from
-// the replica that SelectRecoverySource chooses. Acknowledged writes that this
-// replica lacks are lost, so the shard stays fenced until package restore resumes it.
-func (n *Node) RecoverShardUnsafely(ctx context.Context, id shard.ID) error {
-	source, err := n.SelectRecoverySource(ctx, id)
-	if err == nil {
-		_, err = rafthost.CallPeer(ctx, n.transport, source.ID.NodeID(), peer.LaneControl,
-			peer.Message{Method: methodRecoverUnsafely, Tag: uint64(id)})
-	}
-	return err
-}
-
-func (n *Node) handleRecoverUnsafely(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
-	go func() { reply(nil, n.host.RecoverUnsafely(shard.ID(message.Tag))) }()
 }

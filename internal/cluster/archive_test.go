@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +37,8 @@ func (s *archivingService) FillChunk(_ context.Context, next *archivepb.Chunk, _
 }
 
 func (s *archivingService) GetArchiveRequests() <-chan struct{} { return nil }
+
+func (s *archivingService) ReportSuccessor(context.Context) {}
 
 func startArchivingCluster(t *testing.T) *testCluster {
 	t.Parallel()
@@ -192,7 +195,7 @@ func TestStartChunkDeposesAndSupersedesAnIdleLeader(t *testing.T) {
 		}
 		err := errors.New("no leader")
 		if leader != 0 {
-			start, err = c.openAccountChain().AppendStartChunk(t.Context(), c.readAccountHead(), 0, map[uint64]uint64{uint64(leader): copyEpoch})
+			start, err = c.openAccountChain().AppendChunk(t.Context(), c.readAccountHead().NewStartChunk(0, map[uint64]uint64{uint64(leader): copyEpoch}))
 		}
 		return err == nil, err
 	})
@@ -240,7 +243,7 @@ func TestOldDiskBesideADownNodeWaitsDespiteTheArchive(t *testing.T) {
 	w.stopAndVerify()
 }
 
-func TestDisksOlderThanTheArchiveWriteNothingUntilAccepted(t *testing.T) {
+func TestDisksOlderThanTheArchiveWriteNothingUntilARecovery(t *testing.T) {
 	c := startArchivingCluster(t)
 	exchangeDisks := func(disks map[shard.NodeID]*vfs.MemFS) map[shard.NodeID]*vfs.MemFS {
 		c.cutPower(firstNodes...)
@@ -267,13 +270,10 @@ func TestDisksOlderThanTheArchiveWriteNothingUntilAccepted(t *testing.T) {
 		t.Error("a rollback is recorded on the right disks")
 	}
 	exchangeDisks(oldDisks)
-	waitUntil(t, "a leader", func() (bool, any) {
-		c.gateway.AcceptRollbacks(t.Context())
-		status := c.getShardStatus(accountShard)
-		return status.Leader != 0, status
-	})
+	c.restartShards()
+	c.waitUntilHealthy()
 	if !c.isRollbackRecorded() {
-		t.Error("the accepted rollback is not recorded")
+		t.Error("the recovery has not recorded the rollback")
 	}
 }
 
@@ -318,4 +318,14 @@ func TestLeaderThatAloneCannotReachTheArchiveHandsOver(t *testing.T) {
 		}
 		return false, c.getShardStatus(accountShard)
 	})
+}
+
+// deleteChains precedes the start of a restored cluster. The test's service has no fence, behind which it could claim them.
+func (c *testCluster) deleteChains() {
+	objects := c.archive.Objects.Load()
+	keys, err := objects.List(c.t.Context(), "0000000000000000/", "", math.MaxInt)
+	for _, key := range keys {
+		err = errors.Join(err, objects.Delete(c.t.Context(), key))
+	}
+	requireNoError(c.t, err)
 }

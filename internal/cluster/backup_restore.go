@@ -19,6 +19,8 @@ type RestoreOptions struct {
 	PrepareShard func(id shard.ID, store shard.Store)
 	// ReportProgress may be nil.
 	ReportProgress backup.ProgressFunc
+	// IsClone gives the cluster chains of its own in the archive, so that it never replaces production.
+	IsClone bool
 	// NewMachine returns the state machine with which RestoreNodeFromArchive replays the entries of a shard.
 	NewMachine func(id shard.ID) shard.StateMachine
 }
@@ -30,6 +32,14 @@ func (o RestoreOptions) finishShard(id shard.ID, store shard.Store, byteCount in
 	if o.ReportProgress != nil {
 		o.ReportProgress(id, byteCount)
 	}
+}
+
+// buildOrigin takes an ID of the restored rows.
+func (o RestoreOptions) buildOrigin(sourceID string) string {
+	if o.IsClone {
+		return cloneOriginPrefix + sourceID
+	}
+	return sourceID
 }
 
 // ListRestoredShards checks that source fits config, and returns the shards that RestoreNode loads.
@@ -68,7 +78,7 @@ func RestoreNode(ctx context.Context, config Config, source *backup.Backup, opti
 		return "", err
 	}
 	return config.importShards(ctx, rafthost.Import{
-		Origin: buildBackupOrigin(source), CopySegment: source.CopySegment, ReadRows: source.ReadRows,
+		Origin: options.buildOrigin(source.ID), CopySegment: source.CopySegment, ReadRows: source.ReadRows,
 		FinishShard: func(id shard.ID, store shard.Store) {
 			shard.ReassignSegments(store, func(uint64) uint64 { return 0 }) // The new cluster uploads the files.
 			options.finishShard(id, store, source.Shards[id.String()].CountBytes())

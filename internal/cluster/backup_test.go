@@ -33,6 +33,7 @@ func (c *testCluster) createBackup() (source *backup.Backup, directory string) {
 }
 
 func (c *testCluster) restoreNode(id shard.NodeID, source *backup.Backup) error {
+	c.deleteChains()
 	_, err := RestoreNode(c.t.Context(), c.buildConfig(id), source, RestoreOptions{})
 	return err
 }
@@ -164,7 +165,7 @@ func TestRestoredClusterFormsAfterAnInterruptedFirstStart(t *testing.T) {
 	config := c.buildConfig(1)
 	config.applyDefaults()
 	topology := createTopology(&config, replicaIDs)
-	topology.Origin = buildBackupOrigin(source) + config.buildOriginSuffix()
+	topology.Origin = source.ID + config.buildOriginSuffix()
 	requireNoError(t, durable.WriteJSON(config.DataFS, filepath.Join(config.DataDirectory, topologyFileName), topology))
 	c.startInitialMembers()
 	for _, id := range firstNodes {

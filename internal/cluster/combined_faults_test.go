@@ -95,11 +95,10 @@ func (c *testCluster) injectRebootBesideALostDisk(random *rand.Rand, w *workload
 func (c *testCluster) recoverUnavailableShards() {
 	c.t.Helper()
 	c.waitUntilStatus("the recovery of all shards", func(status Status) bool {
-		for _, shardStatus := range status.Shards {
-			if shardStatus.Leader == 0 && strings.Contains(shardStatus.WaitReason, "waiting for intact replicas") {
-				err := c.gateway.RecoverShardUnsafely(c.t.Context(), shardStatus.ID)
-				c.t.Logf("the recovery of shard %s (%s) returned %v", shardStatus.ID, shardStatus.WaitReason, err)
-			}
+		if slices.ContainsFunc(status.Shards, func(listed ShardStatus) bool {
+			return listed.Leader == 0 && strings.Contains(listed.WaitReason, "waiting for intact replicas")
+		}) {
+			c.restartShards()
 		}
 		return status.Healthy
 	})

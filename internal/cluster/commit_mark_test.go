@@ -1,9 +1,7 @@
 package cluster
 
 import (
-	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -17,19 +15,23 @@ import (
 	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
-// rollbackKey is the entry of machine.replicas that RecordRollback sets.
-type rollbackKey struct{ id shard.ID }
-
-func (s *ledgerService) RecordRollback(context.Context, []shard.NodeID) error {
-	s.replicas.Store(rollbackKey{s.replica.ShardID()}, true)
-	return nil
+// restartShards performs the first step of korvel recover.
+func (c *testCluster) restartShards() (restartCount int) {
+	restarts, err := c.gateway.PlanRestarts(c.t.Context())
+	requireNoError(c.t, err)
+	for _, restart := range restarts {
+		requireNoError(c.t, c.gateway.RestartShard(c.t.Context(), restart))
+	}
+	return len(restarts)
 }
 
-func (c *testCluster) isRollbackRecorded() bool {
-	return slices.ContainsFunc(firstNodes, func(id shard.NodeID) bool {
-		_, found := c.machines[id].replicas.Load(rollbackKey{accountShard})
-		return found
-	})
+func (c *testCluster) isRollbackRecorded() (isRecorded bool) {
+	replica, _ := c.machines[c.findLeader(accountShard)].replicas.Load(accountShard)
+	requireNoError(c.t, replica.(shard.Replica).View(func(reader shard.Reader) error {
+		isRecorded = shard.GetRollbackCause(reader) != ""
+		return nil
+	}))
+	return isRecorded
 }
 
 func startClusterWithLedgerDirectories(t *testing.T) *testCluster {
@@ -63,13 +65,11 @@ func TestRollbackIsRecordedOnlyIfNoReplicaHasACommittedEntry(t *testing.T) {
 			}
 			c.startNodes(firstNodes...)
 			c.gateway = c.startNode(gatewayID)
-			waitUntil(t, "a healthy cluster", func() (bool, any) {
-				if len(rolledBackNodes) == len(firstNodes) { // Otherwise the cluster must heal unaided (O4).
-					c.gateway.AcceptRollbacks(t.Context()) // The placement shard may be older than the archive.
-				}
-				status := c.gateway.GetStatus(t.Context())
-				return status.Healthy, status.Shards
-			})
+			if len(rolledBackNodes) == len(firstNodes) { // Otherwise the cluster must heal unaided (O4).
+				c.waitForReason("fenced (its data is older than")
+				c.restartShards()
+			}
+			c.waitUntilHealthy()
 			isRecorded := c.isRollbackRecorded()
 			if expected := len(rolledBackNodes) == len(firstNodes); isRecorded != expected {
 				t.Errorf("a rollback is recorded: %t, expected %t", isRecorded, expected)
@@ -123,10 +123,9 @@ func TestCommitMarkSurvivesAPowerLoss(t *testing.T) {
 			for id, disk := range oldDisks {
 				c.machines[id].disk = disk
 			}
-			c.startInitialMembers()
-			if !c.isRollbackRecorded() {
-				t.Error("no rollback is recorded, although every data directory lacks an acknowledged command")
-			}
+			c.startNodes(firstNodes...)
+			c.gateway = c.startNode(gatewayID)
+			c.waitForReason("fenced (its data is older than a commit mark")
 		})
 	}
 }
@@ -147,5 +146,11 @@ func TestShardServesWhileAllCommitMarksFail(t *testing.T) {
 	c.startInitialMembers()
 	w := c.startWorkload()
 	w.waitForProgress()
+	c.archive.IsUnavailable.Store(true)
+	w.waitForProgress()
+	c.archive.IsUnavailable.Store(false)
 	w.stopAndVerify()
+	if !c.machines[c.findLeader(accountShard)].node.host.GetStatistics().HasCommitMarkFailure {
+		t.Error("the leader reports no failure of its commit marks")
+	}
 }

@@ -42,6 +42,7 @@ func (c *testCluster) recoverOnNewMachines(point *continuous.RecoveryPoint, node
 		_, err := RestoreNodeFromArchive(c.t.Context(), recovered.buildConfig(member.ID), point, options)
 		requireNoError(c.t, err)
 	}
+	c.deleteChains()
 	recovered.startInitialMembers()
 	return recovered
 }

@@ -195,9 +195,7 @@ func TestRebootBesideAnEmptyDiskWaitsForTheOperator(t *testing.T) {
 	c.startNode(1)
 	c.startNode(2)
 	c.requireUnavailable("waiting for intact replicas on nodes [1]")
-	for _, id := range listAllShards(c.template.Layout) {
-		requireNoError(t, c.gateway.RecoverShardUnsafely(t.Context(), id))
-	}
+	c.restartShards()
 	w.stopAndVerify() // two disks were intact, so the best log has every acknowledged write
 }
 
@@ -351,8 +349,8 @@ func TestUnsafeRecoveryFromOneReplica(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
 	w := c.startWorkload()
-	if err := c.gateway.RecoverShardUnsafely(t.Context(), accountShard); !errors.Is(err, ErrHasQuorum) {
-		t.Fatalf("recovering a healthy shard returned %v, expected ErrHasQuorum", err)
+	if restartCount := c.restartShards(); restartCount != 0 {
+		t.Fatalf("the recovery has restarted %d healthy shards", restartCount)
 	}
 	// Node 3 is in every quorum once node 1 is down, so this recovery loses nothing.
 	c.cutPower(1)
@@ -363,8 +361,6 @@ func TestUnsafeRecoveryFromOneReplica(t *testing.T) {
 		c.startNode(id)
 	}
 	c.requireUnavailable("without a replica")
-	for _, id := range listAllShards(c.template.Layout) {
-		requireNoError(t, c.gateway.RecoverShardUnsafely(t.Context(), id))
-	}
+	c.restartShards()
 	w.stopAndVerify()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
 	"korvel.example/korvel/internal/cluster/shard"
 )
 
@@ -22,8 +23,10 @@ func TestRightVolumesServeAfterAStartOnEmptyOnes(t *testing.T) {
 	for _, id := range firstNodes {
 		volumes[id], c.machines[id].disk = c.machines[id].disk, vfs.NewCrashableMem()
 	}
+	objects := c.archive.Objects.Swap(&objectstore.Memory{})
 	c.startInitialMembers()
 	c.killAllNodes()
+	c.archive.Objects.Store(objects)
 	for id, volume := range volumes {
 		c.machines[id].disk = volume
 	}

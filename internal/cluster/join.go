@@ -30,7 +30,8 @@ type discovery struct {
 	// InitialReplicaID is set by a node that belongs to no cluster.
 	InitialReplicaID rafthost.ReplicaID `json:"initial_replica_id,omitempty"`
 	// Origin accompanies it if the node was restored from a backup.
-	Origin string `json:"origin,omitempty"`
+	Origin      string       `json:"origin,omitempty"`
+	LoadFailure *LoadFailure `json:"load_failure,omitempty"`
 }
 
 func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
@@ -39,7 +40,7 @@ func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.R
 	case topology != nil && topology.Version > message.Tag:
 		result.Topology = topology
 	case topology == nil && n.host != nil && n.host.GetStatistics().ReplicaCount == 0:
-		result.InitialReplicaID, result.Origin = n.initialReplicaID, n.getOrigin()
+		result.InitialReplicaID, result.Origin, result.LoadFailure = n.initialReplicaID, n.getOrigin(), n.config.LoadFailure
 	}
 	reply(json.Marshal(result))
 }
@@ -115,7 +116,7 @@ func (n *Node) listSeedNodes() []shard.NodeID {
 // empty disk therefore never starts a second cluster.
 func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 	members, seeds := n.config.InitialMembers, n.listSeedNodes()
-	isCreator := n.config.NodeID == members[0].ID
+	isCreator, hasWarned := n.config.NodeID == members[0].ID, false
 	for attempt := 1; ; attempt++ {
 		nodes := seeds
 		if !isCreator { // two nodes at a time, so that connections grow linearly
@@ -125,7 +126,15 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 		if topology != nil {
 			return topology, nil
 		}
-		if isCreator && !slices.ContainsFunc(members, func(member Member) bool { return offers[member.ID] == 0 }) {
+		hasAllOffers := isCreator && !slices.ContainsFunc(members, func(member Member) bool { return offers[member.ID] == 0 })
+		if hasAllOffers && n.hasArchivedHistory(ctx) {
+			if !hasWarned {
+				n.config.Logger.Error("all initial members are empty, but the archive has a history; start the nodes on " +
+					"the right volumes, or run korvel recover; a new cluster needs an empty archive")
+			}
+			hasWarned = true
+			shard.SleepContext(ctx, time.Second)
+		} else if hasAllOffers {
 			topology = createTopology(&n.config, offers)
 			if topology.Origin = n.getOrigin(); topology.Origin != "" {
 				topology.RestoreUnixMs = time.Now().UnixMilli()
@@ -138,7 +147,7 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 				"and one of its seed_members if there are any", "nodes", seeds)
 		}
 		if !shard.SleepContext(ctx, discoveryInterval*time.Duration(min(1+attempt/10, 10))) {
-			return nil, fmt.Errorf("none of nodes %v supplied the topology: %w", seeds, ctx.Err())
+			return nil, fmt.Errorf("none of nodes %v supplied the topology; they are down, or empty and wait for korvel recover: %w", seeds, ctx.Err())
 		}
 	}
 }

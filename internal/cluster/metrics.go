@@ -58,6 +58,7 @@ func (n *Node) collectMetrics(metrics chan<- prometheus.Metric) {
 	host := n.host.GetStatistics()
 	emit("shard_disk_full", "1 if free disk space is below the minimum.", toGauge[host.IsDiskFull])
 	emit("store_damaged", "1 if a file is damaged and the node is waiting to stop.", toGauge[host.IsDamaged])
+	emit("ledger_failed", "1 while the commit marks in the ledger directory cannot be written.", toGauge[host.HasCommitMarkFailure])
 	emit("store_scrub_passes_total", "Completed verifications of all data files.", float64(host.ScrubPassCount))
 	emit("shard_replicas", "Replicas on this node.", float64(host.ReplicaCount))
 	emit("shard_leaders", "Shards that this node leads.", float64(host.LeaderCount))

@@ -29,12 +29,13 @@ const (
 	methodShardRequest = rafthost.FirstClusterMethod + iota
 	methodFindLeader
 	methodDiscover
-	methodRecoverUnsafely
+	methodRestartShard
 	methodGetSpeeds
 	methodGetWallClock
 	methodReadChunk
-	methodAcceptRollbacks
-	methodReplaceChain
+	methodClaimChain
+	methodFindRecoveryPoint
+	methodLoadArchive
 )
 
 const (
@@ -156,10 +157,11 @@ func (n *Node) registerHandlers() {
 		n.transport.RegisterHandler(methodGetWallClock, handleGetWallClock)
 		n.transport.RegisterHandler(methodShardRequest, n.router.handleShardRequest)
 		n.transport.RegisterHandler(methodFindLeader, n.router.handleFindLeader)
-		n.transport.RegisterHandler(methodReadChunk, n.buildChainHandler(n.serveReadChunk))
-		n.transport.RegisterHandler(methodReplaceChain, n.buildChainHandler(n.serveReplaceChain))
-		n.transport.RegisterHandler(methodAcceptRollbacks, n.handleAcceptRollbacks)
-		n.transport.RegisterHandler(methodRecoverUnsafely, n.handleRecoverUnsafely)
+		n.transport.RegisterHandler(methodReadChunk, buildRecoveryHandler(n, n.serveReadChunk))
+		n.transport.RegisterHandler(methodFindRecoveryPoint, n.handleFindRecoveryPoint)
+		n.transport.RegisterHandler(methodLoadArchive, n.handleLoadArchive)
+		n.transport.RegisterHandler(methodClaimChain, buildRecoveryHandler(n, n.serveClaimChain))
+		n.transport.RegisterHandler(methodRestartShard, buildRecoveryHandler(n, n.serveRestartShard))
 	}
 }
 

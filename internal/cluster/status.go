@@ -49,7 +49,7 @@ type ShardStatus struct {
 	Name string   `json:"name"`
 	// Leader is 0 if the shard is unavailable.
 	Leader shard.NodeID `json:"leader"`
-	// IsFenced means that the shard serves no request until it is resumed. It may then have no leader.
+	// IsFenced means that the shard serves no request until korvel recover has run. It may then have no leader.
 	IsFenced bool `json:"is_fenced,omitempty"`
 	// Replicas are the nodes of the voters.
 	Replicas []shard.NodeID `json:"replicas"`

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -28,6 +29,8 @@ var ErrConflict = errors.New("another writer has extended the archive")
 type Chain struct {
 	archive *Archive
 	prefix  string
+	// clusterID is that of the writer.
+	clusterID uint64
 }
 
 // Chunk is a stored chunk. It is immutable. The zero value is the head of an empty chain.
@@ -75,7 +78,8 @@ func (c Chunk) NewSuccessor() *archivepb.Chunk {
 		Format: chunkFormat, Number: c.GetNumber() + 1, UnixMs: time.Now().UnixMilli(), Term: c.GetTerm(),
 		Epochs: maps.Clone(c.GetEpochs()), CommittedTerm: c.GetCommittedTerm(), CommittedIndex: c.GetCommittedIndex(),
 		Ledger: c.GetLedger(), PreviousEntries: c.LinkLastEntries(), FormerLastIndex: c.GetFormerLastIndex(),
-		SuccessorClusterId: c.GetSuccessorClusterId(),
+		ClusterId: c.GetClusterId(), RecoveryCount: c.GetRecoveryCount(), EarlierClusterIds: c.GetEarlierClusterIds(),
+		FollowsLoss: c.GetFollowsLoss(),
 	}
 }
 
@@ -126,8 +130,9 @@ func (c Chain) readChunk(ctx context.Context, number uint64) (Chunk, error) {
 	return DecodeChunk(encoding)
 }
 
-// appendChunk stores a result of NewSuccessor. After any error but ErrConflict, the chunk may still appear.
-func (c Chain) appendChunk(ctx context.Context, next *archivepb.Chunk) (Chunk, error) {
+// AppendChunk stores a result of NewSuccessor, NewStartChunk or NewRecoveryChunk. After any error but ErrConflict, the chunk may still appear.
+func (c Chain) AppendChunk(ctx context.Context, next *archivepb.Chunk) (Chunk, error) {
+	next.ClusterId = cmp.Or(next.ClusterId, c.clusterID)
 	data, err := next.MarshalVT()
 	if err == nil {
 		err = c.archive.probeStore(ctx)
@@ -143,25 +148,13 @@ func (c Chain) appendChunk(ctx context.Context, next *archivepb.Chunk) (Chunk, e
 	return Chunk{next, data}, nil
 }
 
-// AppendStartChunk follows head with the first term of a start number above those of head and maxTerm.
-func (c Chain) AppendStartChunk(ctx context.Context, head Chunk, maxTerm uint64, epochs map[uint64]uint64) (Chunk, error) {
-	next := head.NewSuccessor()
-	next.Term = (max(next.Term, maxTerm)>>startNumberShift + 1) << startNumberShift
-	next.Epochs = maps.Clone(epochs)
-	for id, epoch := range head.GetEpochs() {
+// NewStartChunk returns a successor with the first term of a start number above those of c and maxTerm.
+func (c Chunk) NewStartChunk(maxTerm uint64, epochs map[uint64]uint64) *archivepb.Chunk {
+	next := c.NewSuccessor()
+	next.Term, next.Epochs = (max(next.Term, maxTerm)>>startNumberShift+1)<<startNumberShift, map[uint64]uint64{}
+	maps.Copy(next.Epochs, epochs)
+	for id, epoch := range c.GetEpochs() {
 		next.Epochs[id] = max(next.Epochs[id], epoch)
 	}
-	return c.appendChunk(ctx, next)
-}
-
-// NameSuccessor records that the cluster clusterID has replaced that of c.
-func (c Chain) NameSuccessor(ctx context.Context, clusterID uint64) error {
-	head, err := c.ReadHead(ctx)
-	if err != nil || head.GetSuccessorClusterId() == clusterID {
-		return err
-	}
-	next := head.NewSuccessor()
-	next.SuccessorClusterId = clusterID
-	_, err = c.appendChunk(ctx, next)
-	return err
+	return next
 }

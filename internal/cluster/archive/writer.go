@@ -72,7 +72,7 @@ func (w *Writer) adoptHead(ctx context.Context, number uint64) error {
 
 // Append makes next the head.
 func (w *Writer) Append(ctx context.Context, next *archivepb.Chunk) error {
-	head, err := w.chain.appendChunk(ctx, next)
+	head, err := w.chain.AppendChunk(ctx, next)
 	if err == nil {
 		w.head, w.hasMissingChunks = head, w.hasMissingChunks && next.PreviousEntries != nil
 	}

@@ -37,7 +37,7 @@ func appendEntry(t *testing.T, writer *archive.Writer, index uint64) error {
 
 // listChunkKeys returns the newest chunk first.
 func listChunkKeys(t *testing.T, store *archivetest.Store) []string {
-	keys, err := store.List(t.Context(), "0000000000000001/", "", objectstore.MaxListedKeys)
+	keys, err := store.List(t.Context(), "0000000000000000/", "", objectstore.MaxListedKeys)
 	requireNoError(t, err)
 	return keys
 }
@@ -58,7 +58,7 @@ func TestHeadIsFoundAcrossDirectories(t *testing.T) {
 		}
 	}
 	requireNoError(t, writer.Refresh(t.Context()))
-	other, err := store.Open().OpenChain(2, testShard).ReadHead(t.Context())
+	other, err := store.Open().OpenPrivateChain(2, testShard).ReadHead(t.Context())
 	if writer.HasMissingChunks() || err != nil || other.GetNumber() != 0 {
 		t.Errorf("HasMissingChunks is %t, and another cluster has head %v with error %v", writer.HasMissingChunks(), other.Chunk, err)
 	}
@@ -81,9 +81,9 @@ func TestStartChunkRaisesTheTermAndKeepsTheHistory(t *testing.T) {
 	store := archivetest.NewStore()
 	writer, chain := startWriter(t, store), store.Open().OpenChain(1, testShard)
 	requireNoError(t, appendEntry(t, writer, 1))
-	first, err := chain.AppendStartChunk(t.Context(), writer.GetHead(), 3<<32+7, map[uint64]uint64{1: 5, 2: 5})
+	first, err := chain.AppendChunk(t.Context(), writer.GetHead().NewStartChunk(3<<32+7, map[uint64]uint64{1: 5, 2: 5}))
 	requireNoError(t, err)
-	second, err := chain.AppendStartChunk(t.Context(), first, 9, map[uint64]uint64{2: 4})
+	second, err := chain.AppendChunk(t.Context(), first.NewStartChunk(9, map[uint64]uint64{2: 4}))
 	requireNoError(t, err)
 	if first.Term != 4<<32 || second.Term != 5<<32 || second.Epochs[1] != 5 || second.Epochs[2] != 5 ||
 		second.Ledger.LastIndex != 1 || second.PreviousEntries.Number != 1 {
@@ -163,7 +163,7 @@ func (b *overwritingBackend) PutIfAbsent(ctx context.Context, key string, data [
 func TestStoreWithoutConditionalWritesGetsNoChunk(t *testing.T) {
 	store, err := objectstore.New(&overwritingBackend{}, make([]byte, 32))
 	requireNoError(t, err)
-	if err := appendEntry(t, archive.New(store).OpenChain(1, testShard).NewWriter(), 1); !errors.Is(err, objectstore.ErrUnconditional) {
+	if err := appendEntry(t, archive.New(store, 0).OpenChain(1, testShard).NewWriter(), 1); !errors.Is(err, objectstore.ErrUnconditional) {
 		t.Errorf("the write returned %v, expected ErrUnconditional", err)
 	}
 }

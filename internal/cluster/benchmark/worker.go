@@ -140,7 +140,7 @@ func startNode(config workerConfig, socket *os.File) (*cluster.Node, error) {
 		return nil, err
 	}
 	return cluster.Start(cluster.Config{
-		Archive: archive.New(store),
+		Archive: archive.New(store, 0),
 		NodeID:  shard.NodeID(*workerID), Listener: listener, TLS: peertest.NewTLSConfig(config.Secret), InitialMembers: config.Members,
 		DataDirectory: config.getDataDirectory(), RuntimeDirectory: filepath.Join(config.Directory, "run"),
 		Layout:   shard.Layout{AccountShardCount: 1, GroupShardCount: *shardCount},

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
 
 	"korvel.example/korvel/internal/cluster/archive"
@@ -28,36 +27,17 @@ type entryChunk struct {
 	firstIndex uint64
 }
 
-// IncludeArchive adds the ledger of chunk, the head of chain, unless another copy has its last entry: reading it takes
-// one request for each chunk.
-func (c Copies) IncludeArchive(ctx context.Context, chain archive.Reader, chunk archive.Chunk) Copies {
-	if head := chunk.GetLedger(); head != nil {
-		c.archivedHeads = append(slices.Clone(c.archivedHeads), head)
-	}
-	if chunk.GetLedger().GetLastIndex() == 0 {
-		return c
-	}
-	source := &archiveSource{chain: chain, head: chunk.Ledger, next: chunk.LinkLastEntries()}
-	isUploading := chunk.FormerLastIndex > chunk.Ledger.LastIndex
-	if isUploading {
-		source.head, source.next = &ledgerpb.Head{LastIndex: chunk.FormerLastIndex, OriginUnixMs: chunk.Ledger.OriginUnixMs}, nil
-	}
-	for _, found := range c.copies {
-		isIncluded, _ := found.hasLastEntry(ctx, c.id, source.head)
-		if isIncluded || isUploading && found.head.LastIndex >= chunk.FormerLastIndex {
-			return c
-		}
-	}
-	c.copies = append(slices.Clone(c.copies), ledgerCopy{source, source.head})
-	slices.SortStableFunc(c.copies, func(a, b ledgerCopy) int { return compareHeads(b.head, a.head) })
-	return c
+// OpenArchivedCopy returns the ledger of chunk, the head of chain. Reading it takes one request for each chunk.
+func OpenArchivedCopy(chain archive.Reader, chunk archive.Chunk) Copy {
+	source := &archiveSource{chain: chain, head: chunk.GetLedger(), next: chunk.LinkLastEntries()}
+	return Copy{source, source.head}
 }
 
 // String implements Source.
-func (*archiveSource) String() string { return "the archive" }
+func (*archiveSource) String() string { return "The archive" }
 
-// ReadLedger implements Source. The entries up to a chunk that is absent or damaged are absent, as expired ones are in
-// a node's copy. If that leaves none, an entry with FollowsLoss stands for them.
+// ReadLedger implements Source. The entries up to a chunk that is absent or damaged are absent, as expired ones
+// are. If that leaves none, an entry with FollowsLoss stands for them.
 func (s *archiveSource) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
 	response := &ledgerpb.ReadResponse{Head: s.head}
 	if request.AfterIndex > s.head.LastIndex {

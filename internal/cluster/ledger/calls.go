@@ -10,31 +10,17 @@ import (
 	"korvel.example/korvel/internal/service/servicepb"
 )
 
-const (
-	nodeCallTimeout = 10 * time.Second
-	longPollTimeout = nodeCallTimeout / 2
-)
+const nodeCallTimeout = 10 * time.Second
 
 var (
 	// Control applies a command to a shard, fenced or not, and returns the status after it.
 	Control = servicepb.NewStub[ledgerpb.Command, ledgerpb.Status](servicepb.MethodControlLedger)
 
 	checkHistory = servicepb.NewStub[ledgerpb.CheckRequest, ledgerpb.Status](servicepb.MethodCheckHistory)
-	appendToNode = servicepb.NewStub[ledgerpb.AppendRequest, ledgerpb.Head](servicepb.NodeMethodAppendLedger)
 	readFromNode = servicepb.NewStub[ledgerpb.ReadRequest, ledgerpb.ReadResponse](servicepb.NodeMethodReadLedger)
 )
 
-// Serve lets the leaders and the operator's commands reach the store.
-func (s *Store) Serve(router shard.Router) {
-	router.RegisterNodeHandler(appendToNode.Method, func(request shard.Request) {
-		appendToNode.ServeInGoroutine(request, s.AppendEntries)
-	})
-	router.RegisterNodeHandler(readFromNode.Method, func(request shard.Request) {
-		readFromNode.ServeInGoroutine(request, s.ReadLedger)
-	})
-}
-
-// NodeSource is the Store of a running node.
+// NodeSource is the LegacyStore of a running node.
 type NodeSource struct {
 	Router shard.Router
 	NodeID shard.NodeID
@@ -48,10 +34,4 @@ func (s NodeSource) ReadLedger(ctx context.Context, request *ledgerpb.ReadReques
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
 	return readFromNode.CallNode(ctx, s.Router, s.NodeID, request)
-}
-
-func (s NodeSource) appendEntries(ctx context.Context, request *ledgerpb.AppendRequest) (*ledgerpb.Head, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
-	defer cancel()
-	return appendToNode.CallNode(ctx, s.Router, s.NodeID, request)
 }

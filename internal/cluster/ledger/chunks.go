@@ -16,7 +16,7 @@ func (g *guard) GetArchiveRequests() <-chan struct{} { return g.archiveRequests 
 // FillChunk takes a chunk that describes what is archived, and adds what the shard has applied since. It fences a
 // shard whose history lacks the archived one. A fenced shard archives nothing, so resume finds the chain unchanged.
 func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissingChunks bool) (isExtended bool, err error) {
-	current := g.replicator.Load()
+	current := g.archival.Load()
 	if current == nil || current.ctx.Err() != nil {
 		return false, nil
 	}
@@ -46,9 +46,15 @@ func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissing
 		return false, fmt.Errorf("the shard's history lacks position %d of the archive", archived.Position)
 	}
 	current.recordArchivedHead(archived)
-	// The successor is a trial restore, or this shard has been resumed since.
-	isExtended, next.SuccessorClusterId = isExtended || next.SuccessorClusterId != 0, 0
+	next.FollowsLoss = next.FollowsLoss && !isExtended
 	return isExtended, nil
+}
+
+// ReportSuccessor fences a shard whose chain belongs to another cluster, or to another recovery of this one.
+func (g *guard) ReportSuccessor(ctx context.Context) {
+	if g.ExplainFence() == "" {
+		g.fenceShard(ctx, shard.CauseSuperseded)
+	}
 }
 
 // readExtension returns the next entries after archived, and the head of a copy that has them too.
@@ -61,14 +67,4 @@ func readExtension(reader shard.Reader, archived *ledgerpb.Head) (*ledgerpb.Head
 	}
 	head.LastDigest, head.CurrentUnixMs = readEntryDigest(reader, head.LastIndex), time.Now().UnixMilli()
 	return head, entries
-}
-
-func (r *replicator) recordArchivedHead(head *ledgerpb.Head) {
-	if position := max(head.Position, head.LastIndex); r.archivedPosition.Load() != position {
-		r.recordProgress(func() {
-			r.archivedHead = head
-			r.issueReceipts() // A reply that has waited for position carries its receipt.
-			r.archivedPosition.Store(position)
-		})
-	}
 }

@@ -40,17 +40,12 @@ func (g archivingGuard) RunLeader(ctx context.Context) {
 
 func (f fixture) openChain() archive.Chain { return f.archive.Open().OpenChain(1, testShard) }
 
-func (f fixture) includeArchive(sources ...Source) Copies {
-	head, err := f.openChain().ReadHead(f.Context())
-	requireNoError(f.T, err)
-	return f.findCopies(sources...).IncludeArchive(f.Context(), f.openChain(), head)
-}
-
 // readArchivedCommands returns the first bytes of each command, and whether an earlier entry is missing.
 func (f fixture) readArchivedCommands() (commands []string, hasMissingEntries bool) {
-	copies := f.includeArchive()
+	head, err := f.openChain().ReadHead(f.Context())
+	requireNoError(f.T, err)
 	var previousIndex uint64
-	for _, source := range copies.copies {
+	if source := OpenArchivedCopy(f.openChain(), head); source.Head != nil {
 		requireNoError(f.T, source.visitEntries(f.Context(), testShard, 0, func(entry *ledgerpb.Entry) error {
 			hasMissingEntries, previousIndex = hasMissingEntries || entry.PreviousIndex != previousIndex, entry.Index
 			commands = append(commands, string(entry.Command[len("replay "):][:1]))
@@ -80,7 +75,8 @@ func TestEntryIsAcknowledgedOnlyOnceItIsArchived(t *testing.T) {
 
 func TestEmptiedArchiveIsFilledInBatches(t *testing.T) {
 	f := newFixture(t)
-	stores := []Source{f.startNode(1), f.startNode(2)}
+	f.startNode(1)
+	f.startNode(2)
 	var expected []string
 	for index := range 5 {
 		expected = append(expected, fmt.Sprint(index))
@@ -91,9 +87,6 @@ func TestEmptiedArchiveIsFilledInBatches(t *testing.T) {
 		actual, hasMissingEntries := f.readArchivedCommands()
 		return slices.Equal(actual, expected) && !hasMissingEntries
 	})
-	if actual := len(f.includeArchive(stores...).copies); actual != len(stores) {
-		t.Errorf("IncludeArchive returned %d copies, expected only those of the nodes", actual)
-	}
 }
 
 func TestShardIsFencedByAnArchiveOfAnotherHistory(t *testing.T) {

@@ -11,11 +11,10 @@ import (
 
 // comparison describes a copy relative to a shard's own ledger.
 type comparison struct {
-	ledgerCopy
+	Copy
 	// With isPrefix, the shard has all of the copy. With isBranch, neither ledger continues the other.
 	isPrefix, isBranch bool
-	// hasLastCommand is true if the copy has the command of the shard's last entry, under any index.
-	hasCommonEntry, hasLastCommand bool
+	hasCommonEntry     bool
 	// followsLoss is true if the shard lacks an entry of the copy that has follows_loss.
 	followsLoss bool
 	// missingIndex, if not zero, is the previous_index of an entry of the copy that is in neither ledger.
@@ -23,9 +22,9 @@ type comparison struct {
 }
 
 // hasLastEntry reports whether the copy has the last entry of head. It is true for an empty ledger.
-func (c ledgerCopy) hasLastEntry(ctx context.Context, id shard.ID, head *ledgerpb.Head) (bool, error) {
-	if head.LastIndex == 0 || head.LastIndex >= c.head.LastIndex {
-		return head.LastIndex == 0 || head.LastDigest == c.head.LastDigest, nil
+func (c Copy) hasLastEntry(ctx context.Context, id shard.ID, head *ledgerpb.Head) (bool, error) {
+	if head.LastIndex == 0 || head.LastIndex >= c.Head.LastIndex {
+		return head.LastIndex == 0 || head.LastDigest == c.Head.LastDigest, nil
 	}
 	response, err := c.ReadLedger(ctx, &ledgerpb.ReadRequest{ShardId: uint32(id), AfterIndex: head.LastIndex})
 	return err == nil && continuesLedger(response, head), err
@@ -38,7 +37,7 @@ func continuesLedger(response *ledgerpb.ReadResponse, head *ledgerpb.Head) bool 
 }
 
 // visitEntries passes visit the entries after afterIndex.
-func (c ledgerCopy) visitEntries(ctx context.Context, id shard.ID, afterIndex uint64, visit func(*ledgerpb.Entry) error) error {
+func (c Copy) visitEntries(ctx context.Context, id shard.ID, afterIndex uint64, visit func(*ledgerpb.Entry) error) error {
 	for {
 		response, err := c.ReadLedger(ctx, &ledgerpb.ReadRequest{ShardId: uint32(id), AfterIndex: afterIndex})
 		if len(response.GetEntries()) == 0 {
@@ -67,36 +66,37 @@ func computeChangeDigest(entry *ledgerpb.Entry) changeDigest {
 // compareLedgers also passes visitMissing each entry of other that own lacks. It reads all of own only if neither
 // ledger continues the other.
 func compareLedgers(
-	ctx context.Context, id shard.ID, own, other ledgerCopy, visitMissing func(*ledgerpb.Entry) error,
+	ctx context.Context, id shard.ID, own, other Copy, visitMissing func(*ledgerpb.Entry) error,
 ) (result comparison, err error) {
-	result.ledgerCopy = other
-	if result.hasLastCommand, err = other.hasLastEntry(ctx, id, own.head); err != nil {
-		return result, err
-	} else if result.isPrefix, err = own.hasLastEntry(ctx, id, other.head); err != nil || result.isPrefix {
-		result.hasCommonEntry = other.head.LastIndex != 0
+	result.Copy = other
+	if result.isPrefix, err = own.hasLastEntry(ctx, id, other.Head); err != nil || result.isPrefix {
+		result.hasCommonEntry = other.Head.LastIndex != 0
 		return result, err
 	}
-	isContinuation := result.hasLastCommand
-	result.hasCommonEntry = isContinuation && own.head.LastIndex != 0
-	afterIndex, ownIndexes := own.head.LastIndex, map[changeDigest]uint64{}
+	isContinuation, err := other.hasLastEntry(ctx, id, own.Head)
+	if err != nil {
+		return result, err
+	}
+	result.hasCommonEntry = isContinuation && own.Head.LastIndex != 0
+	afterIndex, ownChanges := own.Head.LastIndex, map[changeDigest]bool{}
 	if !isContinuation {
 		if err := own.visitEntries(ctx, id, 0, func(entry *ledgerpb.Entry) error {
-			afterIndex, ownIndexes[computeChangeDigest(entry)] = min(afterIndex, entry.PreviousIndex), entry.Index
+			afterIndex, ownChanges[computeChangeDigest(entry)] = min(afterIndex, entry.PreviousIndex), true
 			return nil
 		}); err != nil {
 			return result, err
 		}
 	}
-	result.isPrefix = other.head.LastIndex <= afterIndex // The shard's entries up to there have expired.
+	result.isPrefix = other.Head.LastIndex <= afterIndex // The shard's entries up to there have expired.
 	err = other.visitEntries(ctx, id, afterIndex, func(entry *ledgerpb.Entry) error {
-		ownIndex, isCommon := ownIndexes[computeChangeDigest(entry)]
+		isCommon := ownChanges[computeChangeDigest(entry)]
 		if entry.PreviousIndex > afterIndex && !isCommon {
 			result.missingIndex = entry.PreviousIndex
 		}
 		afterIndex = entry.Index
 		switch {
 		case isCommon:
-			result.hasCommonEntry, result.hasLastCommand = true, result.hasLastCommand || ownIndex == own.head.LastIndex
+			result.hasCommonEntry = true
 		case entry.FollowsLoss:
 			result.followsLoss = true
 		default:

@@ -1,17 +1,14 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
 	"korvel.example/korvel/internal/cluster/shard"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Source holds copies of ledgers.
@@ -22,119 +19,46 @@ type Source interface {
 	ReadLedger(context.Context, *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error)
 }
 
-// Copies is the reachable copies of one shard's ledger.
-type Copies struct {
-	id shard.ID
-	// startTime precedes the reads of the heads.
-	startTime time.Time
-	// copies is in descending order of position.
-	copies []ledgerCopy
-	// archivedHeads are those of the archive, whose entries are among the copies.
-	archivedHeads []*ledgerpb.Head
-}
-
-type ledgerCopy struct {
+// Copy is one shard's ledger in a Source.
+type Copy struct {
 	Source
-	head *ledgerpb.Head
+	Head *ledgerpb.Head
 }
 
-// FindCopies asks every source for the ledger of the shard id. It skips those that fail.
-func FindCopies(ctx context.Context, id shard.ID, sources []Source) Copies {
-	startTime := time.Now()
-	copies := readHeads(ctx, newHeadRequest(id), sources)
-	copies = slices.DeleteFunc(copies, func(c ledgerCopy) bool { return c.head.GetPosition() == 0 })
-	slices.SortStableFunc(copies, func(a, b ledgerCopy) int { return compareHeads(b.head, a.head) })
-	return Copies{id: id, startTime: startTime, copies: copies}
+// newHeadRequest returns the request for a Head and no entries.
+func newHeadRequest(id shard.ID) *ledgerpb.ReadRequest {
+	return &ledgerpb.ReadRequest{ShardId: uint32(id), AfterIndex: math.MaxUint64}
 }
 
-// ReportCurrentCopy resets the lag in the metrics of the reachable sources.
-func ReportCurrentCopy(ctx context.Context, sources []Source) {
-	request := newHeadRequest(0)
-	request.ReportsCurrentCopy = true
-	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
-	defer cancel()
-	readHeads(ctx, request, sources)
-}
-
-func readHeads(ctx context.Context, request *ledgerpb.ReadRequest, sources []Source) []ledgerCopy {
-	copies := make([]ledgerCopy, len(sources))
+// FindCopies asks every source for the ledger of the shard id. It skips those that fail or have none.
+func FindCopies(ctx context.Context, id shard.ID, sources []Source) []Copy {
+	copies := make([]Copy, len(sources))
 	var reads sync.WaitGroup
 	for index, source := range sources {
 		reads.Go(func() {
-			if response, err := source.ReadLedger(ctx, request); err == nil {
-				copies[index] = ledgerCopy{source, response.Head}
-			}
+			response, _ := source.ReadLedger(ctx, newHeadRequest(id))
+			copies[index] = Copy{source, response.GetHead()}
 		})
 	}
 	reads.Wait()
-	return copies
+	return slices.DeleteFunc(copies, func(c Copy) bool { return c.Head.GetPosition() == 0 })
 }
 
-// VisitHeads iterates over the copies.
-func (c Copies) VisitHeads(yield func(Source, *ledgerpb.Head) bool) {
-	for _, found := range c.copies {
-		if !yield(found.Source, found.head) {
-			return
+// FindDeployment returns the deployment ID of the first of nodes that answers.
+func FindDeployment(ctx context.Context, nodes []Source) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan string, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			response, _ := node.ReadLedger(ctx, newHeadRequest(0))
+			answers <- response.GetDeploymentId()
+		}()
+	}
+	for range nodes {
+		if deploymentID := <-answers; deploymentID != "" {
+			return deploymentID, nil
 		}
 	}
-}
-
-// GetNewestHead returns nil if there is no copy.
-func (c Copies) GetNewestHead() *ledgerpb.Head {
-	if len(c.copies) == 0 {
-		return nil
-	}
-	return c.copies[0].head
-}
-
-// HasMajority reports whether the copies include those of a majority of the shard's last known voters.
-// One of them then has every acknowledged entry.
-func (c Copies) HasMajority() bool { return c.checkMajority(c.GetNewestHead().GetPosition()) == nil }
-
-// checkMajority is HasMajority for the copies in the incarnation of position. A replaced machine has the node ID of
-// its successor, but another replica ID.
-func (c Copies) checkMajority(position uint64) error {
-	var heads []*ledgerpb.Head
-	for _, found := range c.copies {
-		if isSameIncarnation(found.head.Position, position) {
-			heads = append(heads, found.head)
-		}
-	}
-	incarnation := korvelv1.GetIncarnation(position)
-	if len(heads) == 0 {
-		return fmt.Errorf("no copy of incarnation %d was found", incarnation)
-	}
-	latest := slices.MaxFunc(heads, func(a, b *ledgerpb.Head) int { return cmp.Compare(a.MembershipVersion, b.MembershipVersion) })
-	if len(latest.VoterNodeIds) == 0 {
-		return fmt.Errorf("no node's copy of incarnation %d was found", incarnation)
-	}
-	count := 0
-	for _, voter := range latest.VoterNodeIds {
-		if slices.ContainsFunc(heads, func(head *ledgerpb.Head) bool {
-			return head.NodeId == voter && (len(latest.VoterReplicaIds) == 0 || slices.Contains(latest.VoterReplicaIds, head.ReplicaId))
-		}) {
-			count++
-		}
-	}
-	if 2*count <= len(latest.VoterNodeIds) {
-		return fmt.Errorf("a majority of the copies on nodes %v was not found for incarnation %d", latest.VoterNodeIds, incarnation)
-	}
-	return nil
-}
-
-// ReadEntries returns some of the entries after afterIndex, from the newest copy that has the next one.
-// If none has, they are the oldest later entries of any copy.
-func (c Copies) ReadEntries(ctx context.Context, afterIndex uint64) (entries []*ledgerpb.Entry, err error) {
-	for _, source := range c.copies {
-		response, readErr := source.ReadLedger(ctx, &ledgerpb.ReadRequest{ShardId: uint32(c.id), AfterIndex: afterIndex})
-		switch found := response.GetEntries(); {
-		case readErr != nil || len(found) == 0:
-			err = errors.Join(err, readErr)
-		case found[0].PreviousIndex <= afterIndex:
-			return found, nil
-		case entries == nil || found[0].Index < entries[0].Index:
-			entries = found
-		}
-	}
-	return entries, err
+	return "", fmt.Errorf("%w: no data node is reachable", shard.ErrNotApplied)
 }

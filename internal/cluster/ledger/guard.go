@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -11,16 +10,15 @@ import (
 
 	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
 	"korvel.example/korvel/internal/cluster/shard"
-	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/platform/tracing"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
-	// maxHeldRequests bounds the requests that wait for a new leader's comparison with the copies.
-	maxHeldRequests   = 1 << 14
-	comparisonTimeout = time.Second
+	// maxHeldRequests bounds the requests that wait until a new leader serves.
+	maxHeldRequests = 1 << 14
+	retryDelay      = 100 * time.Millisecond
 )
 
 // Guards is what the shards of one node share.
@@ -28,8 +26,6 @@ type Guards struct {
 	receiptKey  receiptKey
 	forwarder   receiptForwarder
 	fencedCount atomic.Int64
-	// store is nil without SetStore.
-	store *Store
 }
 
 // NewGuards returns the Guards of a node. secret is the same on all nodes, and never changes.
@@ -38,11 +34,8 @@ func NewGuards(secret []byte) *Guards {
 	return &Guards{receiptKey: deriveReceiptKey(secret), forwarder: receiptForwarder{queues: queues}}
 }
 
-// SetStore names the node's own store. It must precede the creation of the replicas.
-func (g *Guards) SetStore(store *Store) { g.store = store }
-
 // WrapFactory puts the ledger and the fence around the services of factory. The replicas must have the
-// method GetMembers. To the service, a fenced leader is a follower that receives only
+// method ListVoterNodes. To the service, a fenced leader is a follower that receives only
 // servicepb.MethodRestore.
 func (g *Guards) WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) shard.ServiceFactory {
 	return func(replica shard.Replica, router shard.Router) shard.Service {
@@ -57,7 +50,7 @@ func (g *Guards) WrapFactory(factory shard.ServiceFactory, logger *slog.Logger) 
 
 type listingReplica interface {
 	shard.Replica
-	GetMembers() shard.Members
+	ListVoterNodes() []shard.NodeID
 }
 
 // guard is the shard.Service that the host sees.
@@ -72,10 +65,10 @@ type guard struct {
 	fenceChanged chan struct{}
 	// archiveRequests wakes the writer that calls FillChunk.
 	archiveRequests chan struct{}
-	// awaitsCopies is set while this replica leads, and serves nothing until a majority of the copies answer.
-	awaitsCopies atomic.Bool
-	// replicator belongs to the latest period in which this replica served.
-	replicator atomic.Pointer[replicator]
+	// awaitedStep describes what this replica, as a leader, waits for before it serves. It may be nil.
+	awaitedStep atomic.Pointer[string]
+	// archival belongs to the latest period in which this replica has led without a fence.
+	archival atomic.Pointer[archival]
 	// run is nil until this process applies the start of one. indexBuffer belongs to Apply.
 	run         atomic.Pointer[logRun]
 	indexBuffer [8]byte
@@ -94,31 +87,8 @@ type guardedReplica struct {
 
 func (r *guardedReplica) LeaderContext() context.Context { return r.guard.getServingContext() }
 
-// WaitForCopies precedes the export of the shard to a backup. It returns once a majority of the copies have the present
-// position. After the restore of an older backup, a resume would take a later position for that of an unknown history.
-// That refusal is safe, so a shard that is fenced, or has no such majority within nodeCallTimeout, is exported too.
-func (g *guard) WaitForCopies(ctx context.Context) error {
-	status, err := g.readStatus()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
-	defer cancel()
-	for g.ExplainFence() == "" {
-		if current := g.replicator.Load(); current != nil && current.waitForCopies(ctx, status.State.Position) == nil {
-			break
-		} else if g.replica.LeaderContext() == nil {
-			return errLeadershipEnded
-		} else if !shard.SleepContext(ctx, retryDelay) {
-			g.logger.Warn("backing up a position that a majority of the ledgers lack", "position", status.State.Position)
-			break
-		}
-	}
-	return nil
-}
-
 func (g *guard) getServingContext() context.Context {
-	if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
+	if current := g.archival.Load(); current != nil && current.isServing.Load() && current.ctx.Err() == nil {
 		return current.ctx
 	}
 	return nil
@@ -155,7 +125,7 @@ func sendSignal(channel chan<- struct{}) {
 func (g *guard) HandleRequest(request shard.Request) {
 	switch ctx := g.getServingContext(); {
 	case request.Method == Control.Method && (ctx != nil || len(request.Payload) > 0):
-		// A read of the status waits for the comparison with the copies, like the service's requests.
+		// A read of the status waits until the shard serves or is fenced, like the service's requests.
 		Control.ServeInGoroutine(request, g.executeCommand)
 	case request.Method == checkHistory.Method && ctx != nil:
 		checkHistory.ServeInGoroutine(request, g.checkReceipts)
@@ -201,21 +171,10 @@ func (g *guard) ExplainFence() string {
 	return g.refusal
 }
 
-// ExplainWait makes the cluster's status report each failed copy. Without a majority, the shard can neither
-// acknowledge a revocation nor replace a voter. A node reports its own unrecorded opening, because the leader of an
-// idle shard may not know of it yet.
+// ExplainWait makes the cluster's status report a leader that does not serve yet.
 func (g *guard) ExplainWait() string {
-	if g.awaitsCopies.Load() {
-		return "waiting for a majority of the ledger directories"
-	} else if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
-		if nodes, unreachableNodes := current.listFailedVoters(); len(nodes) > 0 {
-			return fmt.Sprintf("the ledger directories of nodes %v cannot be written; revocations need a majority", nodes)
-		} else if len(unreachableNodes) > 0 {
-			return fmt.Sprintf("the leader cannot reach nodes %v", unreachableNodes)
-		}
-	}
-	if g.store != nil && !g.store.isOpeningRecorded(g.replica.ShardID()) {
-		return "waiting for the other ledger directories to record this node's start"
+	if step := g.awaitedStep.Load(); step != nil {
+		return *step
 	}
 	return ""
 }
@@ -240,10 +199,9 @@ func (g *guard) RunLeader(ctx context.Context) {
 		case status.RollbackCause != "":
 			g.refuseRequests(ctx, status)
 		default:
-			g.awaitsCopies.Store(true)
-			g.verifyAndServe(ctx, status.State)
+			g.serveUntilFenced(ctx, status.State)
 			shard.SleepContext(ctx, retryDelay)
-			g.awaitsCopies.Store(false)
+			g.awaitedStep.Store(nil)
 		}
 		g.releaseRequests("")
 	}
@@ -255,9 +213,9 @@ func (g *guard) refuseRequests(ctx context.Context, status *ledgerpb.Status) {
 	g.fencedCount.Add(1)
 	defer g.fencedCount.Add(-1)
 	cause := status.RollbackCause
-	g.logger.Error("the shard is fenced until korvel backup resume has run", "cause", cause)
-	g.releaseRequests(fmt.Sprintf("fenced (%s) until the operator runs korvel backup resume", cause))
-	if hasLostHistory(status.State) {
+	g.logger.Error("the shard is fenced until korvel recover has run", "cause", cause)
+	g.releaseRequests(fmt.Sprintf("fenced (%s) until the operator runs korvel recover", cause))
+	if HasLostHistory(status.State) {
 		g.fenceAllShards(ctx)
 	}
 	g.waitForFence(ctx, false)
@@ -277,154 +235,32 @@ func (g *guard) waitForFence(ctx context.Context, expectsFence bool) {
 	}
 }
 
-// verifyAndServe runs the service until ctx ends or the shard is fenced.
-func (g *guard) verifyAndServe(ctx context.Context, state *ledgerpb.State) {
-	cause, isDecided := g.detectRollback(ctx, state)
-	if cause != "" {
-		g.fenceShard(ctx, cause)
-	}
-	if cause != "" || !isDecided {
-		return
-	}
-	// Data that has served a request of this format has a position, so a restore knows where its ledger continues.
-	if state.Position == 0 {
-		if _, err := g.executeTick(ctx, newFirstTick()); err != nil {
-			return
-		}
-	}
-	if g.startRun(ctx) != nil {
-		return
-	}
+// serveUntilFenced runs the service until ctx ends or the shard is fenced.
+func (g *guard) serveUntilFenced(ctx context.Context, state *ledgerpb.State) {
 	ctx, cancel := context.WithCancel(ctx)
-	current := newReplicator(ctx, g)
-	current.startPosition, current.trialID = state.Position, state.TrialId
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	tasks.Go(current.runSenders)
-	if !state.IsReplicated && current.markReplicated(max(state.Position, 1)) != nil {
+	tasks.Go(func() {
+		defer cancel()
+		g.waitForFence(ctx, true)
+	})
+	if !state.UsesArchive && !g.checkLegacyCopies(ctx, state) {
 		return
 	}
-	g.replicator.Store(current)
-	g.awaitsCopies.Store(false)
+	current := newArchival(ctx, g, state.CloneId)
+	g.archival.Store(current)
+	if (!state.UsesArchive || !state.IsReplicated) && current.archiveFirstPosition() != nil || g.startRun(ctx) != nil {
+		return
+	}
+	current.isServing.Store(true)
+	g.awaitedStep.Store(nil)
 	tasks.Go(func() { g.Service.RunLeader(ctx) })
-	tasks.Go(current.runTicks)
 	g.releaseRequests("")
-	g.waitForFence(ctx, true)
+	current.runTicks()
 }
 
-// detectRollback compares state with the voters' copies. It needs the answers of a majority, and of all
-// voters to conclude that none has a copy. An empty copy may have been the one that was ahead, so without a
-// majority of copies it waits for the other voters until comparisonTimeout. It waits longer for the answers that it
-// needs, because a read of a slow ledger directory follows the writes in progress.
-func (g *guard) detectRollback(ctx context.Context, state *ledgerpb.State) (_ shard.RollbackCause, isDecided bool) {
-	voters, answers := g.replica.GetMembers().Voters, make(chan headAnswer)
-	ctx, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Control), nodeCallTimeout)
-	defer cancel()
-	for _, voter := range voters {
-		go g.pollHead(ctx, voter.NodeID, answers)
-	}
-	answerCount, copyCount, pendingCount, timeout := 0, 0, len(voters), time.After(comparisonTimeout)
-	hasMajority := func() bool { return copyCount > 0 && 2*answerCount > len(voters) }
-	for answerCount < len(voters) && (pendingCount > 0 || !hasMajority()) {
-		var head *ledgerpb.Head
-		select {
-		case answer := <-answers:
-			if head = answer.head; !answer.isRetry {
-				pendingCount--
-			}
-		case <-timeout:
-			pendingCount = 0
-		case <-ctx.Done():
-			return "", false
-		}
-		if head == nil {
-			continue
-		}
-		relation, err := g.compareCopy(head)
-		if err != nil {
-			return "", false
-		} else if relation == copyIsAhead {
-			return shard.CauseBehindLedger, true
-		}
-		answerCount++
-		// The replicas of release 0.2.0 could disagree on their entries.
-		isOwn := relation == copyIsPrefix || head.OriginUnixMs == 0
-		if isOwn && head.Position > 0 && isSameIncarnation(head.Position, state.Position) || !state.IsReplicated {
-			copyCount++
-		}
-		if 2*copyCount > len(voters) {
-			return "", true
-		}
-	}
-	if copyCount == 0 && answerCount == len(voters) {
-		return shard.CauseMissingLedger, true
-	}
-	return "", hasMajority()
-}
-
-type headAnswer struct {
-	head    *ledgerpb.Head // nil after a failure
-	isRetry bool
-}
-
-// pollHead sends the result of each attempt to answers, until one succeeds or ctx ends.
-func (g *guard) pollHead(ctx context.Context, node shard.NodeID, answers chan<- headAnswer) {
-	for isRetry := false; ; isRetry = true {
-		response, _ := NodeSource{g.router, node}.ReadLedger(ctx, newHeadRequest(g.replica.ShardID()))
-		select {
-		case answers <- headAnswer{response.GetHead(), isRetry}:
-		case <-ctx.Done():
-		}
-		if response.GetHead() != nil || !shard.SleepContext(ctx, retryDelay) {
-			return
-		}
-	}
-}
-
-func (g *guard) compareCopy(head *ledgerpb.Head) (relation copyRelation, err error) {
-	err = g.replica.View(func(reader shard.Reader) error {
-		relation = classifyCopy(reader, head)
-		return nil
-	})
-	return relation, err
-}
-
-// HasRecordedVoters tells the host whether it may change voters, the shard's present ones. A majority of any earlier
-// list of voters then includes a copy that names a later list, so a resume cannot take that majority as complete.
-// A fenced shard acknowledges nothing.
-func (g *guard) HasRecordedVoters(voters []shard.Member) bool {
-	if current := g.replicator.Load(); current != nil && current.ctx.Err() == nil {
-		return current.hasRecordedVoters(voters)
-	}
-	return g.ExplainFence() != ""
-}
-
-// RecordRollback tells a majority of the copies that the shard's replicas have lost a committed command. That loss
-// may lie between two ticks. The next leader hears one of those copies, and fences the shard.
-func (g *guard) RecordRollback(ctx context.Context, voters []shard.NodeID) error {
-	ctx = traffic.WithClass(ctx, traffic.Control)
-	results := make(chan error, len(voters))
-	for _, voter := range voters {
-		go func() {
-			request := &ledgerpb.AppendRequest{ShardId: uint32(g.replica.ShardID()), ReportsRollback: true}
-			_, err := NodeSource{g.router, voter}.appendEntries(ctx, request)
-			results <- err
-		}()
-	}
-	var failures []error
-	for range voters {
-		if err := <-results; err != nil {
-			failures = append(failures, err)
-		}
-	}
-	if 2*len(failures) < len(voters) {
-		return nil
-	}
-	return errors.Join(failures...)
-}
-
-// fenceShard has no effect on a deposed leader, whose successor's copies are ahead without any rollback.
+// fenceShard has no effect on a deposed leader, whose successor's chunks are ahead without any rollback.
 func (g *guard) fenceShard(ctx context.Context, cause shard.RollbackCause) {
 	_, _ = g.executeCommand(ctx, &ledgerpb.Command{Body: &ledgerpb.Command_Fence{Fence: string(cause)}})
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -10,8 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/cluster/archive/archivetest"
 	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
@@ -51,17 +48,9 @@ func (s *appendingService) HandleRequest(request shard.Request) {
 	})
 }
 
-type threeVoterReplica struct {
-	shard.Replica
-	// changed replaces the three voters once it is set.
-	changed *atomic.Pointer[shard.Members]
-}
+type threeVoterReplica struct{ shard.Replica }
 
-func (r threeVoterReplica) GetMembers() shard.Members {
-	return *cmp.Or(r.changed.Load(), &shard.Members{Version: 1, Voters: testVoters})
-}
-
-var testVoters = []shard.Member{{NodeID: 1, ReplicaID: 11}, {NodeID: 2, ReplicaID: 12}, {NodeID: 3, ReplicaID: 13}}
+func (threeVoterReplica) ListVoterNodes() []shard.NodeID { return []shard.NodeID{1, 2, 3} }
 
 // fixture is one shard with three voters. A node is unreachable until startNode.
 type fixture struct {
@@ -80,7 +69,7 @@ func newFixture(t *testing.T) fixture {
 	}, slog.New(slog.DiscardHandler))
 	return fixture{t, shardtest.NewCluster(t, shard.Layout{AccountShardCount: 1}, map[shard.Kind]shard.ServiceFactory{
 		shard.KindAccount: func(replica shard.Replica, router shard.Router) shard.Service {
-			return archivingGuard{factory(threeVoterReplica{replica, &atomic.Pointer[shard.Members]{}}, router).(*guard), store}
+			return archivingGuard{factory(threeVoterReplica{replica}, router).(*guard), store}
 		},
 	}), serving, store}
 }
@@ -92,19 +81,8 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func openTestStore(t *testing.T, node shard.NodeID) *Store {
-	store, err := OpenStore(vfs.NewMem(), "/ledgers", node, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, store.Close()) })
-	return store
-}
-
-// startNode gives node an empty store.
-func (f fixture) startNode(node shard.NodeID) *Store {
-	store := openTestStore(f.T, node)
-	store.Serve(f.cluster.Router(node))
-	return store
-}
+// startNode gives node an empty ledger directory.
+func (f fixture) startNode(node shard.NodeID) { new(LegacyStore).Serve(f.cluster.Router(node), "") }
 
 func (f fixture) submitEntry(ctx context.Context, text string) error {
 	_, err := f.cluster.Router(1).Call(ctx, testShard, 1, []byte(text))
@@ -124,89 +102,6 @@ func (f fixture) readStatus() *ledgerpb.Status {
 	status, err := Control.Call(f.Context(), f.cluster.Router(1), testShard, &ledgerpb.Command{})
 	requireNoError(f.T, err)
 	return status
-}
-
-func (f fixture) findCopies(sources ...Source) Copies {
-	return FindCopies(f.Context(), testShard, sources)
-}
-
-func TestEntryIsAcknowledgedOnlyOnAMajority(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.startNode(1), f.startNode(2)
-	requireNoError(t, f.submitEntry(t.Context(), "a"))
-	if f.findCopies(first).HasMajority() || !f.findCopies(first, second).HasMajority() {
-		t.Fatal("expected a majority with two copies, and none with one")
-	}
-	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) {
-		request.Reply(nil, errStoreClosed)
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-	defer cancel()
-	if err := f.submitEntry(ctx, "b"); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("with one copy the error is %v, expected a timeout", err)
-	}
-	f.startNode(3)
-	requireNoError(t, f.submitEntry(t.Context(), "c"))
-}
-
-func TestEmptiedCopyOfAnIdleShardIsFilledInBatches(t *testing.T) {
-	f := newFixture(t)
-	f.startNode(1)
-	f.startNode(2)
-	for range 5 {
-		requireNoError(t, f.submitEntry(t.Context(), strings.Repeat("x", maxBatchBytes/2)))
-	}
-	f.waitUntil("the shard is idle", func() bool { return f.readStatus().State.IsReplicated })
-	emptied := f.startNode(2)
-	f.waitUntil("the node has a copy again", func() bool { return f.findCopies(emptied).GetNewestHead() != nil })
-
-	destination, entryCount := openTestStore(t, 0), 0
-	requireNoError(t, f.findCopies(emptied).UpdateStore(t.Context(), destination))
-	for index := uint64(0); index < f.readStatus().State.LastIndex; {
-		entries, err := f.findCopies(destination).ReadEntries(t.Context(), index)
-		requireNoError(t, err)
-		index, entryCount = entries[len(entries)-1].Index, entryCount+len(entries)
-	}
-	if entryCount != 5 {
-		t.Fatalf("the copy of the copy has %d entries, expected 5", entryCount)
-	}
-}
-
-func TestShardIsFencedByACopyThatIsAhead(t *testing.T) {
-	f := newFixture(t)
-	f.startNode(1)
-	f.startNode(2)
-	requireNoError(t, f.submitEntry(t.Context(), "a"))
-	late := openTestStore(t, 3)
-	_, err := late.AppendEntries(t.Context(), &ledgerpb.AppendRequest{
-		ShardId: uint32(testShard), Head: &ledgerpb.Head{Position: 1000},
-	})
-	requireNoError(t, err)
-	late.Serve(f.cluster.Router(3))
-	f.waitUntil("the shard is fenced", func() bool { return f.readStatus().RollbackCause == string(shard.CauseBehindLedger) })
-	f.cluster.ChangeLeader(testShard)
-	err = f.submitEntry(t.Context(), "b")
-	if !errors.Is(err, shard.ErrNotApplied) || !strings.Contains(err.Error(), "fenced") {
-		t.Fatalf("the error is %v, expected a refusal that names the fence", err)
-	}
-}
-
-func TestShardIsFencedOnlyIfNoVoterHasACopy(t *testing.T) {
-	f := newFixture(t)
-	stores := []Source{f.startNode(1), f.startNode(2), f.startNode(3)}
-	f.waitUntil("the ledger is replicated", func() bool {
-		return f.readStatus().State.IsReplicated && f.findCopies(stores[2]).GetNewestHead() != nil
-	})
-	for emptiedCount, expected := range []shard.RollbackCause{2: "", 3: shard.CauseMissingLedger} {
-		f.cluster.SetAvailable(testShard, false)
-		for index := range emptiedCount {
-			f.startNode(shard.NodeID(index + 1))
-		}
-		f.cluster.SetAvailable(testShard, true)
-		if cause := f.readStatus().RollbackCause; cause != string(expected) {
-			t.Fatalf("with %d empty copies the cause is %q, expected %q", emptiedCount, cause, expected)
-		}
-	}
 }
 
 func TestReplayStopsAtAMissingEntry(t *testing.T) {
@@ -236,60 +131,28 @@ func TestTicksExpireEntries(t *testing.T) {
 		Append(store, nil)
 	}
 	applyTick(store, &ledgerpb.Tick{})
-	request, copied := &ledgerpb.AppendRequest{AfterIndex: 1}, openTestStore(t, 1)
-	(&sender{replicator: &replicator{}}).fillRequest(request, store, readState(store))
-	for _, request := range []*ledgerpb.AppendRequest{{Entries: []*ledgerpb.Entry{{Index: 1}}}, request} {
-		_, err := copied.AppendEntries(t.Context(), request)
-		requireNoError(t, err)
-	}
-	response, err := copied.ReadLedger(t.Context(), &ledgerpb.ReadRequest{})
-	if err != nil || len(response.Entries) != 2 || response.Entries[0].Index != 2 {
-		t.Fatalf("the copy has %v and error %v, expected entries 2 and 3", response, err)
+	if entries := readBatch(store, 0); len(entries) != 2 || entries[0].Index != 2 {
+		t.Fatalf("the ledger has %v, expected entries 2 and 3", entries)
 	}
 }
 
-// Otherwise a copy of the data from that moment would serve after the loss of all ledgers.
-func TestShardExpectsACopyOnceItHasServedARequest(t *testing.T) {
+func TestNewShardServesNothingBeforeTheArchiveHasIt(t *testing.T) {
 	f := newFixture(t)
+	f.archive.IsUnavailable.Store(true)
 	f.startNode(1)
 	f.startNode(2)
-	requireNoError(t, f.submitEntry(t.Context(), "a"))
-	if state := f.readStatus().State; !state.IsReplicated {
-		t.Fatalf("the state is %v, expected is_replicated", state)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*comparisonTimeout)
+	defer cancel()
+	if err := f.submitEntry(ctx, "a"); !errors.Is(err, context.DeadlineExceeded) || f.replica.Load() != nil {
+		t.Fatalf("the error is %v, expected a timeout before the service gets the request", err)
 	}
-}
-
-func TestVotersAreRecordedOnlyOnAMajority(t *testing.T) {
-	f := newFixture(t)
-	f.startNode(1)
-	f.startNode(2)
-	requireNoError(t, f.submitEntry(t.Context(), "a"))
-	g := f.replica.Load().guard
-	next := append(slices.Clone(testVoters), shard.Member{NodeID: 4, ReplicaID: 14})
-	if !g.HasRecordedVoters(testVoters) || g.HasRecordedVoters(next) {
-		t.Fatal("expected only the first voters to be recorded")
+	f.archive.IsUnavailable.Store(false)
+	requireNoError(t, f.submitEntry(t.Context(), "b"))
+	// A later leader needs neither the archive nor a ledger directory to serve.
+	f.archive.IsUnavailable.Store(true)
+	f.cluster.Router(2).RegisterNodeHandler(readFromNode.Method, func(request shard.Request) { request.Reply(nil, shard.ErrNotApplied) })
+	f.cluster.ChangeLeader(testShard)
+	if status := f.readStatus(); !status.State.UsesArchive || status.RollbackCause != "" {
+		t.Fatalf("the status is %v, expected a shard that serves", status)
 	}
-	g.replica.(threeVoterReplica).changed.Store(&shard.Members{Version: 2, Voters: next})
-	f.waitUntil("two nodes have the new voters", func() bool {
-		return !f.findCopies(NodeSource{g.router, 1}, NodeSource{g.router, 2}).HasMajority()
-	})
-	if g.HasRecordedVoters(next) {
-		t.Fatal("two copies count as a majority of four voters")
-	}
-	f.startNode(4)
-	f.waitUntil("the new voters are recorded", func() bool { return g.HasRecordedVoters(next) })
-}
-
-func TestShardReportsAMajorityOfFailedCopies(t *testing.T) {
-	f := newFixture(t)
-	f.startNode(1)
-	second := f.startNode(2)
-	requireNoError(t, f.submitEntry(t.Context(), "a"))
-	g := f.replica.Load().guard
-	f.waitUntil("the shard names the node", func() bool { return strings.Contains(g.ExplainWait(), "nodes [3]") })
-	f.cluster.Router(2).RegisterNodeHandler(appendToNode.Method, func(request shard.Request) { request.Reply(nil, errStoreClosed) })
-	f.waitUntil("the shard names the nodes", func() bool { return strings.Contains(g.ExplainWait(), "nodes [2 3]") })
-	second.Serve(f.cluster.Router(2))
-	f.startNode(3)
-	f.waitUntil("the shard is healthy", func() bool { return g.ExplainWait() == "" })
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A shard's history hash covers its entries and a nonce of each of its leaders. Data that is rolled back together
-// with its ledgers uses positions again, but with other hashes. One row for each change of the hash lets the shard
+// with the archive uses positions again, but with other hashes. One row for each change of the hash lets the shard
 // check a receipt of any age.
 
 // upgradedOrigin is the origin of data from before release 0.3.0.
@@ -82,10 +82,10 @@ func recordResume(state *ledgerpb.State, advance *ledgerpb.Advance) {
 // cluster which ran on empty volumes by mistake.
 func isReceiptLost(reader shard.Reader, state *ledgerpb.State, receipt *korvelv1.HistoryReceipt) bool {
 	switch origin := max(state.OriginUnixMs, upgradedOrigin); {
-	case len(receipt.Mac) > 0 && receipt.TrialId != state.TrialId:
+	case len(receipt.Mac) > 0 && receipt.TrialId != state.CloneId:
 		return false
 	case korvelv1.GetIncarnation(receipt.Position) < korvelv1.GetIncarnation(state.Position):
-		// A follower's receipt has no MAC, and may be for a position that only a minority has stored.
+		// The receipt that classifyCopy builds has no MAC.
 		return receipt.OriginUnixMs == origin && len(receipt.Mac) > 0 && contradictsResume(reader, state, receipt)
 	case receipt.OriginUnixMs > origin:
 		return false
@@ -95,7 +95,7 @@ func isReceiptLost(reader shard.Reader, state *ledgerpb.State, receipt *korvelv1
 	return hasOtherHash(reader, state, receipt)
 }
 
-// contradictsResume reports whether receipt shows that the ledgers which a resume took as complete were rolled back.
+// contradictsResume reports whether receipt shows that the archive which a resume took as complete was rolled back.
 func contradictsResume(reader shard.Reader, state *ledgerpb.State, receipt *korvelv1.HistoryReceipt) bool {
 	incarnation := korvelv1.GetIncarnation(receipt.Position)
 	return slices.ContainsFunc(state.VerifiedResumes, func(resume *ledgerpb.VerifiedResume) bool {
@@ -128,7 +128,7 @@ func applyLostReceipt(store shard.Store, receipt *korvelv1.HistoryReceipt) {
 	}
 }
 
-// hasLostHistory is true from the receipt that has fenced the shard until the Advance of a resume.
-func hasLostHistory(state *ledgerpb.State) bool {
+// HasLostHistory is true from the receipt that has fenced the shard until the Advance of a resume.
+func HasLostHistory(state *ledgerpb.State) bool {
 	return state.GetLostPosition() != 0 && korvelv1.GetIncarnation(state.LostPosition) >= korvelv1.GetIncarnation(state.Position)
 }

@@ -11,7 +11,7 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// Positions order only the states of one history. Trial restores, unsafe recoveries and starts on empty volumes
+// Positions order only the states of one history. Clones, forced recoveries and starts on empty volumes
 // create others, which use the same numbers. The origin, the digest of the last entry and the covered positions tell
 // them apart. See journal/bugs/resume-accepts-ledgers-of-another-history.md.
 
@@ -36,17 +36,8 @@ func isSameIncarnation(position, other uint64) bool {
 	return korvelv1.GetIncarnation(position) == korvelv1.GetIncarnation(other)
 }
 
-func isLaterIncarnation(position, other uint64) bool {
-	return korvelv1.GetIncarnation(position) > korvelv1.GetIncarnation(other)
-}
-
 func hasSameOrigin(a, b *ledgerpb.Head) bool {
 	return max(a.OriginUnixMs, upgradedOrigin) == max(b.OriginUnixMs, upgradedOrigin)
-}
-
-// compareHeads orders the heads of one history.
-func compareHeads(a, b *ledgerpb.Head) int {
-	return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.MembershipVersion, b.MembershipVersion))
 }
 
 // buildHead returns the fields of a Head that come from state.
@@ -57,7 +48,7 @@ func buildHead(state *ledgerpb.State) *ledgerpb.Head {
 	}
 }
 
-// readOwnLedger is Store.ReadLedger for the entries in a shard's state.
+// readOwnLedger is Source.ReadLedger for the entries in a shard's state.
 func readOwnLedger(reader shard.Reader, state *ledgerpb.State, afterIndex uint64) *ledgerpb.ReadResponse {
 	response := &ledgerpb.ReadResponse{Head: buildHead(state), AfterDigest: readEntryDigest(reader, afterIndex)}
 	response.Head.LastDigest = readEntryDigest(reader, state.LastIndex)
@@ -84,16 +75,7 @@ func hasCovered(head *ledgerpb.Head, position uint64) bool {
 	})
 }
 
-// mayHaveCovered is hasCovered, but also true where head has no record: release 0.2.0 kept none.
-func mayHaveCovered(head *ledgerpb.Head, position uint64) bool {
-	oldest := head.Position
-	if len(head.CoveredPositions) > 0 {
-		oldest = head.CoveredPositions[0]
-	}
-	return isLaterIncarnation(oldest, position) || hasCovered(head, position)
-}
-
-// copyRelation is how a node's copy relates to a shard that is not fenced.
+// copyRelation is how a copy relates to a shard that is not fenced.
 type copyRelation int
 
 const (

@@ -71,8 +71,8 @@ func isLogReceiptLost(reader shard.Reader, state *ledgerpb.State, receipt korvel
 	return isLost
 }
 
-// applyLostLogReceipt is applyLostReceipt for an authentic log receipt. The shard cannot tell whether its ledgers have
-// lost anything too, so a resume does not rely on them.
+// applyLostLogReceipt is applyLostReceipt for an authentic log receipt. The shard cannot tell whether the archive has
+// lost anything too, so a resume does not rely on it.
 func applyLostLogReceipt(store shard.Store, encoded []byte) {
 	receipt, _ := korvelv1.ParseLogReceipt(encoded)
 	if state := readState(store); isLogReceiptLost(store, state, receipt) {

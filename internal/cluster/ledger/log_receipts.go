@@ -44,12 +44,12 @@ type logRun struct {
 }
 
 // newLogRun follows applyStartRun. The key depends on the origin, so the receipts of a cluster that has run on empty volumes
-// by mistake are invalid in the original one. The same holds for a trial restore.
+// by mistake are invalid in the original one. The same holds for a clone.
 func (g *guard) newLogRun(reader shard.Reader, nonce uint32) *logRun {
 	mac := hmac.New(sha256.New, g.receiptKey)
 	state := readState(reader)
 	mac.Write(binary.BigEndian.AppendUint64([]byte("log receipt"), uint64(max(state.OriginUnixMs, upgradedOrigin))))
-	mac.Write(binary.BigEndian.AppendUint64(nil, state.TrialId))
+	mac.Write(binary.BigEndian.AppendUint64(nil, state.CloneId))
 	block, err := aes.NewCipher(mac.Sum(nil))
 	requireCoded(err)
 	run := &logRun{shardKey: servicepb.ComputeShardKey(g.replica.ShardID()), nonce: nonce, cipher: block}

@@ -158,6 +158,7 @@ func applyTick(store shard.Store, tick *ledgerpb.Tick) {
 		state.TickCount++
 	}
 	state.IsReplicated = state.IsReplicated || tick.IsReplicated
+	state.UsesArchive = state.UsesArchive || tick.UsesArchive
 	state.ReplicatedPosition = max(state.ReplicatedPosition, tick.ReplicatedPosition)
 	saveRow(store, buildStateKey(), state)
 	if state.TickCount <= retentionTicks {
@@ -217,12 +218,11 @@ func applyAdvance(store shard.Store, advance *ledgerpb.Advance) {
 		return
 	}
 	recordResume(state, advance)
-	state.TrialId = cmp.Or(advance.TrialId, state.TrialId)
+	state.CloneId, state.UsesArchive = cmp.Or(advance.CloneId, state.CloneId), state.UsesArchive || advance.UsesArchive
 	if advance.IncludesAllShards {
 		state.CommonIncarnation = advance.Incarnation
 	}
 	state.CoveredPositions = mergeCoveredPositions(state.CoveredPositions, advance.CoveredPositions)
-	// The shard may now be on nodes that have no copy.
 	state.Position, state.IsReplicated = start, false
 	state.HasLostEntries = state.HasLostEntries || advance.FollowsLoss
 	saveRow(store, buildStateKey(), state)

@@ -48,11 +48,11 @@ func buildReceipt(id shard.ID, head *ledgerpb.Head) *korvelv1.HistoryReceipt {
 	}
 }
 
-// GetReceipt returns the receipt for the latest position that a majority of the shard's nodes have stored, or nil.
-// So intact ledgers reveal every rollback that a receipt would. The caller must not modify it.
+// GetReceipt returns the receipt for the latest position that the archive has, or nil.
+// So an intact archive reveals every rollback that a receipt would. The caller must not modify it.
 func GetReceipt(replica shard.Replica) *korvelv1.HistoryReceipt {
 	if guarded, isGuarded := replica.(*guardedReplica); isGuarded {
-		if current := guarded.guard.replicator.Load(); current != nil {
+		if current := guarded.guard.archival.Load(); current != nil {
 			return current.receipt.Load()
 		}
 	}
@@ -78,7 +78,7 @@ func CheckReceipts(ctx context.Context, replica shard.Replica, receipts []*korve
 		}
 	}
 	status, err := g.checkReceipts(ctx, own)
-	if hasLostHistory(status.GetState()) {
+	if HasLostHistory(status.GetState()) {
 		return errLostHistory
 	}
 	return err
@@ -125,7 +125,7 @@ func (g *guard) fenceOtherShard(ctx context.Context, id shard.ID) error {
 		return err
 	}
 	own, err := g.executeCommand(ctx, &ledgerpb.Command{})
-	if !hasLostHistory(own.GetState()) {
+	if !HasLostHistory(own.GetState()) {
 		return err
 	}
 	_, err = Control.Call(ctx, g.router, id, &ledgerpb.Command{

@@ -28,12 +28,12 @@ func (r *replay) executeCommand(ctx context.Context, command *ledgerpb.Command) 
 
 // replayCopy keeps the indexes of the entries that continue the shard's ledger. The others get new ones. An account that
 // both branches have changed then has another outcome than the recorded one, which revokes all its devices.
-func (r *replay) replayCopy(ctx context.Context, source ledgerCopy) error {
+func (r *replay) replayCopy(ctx context.Context, source Copy) error {
 	if err := r.replayContinuation(ctx, source); err != nil {
 		return err
 	}
 	merge, byteCount := &ledgerpb.Merge{}, 0
-	_, err := compareLedgers(ctx, r.id, ledgerCopy{r.control, r.head}, source, func(entry *ledgerpb.Entry) (err error) {
+	_, err := compareLedgers(ctx, r.id, Copy{r.control, r.head}, source, func(entry *ledgerpb.Entry) (err error) {
 		if byteCount >= maxBatchBytes {
 			err = r.executeMerge(ctx, merge)
 			merge, byteCount = &ledgerpb.Merge{}, 0
@@ -48,7 +48,7 @@ func (r *replay) replayCopy(ctx context.Context, source ledgerCopy) error {
 	return r.executeMerge(ctx, merge)
 }
 
-func (r *replay) replayContinuation(ctx context.Context, source ledgerCopy) error {
+func (r *replay) replayContinuation(ctx context.Context, source Copy) error {
 	for {
 		response, err := source.ReadLedger(ctx, &ledgerpb.ReadRequest{ShardId: uint32(r.id), AfterIndex: r.head.LastIndex})
 		entries := response.GetEntries()
@@ -73,7 +73,7 @@ func (r *replay) executeMerge(ctx context.Context, merge *ledgerpb.Merge) error 
 	expectedPosition := r.head.Position + uint64(len(merge.Commands))
 	err := r.executeCommand(ctx, &ledgerpb.Command{Body: &ledgerpb.Command_Merge{Merge: merge}})
 	if err == nil && r.head.Position != expectedPosition {
-		return errors.New("another run of resume has changed the shard")
+		return errors.New("another run of korvel recover has changed the shard")
 	}
 	r.entryCount += len(merge.Commands)
 	return err

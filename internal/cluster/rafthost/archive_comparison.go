@@ -9,13 +9,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // Where too few voters are intact to vouch for a disk, the archive does: the best log must contain its head.
 // A start number makes each term unique, so the order of Raft elections decides that. See journal/archive-chunks.md.
 
-// errArchiveMismatch keeps a shard without a leader, and its disks and chain unchanged, until AcceptRollbacks.
-var errArchiveMismatch = errors.New("until the nodes start on the right volumes and archive, or the operator runs korvel backup resume")
+// errArchiveMismatch keeps a shard without a leader, and its disks and chain unchanged, until RestartShard.
+var errArchiveMismatch = errors.New("until the nodes start on the right volumes and archive, or the operator runs korvel recover")
+
+// errOldDisk is the errArchiveMismatch that proves a node's volume to be old.
+var errOldDisk = fmt.Errorf("%w", errArchiveMismatch)
 
 func (r *replica) openChain() archive.Chain { return r.host.config.OpenChain(r.id) }
 
@@ -42,15 +46,30 @@ func (p peerPoll) needsArchive() bool {
 // compareWithArchive returns an errArchiveMismatch if the logs or the archive have been rolled back. bestTail must be
 // from after the read of head, and archivedTerm from before it.
 func compareWithArchive(head archive.Chunk, bestTail EntryID, archivedTerm uint64) error {
-	if successorID := head.GetSuccessorClusterId(); successorID != 0 {
-		return fmt.Errorf("fenced (its data precedes the restore of cluster %016x) %w", successorID, errArchiveMismatch)
-	} else if committed := getCommittedEntry(head); committed.Compare(bestTail) > 0 {
+	if committed := getCommittedEntry(head); committed.Compare(bestTail) > 0 {
 		return fmt.Errorf("fenced (its data is older than the archive, which has entry %d of term %d) %w",
-			committed.Index, committed.Term, errArchiveMismatch)
+			committed.Index, committed.Term, errOldDisk)
 	} else if head.GetTerm() < archivedTerm {
 		return fmt.Errorf("fenced (the archive is older than its data, and lacks term %d) %w", archivedTerm, errArchiveMismatch)
 	}
 	return nil
+}
+
+// compareDisks is compareWithArchive, and also checks the chain's owner and the commit marks.
+func (r *replica) compareDisks(head archive.Chunk, poll peerPoll, archivedTerm uint64) error {
+	if r.isSupersededBy(head, poll.membership) {
+		return fmt.Errorf("fenced (%s) %w", shard.CauseSuperseded, errOldDisk)
+	} else if err := compareWithArchive(head, poll.bestTail, archivedTerm); err != nil {
+		return err
+	} else if mark := poll.commitMark; mark.Compare(poll.bestTail) > 0 {
+		return fmt.Errorf("fenced (its data is older than a commit mark, which names entry %d of term %d) %w", mark.Index, mark.Term, errOldDisk)
+	}
+	return nil
+}
+
+// isSupersededBy is false for an empty replica, which belongs to no recovery yet.
+func (r *replica) isSupersededBy(head archive.Chunk, membership Membership) bool {
+	return membership.Version != 0 && r.openChain().HasOtherOwner(head, membership.CountRecoveries())
 }
 
 // appendStartChunk ends a verification that needs the archive. It raises poll to the chunk's term and epochs.
@@ -59,22 +78,13 @@ func (r *replica) appendStartChunk(ctx context.Context, head archive.Chunk, poll
 	for id, epoch := range poll.epochs {
 		epochs[uint64(id)] = epoch
 	}
-	start, err := r.openChain().AppendStartChunk(ctx, head, max(poll.maxTerm, poll.archivedTerm), epochs)
+	next := head.NewStartChunk(max(poll.maxTerm, poll.archivedTerm), epochs)
+	next.RecoveryCount = poll.membership.CountRecoveries()
+	start, err := r.openChain().AppendChunk(ctx, next)
 	if err == nil {
 		poll.maxTerm, poll.archivedTerm, poll.epochs = start.Term, start.Term, getArchivedEpochs(start)
 	}
 	return err
-}
-
-// AcceptRollbacks lets the replicas that contradict the archive be verified. Their shards are then fenced by their
-// leaders, and package restore can resume them.
-func (h *Host) AcceptRollbacks() error {
-	return h.runOnLoop(func() error {
-		for _, r := range h.getReplicas() {
-			r.acceptsRollback = r.acceptsRollback || r.contradictsArchive()
-		}
-		return nil
-	})
 }
 
 func (r *replica) contradictsArchive() bool {
@@ -83,7 +93,7 @@ func (r *replica) contradictsArchive() bool {
 
 // acceptArchiveHead stores what head proves. A later term deposes a leader.
 func (r *replica) acceptArchiveHead(head archive.Chunk) {
-	if r.isStopped || r.isRestoring {
+	if r.isStopped || r.isRestoring || r.isSupersededBy(head, r.membership) {
 		return
 	}
 	r.learnEpochs(getArchivedEpochs(head), head.GetTerm())
@@ -112,12 +122,12 @@ func (r *replica) checkArchiveIfDue() {
 
 // readArchiveHead calls done on the event loop. It passes nil if the read fails, or lacks a term that the replica knows.
 func (r *replica) readArchiveHead(done func(head *archive.Chunk)) {
-	h, archivedTerm := r.host, r.record.ArchivedTerm
+	h, archivedTerm, membership := r.host, r.record.ArchivedTerm, r.membership
 	h.goroutines.Go(func() {
 		ctx, cancel := context.WithTimeout(h.ctx, pollTimeout)
 		defer cancel()
 		head, err := r.openChain().ReadHead(ctx)
-		if err == nil && head.GetTerm() < archivedTerm {
+		if err == nil && head.GetTerm() < archivedTerm && !r.isSupersededBy(head, membership) {
 			err = fmt.Errorf("the archive lacks term %d, which a leader has written; all data nodes need the same archive", archivedTerm)
 		}
 		h.events.push(func() {
@@ -125,7 +135,7 @@ func (r *replica) readArchiveHead(done func(head *archive.Chunk)) {
 				done(nil)
 				return
 			}
-			r.checkedArchivedTerm = head.GetTerm()
+			r.checkedArchivedTerm = max(head.GetTerm(), archivedTerm)
 			r.acceptArchiveHead(head)
 			done(&head)
 		})

@@ -24,7 +24,10 @@ const (
 	archiveImpairmentTicks = 600
 )
 
-var errLaterTerm = errors.New("the archive has a later term")
+var (
+	errLaterTerm  = errors.New("the archive has a later term")
+	errSuperseded = errors.New(string(shard.CauseSuperseded))
+)
 
 // archivedService is a service that has a ledger. The placement shard's chain has one chunk for each term.
 type archivedService interface {
@@ -33,6 +36,8 @@ type archivedService interface {
 	FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissingChunks bool) (isExtended bool, err error)
 	// GetArchiveRequests delivers a value when FillChunk has work.
 	GetArchiveRequests() <-chan struct{}
+	// ReportSuccessor stops the shard from serving, also under later leaders.
+	ReportSuccessor(ctx context.Context)
 }
 
 // archiveProgress describes one leadership's writer.
@@ -41,7 +46,8 @@ type archiveProgress struct {
 	// currentTime is the latest time at which the archive was known to be current. It is nil at first.
 	currentTime atomic.Pointer[time.Time]
 	// failure is the error of the latest attempt.
-	failure atomic.Pointer[error]
+	failure      atomic.Pointer[error]
+	markRequests chan markRequest
 }
 
 func (p *archiveProgress) getLag() time.Duration {
@@ -83,6 +89,8 @@ type archiveWriter struct {
 	refreshTime time.Time       // of the next Refresh
 	// reportedTerm is that of the last head that the event loop has received.
 	reportedTerm uint64
+	// mark is the request that the next call of extendChain answers. It may be zero.
+	mark markRequest
 }
 
 // runArchiveWriter returns when the leadership ends. No request waits for it unless its service says so.
@@ -93,7 +101,15 @@ func (r *replica) runArchiveWriter(l *leadership) {
 		requests = w.service.GetArchiveRequests()
 	}
 	for l.ctx.Err() == nil {
+		select {
+		case w.mark = <-l.archiveProgress.markRequests:
+		default:
+		}
 		hasWritten, err := w.extendChain(l.ctx)
+		if w.mark.result != nil && !errors.Is(err, archive.ErrConflict) {
+			w.mark.result <- err
+			w.mark = markRequest{}
+		}
 		switch {
 		case errors.Is(err, errLaterTerm) || l.ctx.Err() != nil:
 			return
@@ -102,6 +118,7 @@ func (r *replica) runArchiveWriter(l *leadership) {
 		case !hasWritten:
 			select {
 			case <-requests:
+			case w.mark = <-l.archiveProgress.markRequests:
 			case <-time.After(time.Until(w.refreshTime)):
 			case <-l.ctx.Done():
 			}
@@ -115,6 +132,10 @@ func (w *archiveWriter) recordFailure(err error) {
 	w.refreshTime = time.Time{}
 	switch {
 	case errors.Is(err, archive.ErrConflict):
+	case errors.Is(err, errSuperseded): // The archive works, so the node is not impaired.
+		w.leadership.archiveProgress.failure.Store(&err)
+		w.leadership.archiveProgress.currentTime.Store(new(time.Now()))
+		delay *= archiveRefreshTicks / 2
 	case w.leadership.archiveProgress.failure.Swap(&err) == nil:
 		w.replica.logger.Warn("archiving failed and will be retried", "error", err)
 	default:
@@ -133,6 +154,13 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 		w.refreshTime = time.Now().Add(archiveRefreshTicks * r.host.config.TickInterval)
 	}
 	head, next := w.GetHead(), w.GetHead().NewSuccessor()
+	membership := r.getAppliedState().Membership
+	if next.RecoveryCount = membership.CountRecoveries(); r.isSupersededBy(head, membership) {
+		if w.service != nil {
+			w.service.ReportSuccessor(ctx)
+		}
+		return false, errSuperseded
+	}
 	if head.GetTerm() != w.reportedTerm {
 		w.reportedTerm = head.GetTerm()
 		r.host.events.push(func() { r.acceptArchiveHead(head) })
@@ -148,11 +176,14 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 	}
 	// This follows FillChunk, so that a log which has the entry also has the chunk's ledger entries. Without any entry
 	// in the chain, two copies of a shard would supersede each other without end.
-	if isExtended || r.id.Kind() == shard.KindPlacement {
-		committed := selectLatestEntry(r.getAppliedState().Applied, getCommittedEntry(head))
+	lacksMark := w.mark.committed.Compare(getCommittedEntry(head)) > 0
+	if isExtended || lacksMark || r.id.Kind() == shard.KindPlacement {
+		committed := selectLatestEntry(r.getAppliedState().Applied, getCommittedEntry(head), w.mark.committed)
 		next.CommittedTerm, next.CommittedIndex = committed.Term, committed.Index
 	}
-	hasWritten = isExtended || head.GetTerm() < l.term || time.Since(time.UnixMilli(head.UnixMs)) > maxHeadAge
+	hasWritten = isExtended || lacksMark || head.GetTerm() < l.term || time.Since(time.UnixMilli(head.UnixMs)) > maxHeadAge
+	// A shard that is fenced from its creation leaves an empty chain to the cluster that may still run elsewhere.
+	hasWritten = hasWritten && (isExtended || w.service == nil || head.GetNumber() != 0)
 	if next.Term = l.term; hasWritten {
 		if err := w.Append(ctx, next); err != nil {
 			return false, err

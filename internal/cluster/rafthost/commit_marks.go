@@ -2,12 +2,12 @@ package rafthost
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,6 +45,8 @@ type commitMarkFile struct {
 	// file belongs to runCommitMarkWriter. It is nil without a LedgerDirectory, and while its volume has failed.
 	file   vfs.File
 	writes *queue[*markWrite]
+	// hasFailed describes the latest sync, or a later failure.
+	hasFailed atomic.Bool
 
 	mutex  sync.Mutex
 	latest map[shard.ID]commitMark
@@ -104,9 +106,10 @@ func (h *Host) runCommitMarkWriter() {
 			start := time.Now()
 			f.writes.drain(func(write *markWrite) {
 				write.err = f.executeWrite(write)
+				f.hasFailed.Store(write.err != nil || f.hasFailed.Load() && !write.needsSync)
 				close(write.done)
 			})
-			// No leader has waited for so slow a write, and continuous syncs would starve the ledgers on that volume (P3).
+			// No leader has waited for so slow a write, and continuous syncs would starve the other users of that volume.
 			if duration := time.Since(start); duration > markTimeout {
 				shard.SleepContext(h.ctx, min(markPauseFactor*duration, maxMarkPause))
 			}
@@ -115,6 +118,7 @@ func (h *Host) runCommitMarkWriter() {
 			if err != nil { // The next check retries it.
 				f.replaceFile(nil)
 			}
+			f.hasFailed.Store(err != nil || f.hasFailed.Load() && f.file.SyncData() != nil)
 		}
 	}
 }
@@ -229,20 +233,4 @@ func (h *Host) recoverCommitMarks(recovered map[shard.ID]recoveredReplica) map[s
 		}
 	}
 	return own
-}
-
-// rollbackRecorder is a service that can keep its shard from serving after the loss of committed entries.
-type rollbackRecorder interface {
-	RecordRollback(ctx context.Context, voters []shard.NodeID) error
-}
-
-// recordLostEntries must succeed before poll verifies the replica.
-func (r *replica) recordLostEntries(poll peerPoll, contradictsArchive bool) error {
-	service, isRecorder := r.service.(rollbackRecorder)
-	if !isRecorder || !contradictsArchive && poll.commitMark.Compare(poll.bestTail) <= 0 {
-		return nil
-	}
-	err := service.RecordRollback(r.host.ctx, ListNodes(poll.membership.Voters))
-	r.logger.Error("no replica has a committed entry", "committed", poll.commitMark, "best_tail", poll.bestTail, "error", err)
-	return err
 }

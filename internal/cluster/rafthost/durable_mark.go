@@ -12,12 +12,15 @@ import (
 )
 
 // Verification reads the commit mark of every voter, so one durable mark suffices. A leader whose ledger volume is slow
-// or has failed therefore uses that of another voter, and keeps its leadership.
+// or has failed therefore uses that of another voter, and keeps its leadership. Verification also reads the archive's head,
+// which serves as the mark if no voter's volume does.
 
 const (
 	// markHedgeDelay is the age of an unfinished markWrite at which a leader also asks the other voters.
 	markHedgeDelay = 25 * time.Millisecond
-	// markTimeout bounds the wait after that. A batch can wait for two, which must stay below stalledApplierTicks.
+	// archiveHedgeDelay is how much later it asks the archive too.
+	archiveHedgeDelay = 250 * time.Millisecond
+	// markTimeout bounds the wait for all of them. A batch can wait for two, which must stay below stalledApplierTicks.
 	markTimeout = time.Second
 )
 
@@ -49,8 +52,8 @@ func (w *markWrite) hasSucceeded() bool {
 }
 
 // hedgeMarkWrite asks each other voter to sync the shard's latest mark, which also covers the queued batches, and waits
-// for the first success. A shard serves with failed or slow ledger directories, so it also returns after markTimeout,
-// or if the local write has failed and either all calls fail or a majority has no working volume.
+// for the first success. It asks the archive once they have failed or are late. A shard serves even if all of those are
+// failed or slow, so it also returns after markTimeout, or when they have failed.
 func (r *replica) hedgeMarkWrite(batch *applyBatch) {
 	h, voterCount := r.host, len(batch.otherVoters)+1
 	committed := batch.getLastEntryID()
@@ -65,8 +68,17 @@ func (r *replica) hedgeMarkWrite(batch *applyBatch) {
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, markTimeout)
 	defer cancel()
-	localDone, hasLocalFailure, refusalCount := batch.markWrite.done, false, 0
-	for pendingCount := len(batch.otherVoters); !hasLocalFailure || pendingCount > 0 && 2*(1+refusalCount) <= voterCount; {
+	var archiveResult <-chan error
+	localDone, archiveDue := batch.markWrite.done, time.After(archiveHedgeDelay)
+	hasLocalFailure, hasArchiveFailure, refusalCount, pendingCount := false, false, 0, len(batch.otherVoters)
+	for isPending := true; isPending; {
+		// A majority of refusals does not wait for a voter that is down.
+		hasVolumeFailure := hasLocalFailure && (pendingCount == 0 || 2*(1+refusalCount) > voterCount)
+		if hasVolumeFailure && hasArchiveFailure {
+			break
+		} else if hasVolumeFailure && archiveDue != nil {
+			archiveResult, archiveDue = r.requestArchivedMark(committed), nil
+		}
 		select {
 		case <-localDone:
 			if batch.markWrite.err == nil {
@@ -74,21 +86,44 @@ func (r *replica) hedgeMarkWrite(batch *applyBatch) {
 			}
 			localDone, hasLocalFailure = nil, true
 		case err := <-results:
-			if err == nil {
-				r.applier.awaitedMark = committed
-				return
-			}
 			if _, isRefusal := errors.AsType[*peer.RemoteError](err); isRefusal {
 				refusalCount++
 			}
-			pendingCount--
+			isPending, pendingCount = err != nil, pendingCount-1
+		case <-archiveDue:
+			archiveResult, archiveDue = r.requestArchivedMark(committed), nil
+		case err := <-archiveResult:
+			isPending, hasArchiveFailure = err != nil, true
 		case <-ctx.Done():
-			pendingCount, hasLocalFailure = 0, true
+			isPending = false
 		}
 	}
 	if h.ctx.Err() == nil { // Otherwise each queued batch would wait for a round trip of its own.
 		r.applier.awaitedMark = committed
 	}
+}
+
+// markRequest asks a leader's archive writer for a head that names at least committed.
+type markRequest struct {
+	committed EntryID
+	result    chan error
+}
+
+var errNoArchiveWriter = errors.New("the shard has no working archive writer")
+
+// requestArchivedMark does not block. Only the applier calls it.
+func (r *replica) requestArchivedMark(committed EntryID) <-chan error {
+	request, l := markRequest{committed, make(chan error, 1)}, r.leadership.Load()
+	if l == nil || l.archiveProgress.failure.Load() != nil || r.isArchiveBehind(l, archiveLagTicks) {
+		request.result <- errNoArchiveWriter
+		return request.result
+	}
+	select {
+	case <-l.archiveProgress.markRequests: // The applier has abandoned it.
+	default:
+	}
+	l.archiveProgress.markRequests <- request
+	return request.result
 }
 
 func (h *Host) handleSyncCommitMark(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {

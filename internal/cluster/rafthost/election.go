@@ -72,7 +72,7 @@ func (r *replica) beginLeadership() {
 	for index := range current.recentCommits {
 		current.recentCommits[index] = r.commitIndex
 	}
-	current.archiveProgress.startTime = time.Now()
+	current.archiveProgress.startTime, current.archiveProgress.markRequests = time.Now(), make(chan markRequest, 1)
 	current.backup = r.newBackupWriter(current.term)
 	r.updateReserveUse(current)
 	r.leadership.Store(current)

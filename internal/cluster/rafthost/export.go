@@ -92,16 +92,7 @@ func (r *replica) serveExport(exportID uint64, requests chan exportRequest) {
 	}
 	err := r.ReadBarrier(ctx)
 	if err == nil {
-		_, err = r.streamState(ctx, func(chunk []byte) error {
-			// The first chunk follows the snapshot, so the wait covers all of it.
-			if service, hasCopies := r.service.(interface{ WaitForCopies(context.Context) error }); hasCopies && sequence == 0 {
-				err := service.WaitForCopies(ctx)
-				if err != nil {
-					return err
-				}
-			}
-			return answerNextRequest(chunk, nil)
-		})
+		_, err = r.streamState(ctx, func(chunk []byte) error { return answerNextRequest(chunk, nil) })
 	}
 	_ = answerNextRequest(nil, err) // fails only if the client is gone
 	h.events.push(func() {

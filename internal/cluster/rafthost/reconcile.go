@@ -149,10 +149,6 @@ func (r *replica) removeMember(l *leadership, member ReplicaID) bool {
 
 // proposeChange relies on Raft to ignore a change while another is pending.
 func (r *replica) proposeChange(changeType raftpb.ConfChangeType, member ReplicaID) bool {
-	changesVoters := changeType == raftpb.ConfChangeAddNode || slices.Contains(r.membership.Voters, member)
-	if changesVoters && !r.canChangeVoters() {
-		return false
-	}
 	r.logger.Debug("changing membership", "change", changeType.String(), "member_node", member.NodeID())
 	r.markDirty()
 	return r.raft.ProposeConfChange(r.membership.buildChange(changeType, member)) == nil

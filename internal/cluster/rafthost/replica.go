@@ -96,8 +96,7 @@ type replica struct {
 	// checkedArchivedTerm is the latest term that this process has read from the archive.
 	checkedArchivedTerm uint64
 	isCheckingArchive   bool
-	// acceptsRollback lets the present verification contradict the archive.
-	acceptsRollback bool
+	comparison          diskComparison
 }
 
 func (r *replica) ShardID() shard.ID { return r.id }

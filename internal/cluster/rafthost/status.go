@@ -217,6 +217,7 @@ type Statistics struct {
 	LeaderlessCount        int // replicas that know no leader
 	IsDiskFull             bool
 	IsDamaged              bool
+	HasCommitMarkFailure   bool
 	ScrubPassCount         uint64
 	ProposedBytes          int64
 	AppliedCommandCount    uint64
@@ -257,7 +258,7 @@ func (h *Host) GetStatistics() Statistics {
 	c := &h.counters
 	statistics := Statistics{
 		IsDiskFull: h.disk.isLow.Load(), ProposedBytes: h.proposedBytes.Load(),
-		IsDamaged: h.scrub.isDamaged.Load(), ScrubPassCount: c.scrubPasses.Load(),
+		IsDamaged: h.scrub.isDamaged.Load(), ScrubPassCount: c.scrubPasses.Load(), HasCommitMarkFailure: h.commitMarks.hasFailed.Load(),
 		AppliedCommandCount: c.appliedCommands.Load(), RefusedProposalCount: c.refusedProposals.Load(),
 		LeadershipCount: c.leaderships.Load(), InstalledSnapshotCount: c.installedSnapshots.Load(),
 		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: c.logSyncStopwatch.GetTotal(),

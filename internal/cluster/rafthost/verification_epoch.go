@@ -48,8 +48,8 @@ func (e verificationEpochs) selectMembers(membership Membership) verificationEpo
 
 // pollForVerification sets hasNewEpoch if every voter has stored a new epoch of ownID, and the archive too if that is
 // needed. It sends that epoch only after all have answered, so that a copy which cannot be verified does not stop the
-// one that serves.
-func (r *replica) pollForVerification(ownID ReplicaID, nodes []shard.NodeID, acceptsRollback bool) (peerPoll, error) {
+// one that serves. If no voter is intact, it also requires that nodeVerdict is nil.
+func (r *replica) pollForVerification(ownID ReplicaID, nodes []shard.NodeID, nodeVerdict error) (peerPoll, error) {
 	h := r.host
 	ctx, cancel := context.WithTimeout(h.ctx, verificationArchiveTimeout)
 	defer cancel()
@@ -62,11 +62,13 @@ func (r *replica) pollForVerification(ownID ReplicaID, nodes []shard.NodeID, acc
 			return poll, err
 		}
 		poll = h.pollPeers(r.id, nodes, nil)
-		err = compareWithArchive(head, poll.bestTail, archivedTerm)
+		if err = r.compareDisks(head, poll, archivedTerm); err == nil && len(poll.intact) == 0 {
+			err = nodeVerdict
+		}
 	}
 	if len(poll.absent) > 0 {
 		return poll, nil
-	} else if err != nil && !acceptsRollback {
+	} else if err != nil {
 		return poll, err
 	}
 	counter := max(poll.epochs[ownID], head.GetEpochs()[uint64(ownID)]) >> epochRandomBits
@@ -75,22 +77,13 @@ func (r *replica) pollForVerification(ownID ReplicaID, nodes []shard.NodeID, acc
 	if len(poll.absent) > 0 || poll.epochs[ownID] != epoch || poll.needsArchive() && !usesArchive {
 		return poll, nil
 	}
-	mismatch := compareWithArchive(head, poll.bestTail, archivedTerm)
-	isRolledBack := poll.needsArchive() && mismatch != nil
-	if isRolledBack && !acceptsRollback {
-		return poll, mismatch
-	}
-	if r.recordLostEntries(poll, isRolledBack) != nil {
-		poll.absent = []ReplicaID{ownID}
-		return poll, nil
-	}
 	if poll.needsArchive() {
-		if err := r.appendStartChunk(ctx, head, &poll); err != nil {
-			return poll, err
+		if err = r.compareDisks(head, poll, archivedTerm); err == nil {
+			err = r.appendStartChunk(ctx, head, &poll)
 		}
 	}
-	poll.hasNewEpoch = true
-	return poll, nil
+	poll.hasNewEpoch = err == nil
+	return poll, err
 }
 
 func (r *replica) storeEpochs(epochs verificationEpochs) {

@@ -96,29 +96,22 @@ func (r *replica) pollPeersIfDue() {
 	r.isPolling = true
 	nodes := append(ListNodes(r.getKnownMembership().Voters), r.host.loop.targets[r.id]...)
 	nodes = append(nodes, r.host.nodeID)
-	isUnverified, ownID, acceptsRollback := r.record.Trust == TrustUnverified, r.record.ID, r.acceptsRollback
+	isUnverified, ownID, nodeVerdict := r.record.Trust == TrustUnverified, r.record.ID, r.judgeNodeVolume()
 	r.host.goroutines.Go(func() {
 		var poll peerPoll
 		var err error
 		if isUnverified {
-			poll, err = r.pollForVerification(ownID, nodes, acceptsRollback)
+			poll, err = r.pollForVerification(ownID, nodes, nodeVerdict)
 		} else {
 			poll = r.host.pollPeers(r.id, nodes, nil)
 		}
 		r.host.events.push(func() {
 			if isUnverified && !errors.Is(err, archive.ErrConflict) {
-				r.recordVerificationFailure(err)
+				r.recordComparison(tickCount, err)
 			}
 			r.finishPoll(poll)
 		})
 	})
-}
-
-func (r *replica) recordVerificationFailure(err error) {
-	if err != nil && r.archiveFailure == nil {
-		r.logger.Error("the disk cannot be verified", "error", err)
-	}
-	r.archiveFailure = err
 }
 
 func (r *replica) getKnownMembership() Membership {
@@ -206,7 +199,7 @@ func (r *replica) finishPoll(poll peerPoll) {
 		r.record.Term, r.record.Vote = max(poll.maxTerm, r.record.Term)+1, raft.None
 		r.record.VoteFloor = selectLatestEntry(r.record.VoteFloor, poll.bestTail)
 		r.learnEpochs(poll.epochs, poll.archivedTerm)
-		r.acceptsRollback = false
+		r.comparison = diskComparison{}
 		r.record.Trust, r.createdTick, r.absentVoters = TrustVerified, r.host.loop.tickCount, nil
 		r.saveRecord()
 		r.startRaft()

@@ -75,8 +75,8 @@ func (r *replica) queryWitnessesIfDue() {
 		search.isReadingArchive = true
 		r.readArchiveHead(func(head *archive.Chunk) {
 			search.head, search.isReadingArchive = head, false
-			if head != nil && head.GetSuccessorClusterId() != 0 && r.record.Trust == TrustVerified && !r.isStopped && !r.isRestoring {
-				r.distrustDisk("a restored cluster has replaced this one") // Its leader would remove the successor's name.
+			if head != nil && r.isSupersededBy(*head, r.membership) && r.record.Trust == TrustVerified && !r.isStopped && !r.isRestoring {
+				r.distrustDisk("the archive has another owner") // A leader would serve until it has read the archive.
 			}
 			if r.needsWitness() {
 				r.checkWitnesses()

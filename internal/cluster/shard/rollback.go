@@ -13,6 +13,7 @@ const (
 	CauseBehindLedger   RollbackCause = "its data is older than its ledger"
 	CauseMissingLedger  RollbackCause = "none of its nodes has its ledger"
 	CauseLostHistory    RollbackCause = "the volumes are older than a device's receipt or a copy of the ledgers, or empty"
+	CauseSuperseded     RollbackCause = "the archive belongs to another cluster, or to a later recovery of this one"
 	CauseOperator       RollbackCause = "included in a restore"
 )
 

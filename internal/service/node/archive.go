@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -64,7 +65,7 @@ func (c *Config) openArchive(environment *env.Environment, keys *pki.ServiceKeys
 	if err != nil {
 		return nil, err
 	}
-	return archive.New(store), nil
+	return archive.New(store, binary.BigEndian.Uint64(keys.DeriveStorageKey("archive prefix"))), nil
 }
 
 func (c *Config) openArchiveBackend(environment *env.Environment) (objectstore.Backend, error) {

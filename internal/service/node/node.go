@@ -59,22 +59,31 @@ type node struct {
 	serveErrors    chan error
 	heapTuner      heapTuner
 	guards         *ledger.Guards
-	ledgers        *ledger.Store    // nil on a gateway-only node
-	archive        *archive.Archive // likewise
+	archive        *archive.Archive // nil on a gateway-only node
 }
 
 // Run runs a node until ctx ends or the node fails. It logs JSON, and reloads certificates and keys
 // on request.
 func Run(ctx context.Context, config *Config, environment *env.Environment) error {
-	err := runOnce(ctx, config, environment)
-	if errors.Is(err, cluster.ErrRejoinable) && ctx.Err() == nil {
-		// The restored cluster was unreachable at the first start, and the data can be moved aside only before it is opened.
-		return runOnce(ctx, config, environment)
+	var loadFailure *cluster.LoadFailure
+	for hasRejoined := false; ; {
+		err := runOnce(ctx, config, environment, loadFailure)
+		request, isLoadRequest := errors.AsType[*cluster.LoadRequest](err)
+		switch {
+		case ctx.Err() != nil:
+			return err
+		case isLoadRequest:
+			loadFailure = loadArchive(ctx, config, environment, request)
+		case errors.Is(err, cluster.ErrRejoinable) && !hasRejoined:
+			// The restored cluster was unreachable at the first start, and the data can be moved aside only before it is opened.
+			hasRejoined = true
+		default:
+			return err
+		}
 	}
-	return err
 }
 
-func runOnce(ctx context.Context, config *Config, environment *env.Environment) (err error) {
+func runOnce(ctx context.Context, config *Config, environment *env.Environment, loadFailure *cluster.LoadFailure) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reloads := make(chan os.Signal, 1)
@@ -115,19 +124,21 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment) 
 	if err := n.checkBeforeConversion(); err != nil {
 		return err
 	}
+	var legacyLedgers *ledger.LegacyStore
 	if !config.GatewayOnly {
-		if n.ledgers, err = n.openLedgers(); err != nil {
+		if legacyLedgers, err = n.openLedgers(); err != nil {
 			return fmt.Errorf("ledger_directory: %w", err)
 		}
-		defer n.ledgers.Close()
-		n.guards.SetStore(n.ledgers)
+		defer legacyLedgers.Close()
 	}
-	if n.member, err = cluster.Start(n.buildClusterConfig()); err != nil {
+	clusterConfig := n.buildClusterConfig()
+	clusterConfig.LoadFailure = loadFailure
+	if n.member, err = cluster.Start(clusterConfig); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.shutDown()) }()
-	if n.ledgers != nil {
-		n.ledgers.Serve(n.member.Router())
+	if legacyLedgers != nil {
+		legacyLedgers.Serve(n.member.Router(), n.secrets.Load().keys.ComputeDeploymentID())
 	}
 	n.signIn.SetStore(accountservice.ProviderStore{Router: n.member.Router(), IsReadOnly: config.GatewayOnly})
 	n.member.CompareClocks()
@@ -149,22 +160,16 @@ func (n *node) checkBeforeConversion() error {
 	return cluster.CheckBeforeConversion(config)
 }
 
-func (n *node) openLedgers() (*ledger.Store, error) {
+func (n *node) openLedgers() (*ledger.LegacyStore, error) {
 	directory := n.config.GetLedgerDirectory()
 	if relative, err := filepath.Rel(n.config.DataDirectory, directory); err == nil && filepath.IsLocal(relative) {
 		return nil, fmt.Errorf("%s is inside data_directory, where a restore would roll it back", directory)
 	}
-	store, err := ledger.OpenStore(n.environment.FS, directory, n.config.NodeID, n.logger)
-	if err != nil {
-		return nil, err
-	}
-	if err = store.BindDeployment(n.secrets.Load().keys.ComputeDeploymentID()); errors.Is(err, ledger.ErrOtherDeployment) {
+	store, err := ledger.OpenNodeStore(n.environment.FS, directory, n.secrets.Load().keys.ComputeDeploymentID(), n.logger)
+	if errors.Is(err, ledger.ErrOtherDeployment) {
 		err = fmt.Errorf("%w; empty that directory, or correct secrets_directory", err)
 	}
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	return store, nil
+	return store, err
 }
 
 func (n *node) waitForExit(ctx context.Context, reloads <-chan os.Signal) error {

@@ -60,9 +60,6 @@ func (n *node) buildRegistry() *prometheus.Registry {
 	if logOutput, hasMetrics := n.environment.LogOutput.(prometheus.Collector); hasMetrics {
 		registry.MustRegister(logOutput)
 	}
-	if n.ledgers != nil {
-		registry.MustRegister(n.ledgers.ListCollectors()...)
-	}
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		n.member.Collector(), n.accountMetrics, n.webhook,

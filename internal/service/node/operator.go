@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -57,23 +58,31 @@ func RunWithAnyRole(ctx context.Context, configPath string, run func(*cluster.No
 	if err != nil {
 		return err
 	}
-	identity, err := pki.LoadIdentity(config.SecretsDirectory)
+	tlsConfig, seeds, err := config.prepareClient()
 	if err != nil {
 		return err
 	}
-	initialMembers, seeds := convertMembers(config.Cluster.InitialMembers), convertMembers(config.Cluster.SeedMembers)
-	if len(seeds) == 0 { // A restored cluster must contain a seed, and need not contain this node.
-		seeds = convertMembers(config.Cluster.InitialMembers)
-	}
-	// The node's own address is current even if all nodes have moved since the cluster was created.
-	if config.NodeID != 0 {
-		seeds = append(seeds, cluster.Member{ID: config.NodeID, Address: cmp.Or(config.Cluster.AdvertiseAddress, config.Listen.Peer)})
-	}
 	ctx, cancel := context.WithTimeout(ctx, operatorConnectTimeout)
 	defer cancel()
-	client, err := cluster.Connect(ctx, pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), initialMembers, seeds...)
+	client, err := cluster.Connect(ctx, tlsConfig, convertMembers(config.Cluster.InitialMembers), seeds...)
 	if err != nil {
 		return err
 	}
 	return errors.Join(run(client), client.Close())
+}
+
+// prepareClient takes a result of LoadOperatorConfig.
+func (c *Config) prepareClient() (_ *tls.Config, seeds []cluster.Member, _ error) {
+	identity, err := pki.LoadIdentity(c.SecretsDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	if seeds = convertMembers(c.Cluster.SeedMembers); len(seeds) == 0 { // A restored cluster must contain a seed, and need not contain this node.
+		seeds = convertMembers(c.Cluster.InitialMembers)
+	}
+	// The node's own address is current even if all nodes have moved since the cluster was created.
+	if c.NodeID != 0 {
+		seeds = append(seeds, cluster.Member{ID: c.NodeID, Address: cmp.Or(c.Cluster.AdvertiseAddress, c.Listen.Peer)})
+	}
+	return pki.NewPeerTLSConfig(func() *pki.Identity { return identity }), seeds, nil
 }

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/cluster/env"
 	"korvel.example/korvel/internal/cluster/ledger"
@@ -89,9 +87,6 @@ func TestCertificatePermitsOnlyTheCallsOfItsRole(t *testing.T) {
 func TestOperatorCertificateBacksUpAndResumes(t *testing.T) {
 	ctx, f := startFixture(t, localcluster.Options{NodeCount: 1})
 	enrolUser(ctx, t, f, "ama")
-	store, err := ledger.OpenStore(vfs.Default, t.TempDir(), 0, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
-	defer store.Close()
 	requireNoError(t, node.RunAsOperator(ctx, writeOperatorFiles(t, f.Cluster), func(client *cluster.Node) error {
 		requireNoError(t, client.CreateBackup(ctx, t.TempDir(), "deployment", f.Cluster.GetBackupKey(), func(shard.ID, int64) {}))
 		ownKeys, ownErr := f.Cluster.SecretsDirectory().LoadServiceKeys()
@@ -100,8 +95,9 @@ func TestOperatorCertificateBacksUpAndResumes(t *testing.T) {
 		if node.CheckServiceKeys(ctx, client, otherKeys) == nil {
 			t.Error("keys with another root key pass for the cluster's")
 		}
-		requireNoError(t, restore.CopyLedgers(ctx, client, store))
-		_, err := restore.Resume(ctx, client, restore.Options{IncludesAllShards: true, Progress: io.Discard})
+		_, err := restore.FindDeployment(ctx, client)
+		requireNoError(t, err)
+		_, err = restore.Recover(ctx, client, restore.Options{IncludesAllShards: true, Progress: io.Discard})
 		return err
 	}))
 }

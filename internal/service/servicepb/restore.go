@@ -15,8 +15,7 @@ const (
 
 // The node methods of a ledger directory.
 const (
-	NodeMethodAppendLedger shard.Method = 400 + iota
-	NodeMethodReadLedger
+	NodeMethodReadLedger shard.Method = 401
 )
 
 // MaxRestoreRows is the number of rows after which a RestoreStep returns a cursor.

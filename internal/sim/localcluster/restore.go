@@ -18,10 +18,10 @@ func (c *Cluster) RunAsOperator(ctx context.Context, run func(*cluster.Node) err
 	return node.RunAsOperator(ctx, c.Nodes()[0].ConfigPath, run)
 }
 
-// ResumeShards does what korvel backup resume does.
+// ResumeShards does what korvel recover does on a running cluster.
 func (c *Cluster) ResumeShards(ctx context.Context, options restore.Options) (incarnation uint64, err error) {
 	err = c.RunAsOperator(ctx, func(client *cluster.Node) (err error) {
-		incarnation, err = restore.Resume(ctx, client, options)
+		incarnation, err = restore.Recover(ctx, client, options)
 		return err
 	})
 	return incarnation, err
@@ -87,6 +87,15 @@ func (c *Cluster) CreateBackup(ctx context.Context, directory string) error {
 
 // RestoreBackup kills all data nodes, calls each of edits for each, loads the backup and starts them.
 func (c *Cluster) RestoreBackup(ctx context.Context, directory string, edits ...func(*Node) error) error {
+	return c.loadBackup(ctx, directory, false, edits)
+}
+
+// RestoreClone is RestoreBackup for korvel recover --clone.
+func (c *Cluster) RestoreClone(ctx context.Context, directory string, edits ...func(*Node) error) error {
+	return c.loadBackup(ctx, directory, true, edits)
+}
+
+func (c *Cluster) loadBackup(ctx context.Context, directory string, isClone bool, edits []func(*Node) error) error {
 	source, err := backup.Open(directory)
 	if err == nil {
 		err = source.SetKey(c.GetBackupKey())
@@ -99,7 +108,7 @@ func (c *Cluster) RestoreBackup(ctx context.Context, directory string, edits ...
 		if err == nil {
 			_, err = cluster.RestoreNode(ctx, config.BuildClusterConfig(), source, cluster.RestoreOptions{
 				PrepareShard:   func(_ shard.ID, store shard.Store) { shard.MarkRolledBack(store, shard.CauseRestore) },
-				ReportProgress: func(shard.ID, int64) {},
+				ReportProgress: func(shard.ID, int64) {}, IsClone: isClone,
 			})
 		}
 		return err

@@ -29,7 +29,7 @@ type replayMachine struct {
 
 func (m *replayMachine) ShardID() shard.ID { return shard.NewID(m.kind, 0) }
 
-func (m *replayMachine) GetMembers() shard.Members { return shard.Members{} }
+func (m *replayMachine) ListVoterNodes() []shard.NodeID { return nil }
 
 func (m *replayMachine) ResetCaches() { m.groups.ResetCaches() }
 

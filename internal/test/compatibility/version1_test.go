@@ -31,7 +31,7 @@ func TestVersion1DataIsRestoredAfterTheUpgrade(t *testing.T) {
 	phone := a.openDevice("ama-phone")
 	_, err := phone.WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
 	a.requireNoError(errors.Join(err, a.cluster.RestoreBackup(a.ctx, directory)))
-	_, err = a.cluster.ResumeShards(a.ctx, restore.Options{})
+	_, err = a.cluster.ResumeShards(a.ctx, restore.Options{Policy: restore.TrustNewestCopy})
 	a.requireNoError(err)
 	status, err := phone.WatchRevocation(a.ctx, a.getDeviceID("ama-laptop"), nil)
 	a.requireNoError(err)

@@ -45,7 +45,7 @@ func TestVersion2BackupIsRestoredWithItsLedger(t *testing.T) {
 // verifyBackupAndLedger restores the backup. Ama's laptop was revoked after it, so only the stored ledger has that.
 func verifyBackupAndLedger(a *archive) {
 	a.requireNoError(a.cluster.RestoreBackup(a.ctx, filepath.Join(a.directory, "backup")))
-	_, err := a.cluster.ResumeShards(a.ctx, restore.Options{})
+	_, err := a.cluster.ResumeShards(a.ctx, restore.Options{Policy: restore.TrustNewestCopy})
 	a.requireNoError(err)
 	if err := a.openDevice("ama-laptop").Sync(a.ctx); !errors.Is(err, device.ErrRevoked) {
 		a.t.Fatalf("Sync returned %v, expected ErrRevoked", err)

@@ -102,7 +102,7 @@ func TestResumeOpensNoShardAfterALaterRunHasStarted(t *testing.T) {
 
 func (s *restoreScenario) runFilteredResume(isDropped commandFilter) error {
 	return s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
-		_, err := restore.Resume(s.ctx, interruptedCluster{client, isDropped}, restore.Options{})
+		_, err := restore.Recover(s.ctx, interruptedCluster{client, isDropped}, restore.Options{})
 		return err
 	})
 }

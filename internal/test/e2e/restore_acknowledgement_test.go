@@ -43,14 +43,13 @@ func TestReporterLearnsThatARestoreHasLostItsRevocation(t *testing.T) {
 	s.colleague.Disconnect()
 	rollBack := s.createBackup()
 	options := restore.Options{Policy: restore.TrustNewestCopy}
-	options.Sources = append(options.Sources, s.copyLedgers())
 	s.requireSuccess(phone.Revoke(s.ctx, s.laptop.ID()))
 	result := make(chan error, 1)
 	go func() {
 		_, err := phone.WatchRevocation(s.ctx, s.laptop.ID(), nil)
 		result <- err
 	}()
-	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
+	rollBack((*localcluster.Node).EraseArchive)
 	s.resumeShards(options)
 	s.requireErrorIs(<-result, engine.ErrRevocationLost)
 }

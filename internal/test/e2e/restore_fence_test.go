@@ -31,7 +31,7 @@ func TestSendToAFencedShardNamesTheFence(t *testing.T) {
 			if !errors.Is(err, context.DeadlineExceeded) {
 				t.Fatalf("Send returned %v, expected its deadline", err)
 			}
-			return strings.Contains(err.Error(), "korvel backup resume")
+			return strings.Contains(err.Error(), "korvel recover")
 		})
 	}
 }

@@ -1,19 +1,14 @@
 package e2e
 
 import (
-	"context"
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/cluster/ledger"
-	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
 	"korvel.example/korvel/internal/cluster/restore"
-	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/sim/localcluster"
 )
 
@@ -27,21 +22,34 @@ func newHistoryScenario(t *testing.T) *restoreScenario {
 	return s
 }
 
-// moveLedger returns an edit that replaces one directory beside a node's data directory by another.
-func moveLedger(fromSuffix, toSuffix string) func(*localcluster.Node) error {
-	return func(n *localcluster.Node) error {
-		return errors.Join(os.RemoveAll(n.DataDirectory+toSuffix), os.Rename(n.DataDirectory+fromSuffix, n.DataDirectory+toSuffix))
+// copyArchive returns an edit that replaces the archive's objects by the present ones, or only those of some shards.
+func (s *restoreScenario) copyArchive(shardPrefix string) (rollBack func(*localcluster.Node) error) {
+	archive, objects := s.Cluster.GetArchiveDirectory(), map[string][]byte{}
+	visitObjects := func(visit func(path string) error) error {
+		return filepath.WalkDir(archive, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && strings.Contains(strings.TrimPrefix(path, archive), "/"+shardPrefix) {
+				err = visit(path)
+			}
+			if errors.Is(err, fs.ErrNotExist) { // It was a temporary file.
+				return nil
+			}
+			return err
+		})
 	}
-}
-
-func (s *restoreScenario) openMovedLedgers(suffix string) (sources []ledger.Source) {
-	for _, n := range s.Cluster.Nodes() {
-		store, err := ledger.OpenStoreForReading(vfs.Default, n.DataDirectory+suffix)
-		s.requireNoError(err)
-		s.t.Cleanup(func() { s.requireNoError(store.Close()) })
-		sources = append(sources, store)
+	s.requireNoError(visitObjects(func(path string) error {
+		contents, err := os.ReadFile(path)
+		if err == nil {
+			objects[path] = contents
+		}
+		return err
+	}))
+	return func(*localcluster.Node) error {
+		err := visitObjects(os.Remove)
+		for path, contents := range objects {
+			err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, contents, 0o600))
+		}
+		return err
 	}
-	return sources
 }
 
 func (s *restoreScenario) requireUnverifiedLedger(options restore.Options) {
@@ -56,9 +64,9 @@ func (s *restoreScenario) resumeAndVerifyLockout(options restore.Options) {
 	s.requireNoError(s.VerifyLockout(s.ctx, s.secrets, s.groups[0]))
 }
 
-// startOnEmptyVolumes returns when each shard of the new history has a ledger.
+// startOnEmptyVolumes also empties the archive. It returns when each shard of the new history has a ledger there.
 func (s *restoreScenario) startOnEmptyVolumes() {
-	s.requireNoError(s.Cluster.RestartDataNodes((*localcluster.Node).EraseDisk, (*localcluster.Node).EraseLedger))
+	s.requireNoError(s.Cluster.RestartDataNodes((*localcluster.Node).EraseDisk, (*localcluster.Node).EraseArchive))
 	s.requireSuccess(s.Cluster.ResumeShards(s.ctx, restore.Options{}))
 }
 
@@ -66,7 +74,7 @@ func TestRestoresWithoutLedgersUseDistinctIncarnations(t *testing.T) {
 	s := newRestoreScenario(t)
 	rollBack, previous := s.createBackup(), uint64(0)
 	for range 2 {
-		rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
+		rollBack((*localcluster.Node).EraseArchive)
 		incarnation, err := s.Cluster.ResumeShards(s.ctx, restore.Options{Policy: restore.TrustNewestCopy})
 		if err != nil || incarnation <= previous {
 			t.Fatalf("Resume returned incarnation %d and error %v, expected one above %d", incarnation, err, previous)
@@ -85,40 +93,19 @@ func TestLedgersOfAStartOnEmptyVolumesDoNotCount(t *testing.T) {
 	s.resumeAndVerifyLockout(restore.Options{Policy: restore.RevokeAllDevices})
 }
 
-func TestLedgersOfATrialRestoreHideNoRevocation(t *testing.T) {
+func TestArchiveOlderThanTheBackupDoesNotCount(t *testing.T) {
 	s := newHistoryScenario(t)
-	archive := s.Cluster.GetArchiveDirectory()
-	copyArchive := func(from, to string) func(*localcluster.Node) error {
-		return func(*localcluster.Node) error { return replaceDirectory(archive+from, archive+to) }
+	rollBackArchive := s.copyArchive("")
+	s.createBackup()()
+	s.resumeShards(restore.Options{})
+	rollBack := s.createBackup()
+	s.revokeAsAdministrator(s.laptop)
+	rollBack(rollBackArchive)
+	for range 2 { // The first run must not make the archive count.
+		s.requireUnverifiedLedger(restore.Options{})
+		s.requireFence()
 	}
-	// The trial has an archive of its own.
-	s.createBackup()(
-		(*localcluster.Node).SaveDisk, moveLedger("-ledger", "-primary"), copyArchive("", "-primary"), (*localcluster.Node).EraseArchive)
-	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
-	s.requireNoError(s.Cluster.RollBackDisks(
-		moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"), copyArchive("-primary", "")))
-	s.requireNoError(s.Cluster.WaitHealthy(s.ctx))
-	rollBack := s.createBackup()
-	s.revokeAsAdministrator(s.laptop)
-
-	rollBack(moveLedger("-ledger", "-primary"), moveLedger("-standby", "-ledger"), (*localcluster.Node).EraseArchive)
-	primaryLedgers := s.openMovedLedgers("-primary")
-	s.requireUnverifiedLedger(restore.Options{})
-	s.requireUnverifiedLedger(restore.Options{Sources: primaryLedgers[:1]})
-	s.resumeAndVerifyLockout(restore.Options{Sources: primaryLedgers})
-	rollBack()
-	s.resumeAndVerifyLockout(restore.Options{})
-}
-
-func TestLedgersOlderThanTheBackupDoNotCount(t *testing.T) {
-	s := newHistoryScenario(t)
-	s.createBackup()(moveLedger("-ledger", "-primary"))
-	s.resumeShards(restore.Options{Sources: s.openMovedLedgers("-primary")})
-	rollBack := s.createBackup()
-	s.revokeAsAdministrator(s.laptop)
-	rollBack(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"), (*localcluster.Node).EraseArchive)
-	s.requireUnverifiedLedger(restore.Options{})
-	s.resumeAndVerifyLockout(restore.Options{Sources: s.openMovedLedgers("-standby")})
+	s.resumeAndVerifyLockout(restore.Options{Policy: restore.RevokeAllDevices})
 }
 
 // The backup has other entries at the indexes of the revocation, as the survivor of an unsafe recovery may.
@@ -133,71 +120,24 @@ func TestResumeKeepsBothBranchesOfALedger(t *testing.T) {
 	returnToBranchPoint()
 	s.requireNoError(s.Cluster.WaitHealthy(s.ctx))
 	s.revokeAsAdministrator(s.laptop)
-	copied := s.copyLedgers()
-	rollBack()
-	s.resumeAndVerifyLockout(restore.Options{Policy: restore.TrustNewestCopy})
-
-	// The nodes and the copy must have exchanged their branch for the merged ledger.
-	s.waitUntil("the copy is current", func() bool { return s.updateCopy(copied) == nil })
-	rollBack()
-	s.resumeAndVerifyLockout(restore.Options{Sources: []ledger.Source{copied}})
+	for range 2 { // The second run finds the merged ledger in the archive.
+		rollBack()
+		s.resumeAndVerifyLockout(restore.Options{Policy: restore.TrustNewestCopy})
+	}
 	for _, newcomer := range newcomers {
 		newcomer.Connect()
 		s.requireNoError(newcomer.Sync(s.ctx))
 	}
 }
 
-func (s *restoreScenario) updateCopy(copied *ledger.Store) error {
-	return s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error { return restore.CopyLedgers(s.ctx, client, copied) })
-}
-
-func TestLedgerOfAReplacedMachineDoesNotCount(t *testing.T) {
+// Only the other shards' chains show that the account shards have served in a later incarnation.
+func TestChainsFromBeforeAnEarlierRestoreDoNotCount(t *testing.T) {
 	s := newHistoryScenario(t)
 	rollBack := s.createBackup()
-	lost, lagging, replaced := s.Cluster.Nodes()[0], s.Cluster.Nodes()[1], s.Cluster.Nodes()[2]
-	s.requireNoError(errors.Join(
-		replaced.Kill(), replaced.EraseDisk(), moveLedger("-ledger", "-old")(replaced), replaced.Restart()))
-	s.requireNoError(errors.Join(s.Cluster.WaitHealthy(s.ctx), lagging.Stop()))
-	s.revokeAsAdministrator(s.laptop)
-	s.requireNoError(errors.Join(lost.Kill(), replaced.Kill(), lost.EraseLedger(), moveLedger("-old", "-ledger")(replaced)))
+	rollBackAccounts := s.copyArchive("account-")
 	rollBack()
-	s.requireUnverifiedLedger(restore.Options{})
-}
-
-func TestCopyOfAnotherHistoryIsNeverCurrent(t *testing.T) {
-	s := newHistoryScenario(t)
-	mountVolumes := s.copyVolumes()
-	s.startOnEmptyVolumes()
-	s.requireNoError(s.enrolUser("newcomer").Close())
-	copied := s.copyLedgers()
-	mountVolumes()
-	s.requireNoError(s.Cluster.WaitHealthy(s.ctx))
-	s.copyLedgers()
-	if err := s.updateCopy(copied); err == nil || !strings.Contains(err.Error(), "another history") {
-		t.Fatalf("CopyLedgers returned %v, expected an error that names another history", err)
-	}
-}
-
-// Only the other shards' ledgers show that the account shards have served in a later incarnation.
-func TestLedgersFromBeforeAnEarlierRestoreDoNotCount(t *testing.T) {
-	s := newHistoryScenario(t)
-	rollBack := s.createBackup()
-	rollBack(moveLedger("-ledger", "-primary"))
-	s.resumeShards(restore.Options{Sources: s.openMovedLedgers("-primary")})
+	s.resumeShards(restore.Options{})
 	s.revokeAsAdministrator(s.laptop)
-	rollBack(moveLedger("-ledger", "-standby"), moveLedger("-primary", "-ledger"), (*localcluster.Node).EraseArchive)
-	var sources []ledger.Source
-	for _, source := range s.openMovedLedgers("-standby") {
-		sources = append(sources, sourceWithoutAccounts{source})
-	}
-	s.requireUnverifiedLedger(restore.Options{Sources: sources})
-}
-
-type sourceWithoutAccounts struct{ ledger.Source }
-
-func (s sourceWithoutAccounts) ReadLedger(ctx context.Context, request *ledgerpb.ReadRequest) (*ledgerpb.ReadResponse, error) {
-	if shard.ID(request.ShardId).Kind() == shard.KindAccount {
-		return &ledgerpb.ReadResponse{Head: &ledgerpb.Head{}}, nil
-	}
-	return s.Source.ReadLedger(ctx, request)
+	rollBack(rollBackAccounts)
+	s.requireUnverifiedLedger(restore.Options{})
 }

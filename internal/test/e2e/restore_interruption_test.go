@@ -58,7 +58,7 @@ func TestInterruptedResumesCanBeRepeatedAndFollowTheClock(t *testing.T) {
 				},
 			} {
 				s.requireErrorIs(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
-					_, err := restore.Resume(s.ctx, interruptedCluster{client, isDropped}, restore.Options{})
+					_, err := restore.Recover(s.ctx, interruptedCluster{client, isDropped}, restore.Options{})
 					return err
 				}), errInterrupted)
 			}

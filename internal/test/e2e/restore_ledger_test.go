@@ -2,18 +2,10 @@ package e2e
 
 import (
 	"errors"
-	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/restore"
-	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
@@ -27,7 +19,7 @@ func TestRestoreWithoutLedgersServesNoDeviceUntilRecovery(t *testing.T) {
 		rollBack := recordState(s)
 		s.revokeLaptop(phone)
 		newcomer := s.enrolUser("newcomer")
-		rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
+		rollBack((*localcluster.Node).EraseArchive)
 		s.requireFence()
 		_, err := s.Cluster.ResumeShards(s.ctx, restore.Options{})
 		s.requireErrorIs(err, restore.ErrUnverifiedLedger)
@@ -47,36 +39,21 @@ func TestRestoreWithoutLedgersServesNoDeviceUntilRecovery(t *testing.T) {
 	})
 }
 
-func (s *restoreScenario) copyLedgers() *ledger.Store {
-	store, err := ledger.OpenStore(vfs.Default, s.t.TempDir(), 0, slog.Default())
-	s.requireNoError(err)
-	s.t.Cleanup(func() { s.requireNoError(store.Close()) })
-	s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
-		return restore.CopyLedgers(s.ctx, client, store)
-	}))
-	return store
-}
-
-func TestRestoreOnNewMachinesFromAnOlderCopyOfTheLedgers(t *testing.T) {
+func TestRestoreOnNewMachinesFromAnOlderArchive(t *testing.T) {
 	s := newRestoreScenario(t)
 	phone, tablet := s.linkDevice("phone"), s.linkDevice("tablet")
 	s.createGroups(2)
 	s.stealLaptop()
 	rollBack := s.createBackup()
 	s.revokeLaptop(phone)
-	copied := s.copyLedgers()
+	rollBackArchive := s.copyArchive("")
 	// The copy lacks these inner commits, so the phone and the tablet are ahead of the restored inner group.
 	watch := s.startDevice(phone.LinkSibling, s.user, "watch", nil)
 	s.startDevice(phone.LinkSibling, s.user, "desktop", nil)
 	s.updateLeaves(phone, 2)
 	s.requireNoError(tablet.Sync(s.ctx))
-	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
-
-	options := restore.Options{Sources: []ledger.Source{copied}}
-	_, err := s.Cluster.ResumeShards(s.ctx, options)
-	s.requireErrorIs(err, restore.ErrUnverifiedLedger)
-	options.Policy = restore.TrustNewestCopy
-	s.resumeShards(options)
+	rollBack(rollBackArchive)
+	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
 
 	s.waitUntil("the device whose link is lost has stopped", func() bool { return watch.Err() != nil })
 	for _, group := range s.groups {
@@ -101,14 +78,14 @@ func checkLateInnerResync(t *testing.T, restartsPhone bool) {
 	s.createGroups(1)
 	s.stealLaptop()
 	s.revokeLaptop(phone)
-	rollBack, copied := s.createBackup(), s.copyLedgers()
+	rollBack := s.createBackup()
 	s.startDevice(phone.LinkSibling, s.user, "watch", nil)
 	s.updateLeaves(phone, 1)
 	s.requireNoError(tablet.Sync(s.ctx))
 	tablet.Disconnect()
 	s.colleague.Disconnect() // The phone must rebuild the group.
-	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
-	s.resumeShards(restore.Options{Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy})
+	rollBack((*localcluster.Node).EraseArchive)
+	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
 
 	later := s.sendMessages(phone, s.groups[0], "later", 1)
 	if restartsPhone {
@@ -119,36 +96,6 @@ func checkLateInnerResync(t *testing.T, restartsPhone bool) {
 	}
 	tablet.Connect()
 	s.waitForTexts(later, tablet)
-}
-
-func TestRestoreWithRebuiltLedgers(t *testing.T) {
-	s := newRestoreScenario(t)
-	phone := s.linkDevice("phone")
-	s.createGroups(1)
-	s.stealLaptop()
-	rollBack := s.createBackup()
-	s.revokeLaptop(phone)
-	// After this loop, no node has its original copy of the revocation.
-	for _, n := range s.Cluster.Nodes() {
-		manifests, err := filepath.Glob(n.DataDirectory + "-ledger/ledger/MANIFEST-*")
-		s.requireNoError(errors.Join(err, n.Stop(), os.WriteFile(manifests[0], []byte("damaged manifest"), 0o600), n.Restart()))
-		s.requireNoError(s.Cluster.WaitHealthy(s.ctx))
-		s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
-			sources := []ledger.Source{ledger.NodeSource{Router: client.Router(), NodeID: n.ID}}
-			for _, id := range client.Router().Layout().ListShards(shard.KindAccount, shard.KindGroup) {
-				s.waitUntil("the node has a copy again", func() bool {
-					return ledger.FindCopies(s.ctx, id, sources).GetNewestHead() != nil
-				})
-			}
-			return nil
-		}))
-		if quarantined, _ := filepath.Glob(n.DataDirectory + "-ledger/quarantine-*"); len(quarantined) != 1 {
-			t.Fatalf("node %d has quarantined %v, expected one directory", n.ID, quarantined)
-		}
-	}
-	rollBack()
-	s.resumeShards(restore.Options{})
-	s.verifyRevocation(phone)
 }
 
 func TestRestoreWithATrustedLedgerThatLacksARemoval(t *testing.T) {
@@ -163,7 +110,7 @@ func TestRestoreWithATrustedLedgerThatLacksARemoval(t *testing.T) {
 	s.requireSuccess(s.colleague.RemoveMembers(s.ctx, group, removed.User()))
 	s.closeWhenCurrent(phone)
 	s.requireNoError(errors.Join(s.laptop.Close(), s.colleague.Close()))
-	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
+	rollBack((*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
 
 	phone = s.openDevice("phone", phone.Config.Store)
@@ -184,11 +131,27 @@ func TestDeviceWithoutAStoreRepeatsARemovalThatTheLedgerLacks(t *testing.T) {
 	s.colleague.Disconnect()
 	rollBack := s.createBackup()
 	s.requireSuccess(bot.RemoveMembers(s.ctx, group, s.colleague.User()))
-	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
+	rollBack((*localcluster.Node).EraseArchive)
 	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
 
 	s.sendMessages(bot, group, "later", 1)
 	if members, _ := bot.ListMembers(group); len(members) != 1 {
 		t.Fatalf("the members are %v, expected only %s", members, bot.User())
 	}
+}
+
+func TestSiblingRepeatsAnInnerRemoveThatTheArchiveLacks(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone := s.linkDevice("phone")
+	s.createGroups(1)
+	s.stealLaptop()
+	phone.Disconnect()
+	s.revokeAsAdministrator(s.laptop)
+	rollBack := s.createBackup()
+	phone.Connect()
+	s.requireSuccess(phone.WatchRevocation(s.ctx, s.laptop.ID(), nil))
+	rollBack((*localcluster.Node).EraseArchive)
+	s.resumeShards(restore.Options{Policy: restore.TrustNewestCopy})
+	s.verifyConvergence(s.groups[0], phone, s.colleague)
+	s.verifyRevocation(phone)
 }

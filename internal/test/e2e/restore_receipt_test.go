@@ -8,14 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/restore"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/engine"
@@ -95,17 +92,13 @@ func (s *restoreScenario) revokeAfterVolumeCopy() (phone *fixture.Device, rollBa
 func TestReceiptFencesAClusterRolledBackWithItsLedgers(t *testing.T) {
 	s := newRestoreScenario(t)
 	phone, rollBack := s.revokeAfterVolumeCopy()
-	copied := s.copyLedgers()
 	rollBack()
 	s.enrolUsers(40) // The shards pass the positions of the phone's receipts.
 
 	s.reopenClosed(phone)
 	s.waitForLostHistory()
 	s.requireFence()
-	for _, options := range []restore.Options{{}, {Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy}} {
-		_, err := s.Cluster.ResumeShards(s.ctx, options)
-		s.requireErrorIs(err, restore.ErrUnverifiedLedger)
-	}
+	s.requireUnverifiedLedger(restore.Options{})
 	s.revokeAllDevicesAndRecover()
 }
 
@@ -154,7 +147,7 @@ func (s *restoreScenario) editReceipts(d *fixture.Device, edit func(*korvelv1.Au
 	s.requireNoError(errors.Join(err, d.Config.Store.Write([]store.Change{{Key: key, Value: value}})))
 }
 
-func TestDevicesSurviveAStartOnEmptyVolumes(t *testing.T) {
+func TestDevicesSurviveAStartOnEmptyVolumesAndAnEmptyArchive(t *testing.T) {
 	s := newRestoreScenario(t)
 	s.createGroups(1)
 	s.requireNoError(errors.Join(s.laptop.Sync(s.ctx), s.laptop.Close()))
@@ -162,7 +155,7 @@ func TestDevicesSurviveAStartOnEmptyVolumes(t *testing.T) {
 	unread := s.sendMessages(s.colleague, s.groups[0], "unread", 1)
 	s.colleague.Disconnect()
 	mountVolumes := s.copyVolumes()
-	s.requireNoError(s.Cluster.RestartDataNodes((*localcluster.Node).EraseDisk, (*localcluster.Node).EraseLedger))
+	s.requireNoError(s.Cluster.RestartDataNodes((*localcluster.Node).EraseDisk, (*localcluster.Node).EraseArchive))
 	newcomer, laptop := s.enrolUser("newcomer"), s.reopenClosed(s.laptop)
 	waitForRefusal := func(d *fixture.Device) {
 		s.waitUntil("the service refuses "+d.Config.Name, func() bool {
@@ -181,62 +174,4 @@ func TestDevicesSurviveAStartOnEmptyVolumes(t *testing.T) {
 	waitForRefusal(newcomer) // Its receipt must not fence the original cluster.
 	s.waitForTexts(unread, laptop)
 	s.verifyConvergence(s.groups[0], laptop, s.colleague)
-}
-
-// followLedgers runs the follower until the test ends. waitForCopy returns once it has all acknowledged entries.
-func (s *restoreScenario) followLedgers() (options restore.Options, waitForCopy func()) {
-	var follower sync.WaitGroup
-	var currentCount atomic.Int64
-	copied := s.copyLedgers()
-	ctx, cancel := context.WithCancel(s.ctx)
-	s.t.Cleanup(func() { cancel(); follower.Wait() })
-	follower.Go(func() {
-		restore.FollowLedgers(ctx, s.Cluster.RunAsOperator, copied, func(err error) {
-			if err == nil {
-				currentCount.Add(1)
-			}
-		})
-	})
-	return restore.Options{Sources: []ledger.Source{copied}, Policy: restore.TrustNewestCopy}, func() {
-		start, expected := time.Now(), currentCount.Load()+2
-		s.waitUntil("the copy is current", func() bool { return currentCount.Load() >= expected })
-		if lag := s.sumMetric("korvel_ledger_copy_lag_seconds") / 3; lag == 0 || lag > time.Since(start).Seconds() {
-			s.t.Fatalf("the mean lag is %v s, expected less than the %v since the copy began", lag, time.Since(start))
-		}
-	}
-}
-
-func TestFollowerContinuesAcrossARestore(t *testing.T) {
-	s := newRestoreScenario(t)
-	s.createGroups(1)
-	s.stealLaptop()
-	rollBack := s.createBackup()
-	options, waitForCopy := s.followLedgers()
-	waitForCopy()
-	rollBack()
-	s.resumeShards(restore.Options{})
-	s.revokeAsAdministrator(s.laptop)
-	waitForCopy()
-	rollBack((*localcluster.Node).EraseLedger, (*localcluster.Node).EraseArchive)
-	s.resumeShards(options)
-	s.requireNoError(s.VerifyLockout(s.ctx, s.secrets, s.groups[0]))
-	waitForCopy()
-}
-
-func TestFollowerFencesAndRepairsRolledBackVolumes(t *testing.T) {
-	s := newRestoreScenario(t)
-	s.createGroups(1)
-	s.stealLaptop()
-	s.colleague.Disconnect()
-	rollBack := s.copyVolumes()
-	options, waitForCopy := s.followLedgers()
-	s.revokeAsAdministrator(s.laptop)
-	waitForCopy()
-	rollBack()
-	s.waitForLostHistory()
-	s.resumeShards(options)
-	s.requireNoError(s.VerifyLockout(s.ctx, s.secrets, s.groups[0]))
-	s.colleague.Connect()
-	s.sendMessages(s.colleague, s.groups[0], "later", 1)
-	waitForCopy()
 }

@@ -12,7 +12,6 @@ import (
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/cluster/restore"
-	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -97,14 +96,12 @@ func (s *restoreScenario) recoverUnsafely(
 		return err == nil
 	})
 	s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
-		for _, id := range client.Router().Layout().ListShards(shard.KindPlacement, shard.KindAccount, shard.KindGroup) {
-			if err := client.RecoverShardUnsafely(s.ctx, id); err == nil {
-				recoveredCount++
-			} else if !errors.Is(err, cluster.ErrHasQuorum) {
-				return err
-			}
+		restarts, err := client.PlanRestarts(s.ctx)
+		for _, restart := range restarts {
+			err = errors.Join(err, client.RestartShard(s.ctx, restart))
 		}
-		return nil
+		recoveredCount = len(restarts)
+		return err
 	}))
 	return recoveredCount
 }

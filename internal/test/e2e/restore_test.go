@@ -6,12 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"korvel.example/korvel/internal/cluster"
-	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/restore"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/engine/storepb"
-	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/sim/fixture"
 )
 
@@ -137,19 +134,7 @@ func TestRollbackOfMessagesAloneIsNoticed(t *testing.T) {
 	s := newRestoreScenario(t)
 	s.createGroups(1)
 	group, rollBack := s.groups[0], s.copyDirectories()
-	readPosition := func() (position uint64) {
-		s.requireNoError(s.Cluster.RunAsOperator(s.ctx, func(client *cluster.Node) error {
-			source := ledger.NodeSource{Router: client.Router(), NodeID: 1}
-			id := servicepb.LocateGroup(client.Router().Layout(), group[:])
-			position = ledger.FindCopies(s.ctx, id, []ledger.Source{source}).GetNewestHead().GetPosition()
-			return nil
-		}))
-		return position
-	}
-	// One tick may have been in the copied data and not yet in the ledger.
-	for start := readPosition(); readPosition() < start+3; {
-		s.waitForTexts(s.sendMessages(s.colleague, group, rand.Text(), 1), s.laptop)
-	}
+	s.waitForTexts(s.sendMessages(s.colleague, group, rand.Text(), 1), s.laptop)
 	rollBack()
 	s.resumeShards(restore.Options{})
 	s.waitForKind(s.laptop, group, engine.EventRestored)

@@ -47,10 +47,16 @@ type Chunk struct {
 	PreviousEntries *Link `protobuf:"bytes,10,opt,name=previous_entries,json=previousEntries,proto3" json:"previous_entries,omitempty"`
 	// The highest ledger.last_index before the ledger was started again. The upload is unfinished while it is higher.
 	FormerLastIndex uint64 `protobuf:"varint,11,opt,name=former_last_index,json=formerLastIndex,proto3" json:"former_last_index,omitempty"`
-	// A restored cluster that has replayed this chain. A leader that still serves clears it.
-	SuccessorClusterId uint64 `protobuf:"fixed64,12,opt,name=successor_cluster_id,json=successorClusterId,proto3" json:"successor_cluster_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The owner of the chain: a cluster, and the number of forced recoveries that its shard has had. Only the start chunk
+	// of a recovery changes them.
+	ClusterId     uint64 `protobuf:"fixed64,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RecoveryCount uint64 `protobuf:"varint,13,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// The latest clusters that have owned the chain before, newest first.
+	EarlierClusterIds []uint64 `protobuf:"fixed64,14,rep,packed,name=earlier_cluster_ids,json=earlierClusterIds,proto3" json:"earlier_cluster_ids,omitempty"`
+	// A recovery has found that chunks were lost after the last entries. The next chunk that extends the ledger clears it.
+	FollowsLoss   bool `protobuf:"varint,15,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -160,11 +166,32 @@ func (x *Chunk) GetFormerLastIndex() uint64 {
 	return 0
 }
 
-func (x *Chunk) GetSuccessorClusterId() uint64 {
+func (x *Chunk) GetClusterId() uint64 {
 	if x != nil {
-		return x.SuccessorClusterId
+		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *Chunk) GetRecoveryCount() uint64 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *Chunk) GetEarlierClusterIds() []uint64 {
+	if x != nil {
+		return x.EarlierClusterIds
+	}
+	return nil
+}
+
+func (x *Chunk) GetFollowsLoss() bool {
+	if x != nil {
+		return x.FollowsLoss
+	}
+	return false
 }
 
 // Link identifies a chunk.
@@ -225,7 +252,7 @@ var File_internal_cluster_archive_archivepb_archive_proto protoreflect.FileDescr
 
 const file_internal_cluster_archive_archivepb_archive_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/archive/archivepb/archive.proto\x12\x0ekorvel.archive\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"\xa6\x04\n" +
+	"0internal/cluster/archive/archivepb/archive.proto\x12\x0ekorvel.archive\x1a-internal/cluster/ledger/ledgerpb/ledger.proto\"\x8d\x05\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
@@ -238,8 +265,12 @@ const file_internal_cluster_archive_archivepb_archive_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12?\n" +
 	"\x10previous_entries\x18\n" +
 	" \x01(\v2\x14.korvel.archive.LinkR\x0fpreviousEntries\x12*\n" +
-	"\x11former_last_index\x18\v \x01(\x04R\x0fformerLastIndex\x120\n" +
-	"\x14successor_cluster_id\x18\f \x01(\x06R\x12successorClusterId\x1a9\n" +
+	"\x11former_last_index\x18\v \x01(\x04R\x0fformerLastIndex\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\f \x01(\x06R\tclusterId\x12%\n" +
+	"\x0erecovery_count\x18\r \x01(\x04R\rrecoveryCount\x12.\n" +
+	"\x13earlier_cluster_ids\x18\x0e \x03(\x06R\x11earlierClusterIds\x12!\n" +
+	"\ffollows_loss\x18\x0f \x01(\bR\vfollowsLoss\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"2\n" +

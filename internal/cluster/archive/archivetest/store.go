@@ -38,7 +38,7 @@ func (s *Store) Open() *archive.Archive {
 	if err != nil {
 		panic(err) // The secret has the required size.
 	}
-	return archive.New(store)
+	return archive.New(store, 0)
 }
 
 // PutIfAbsent implements objectstore.Backend.

@@ -121,7 +121,7 @@ type State struct {
 	Position  uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	LastIndex uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	TickCount uint64 `protobuf:"varint,3,opt,name=tick_count,json=tickCount,proto3" json:"tick_count,omitempty"`
-	// A majority of the replicas' nodes have stored a Head of the shard.
+	// The archive has a Head of this incarnation. Without uses_archive, a majority of the ledger directories have one.
 	IsReplicated bool `protobuf:"varint,4,opt,name=is_replicated,json=isReplicated,proto3" json:"is_replicated,omitempty"`
 	// Set from a Merge or an Advance with follows_loss until the fence is lifted.
 	HasLostEntries bool `protobuf:"varint,5,opt,name=has_lost_entries,json=hasLostEntries,proto3" json:"has_lost_entries,omitempty"`
@@ -130,9 +130,9 @@ type State struct {
 	HistoryHash  uint64 `protobuf:"fixed64,7,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// The highest position of a receipt that has fenced the shard.
 	LostPosition uint64 `protobuf:"varint,8,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"`
-	// That of the latest Advance which has had one.
-	TrialId uint64 `protobuf:"fixed64,36,opt,name=trial_id,json=trialId,proto3" json:"trial_id,omitempty"`
-	// The latest resumes that took the nodes' ledgers as complete, since the latest that did not. Oldest first.
+	// The ID of the cluster, if that is a clone.
+	CloneId uint64 `protobuf:"fixed64,36,opt,name=clone_id,json=cloneId,proto3" json:"clone_id,omitempty"`
+	// The latest resumes that took the ledger as complete, since the latest that did not. Oldest first.
 	VerifiedResumes []*VerifiedResume `protobuf:"bytes,9,rep,name=verified_resumes,json=verifiedResumes,proto3" json:"verified_resumes,omitempty"`
 	// For each of the latest incarnations that a resume has ended, the highest position that it has seen in the data
 	// or in a copy. Ascending.
@@ -143,8 +143,10 @@ type State struct {
 	CommonIncarnation uint64 `protobuf:"varint,22,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
 	// The highest Command.claim_incarnation since the shard was fenced.
 	ClaimedIncarnation uint64 `protobuf:"varint,23,opt,name=claimed_incarnation,json=claimedIncarnation,proto3" json:"claimed_incarnation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The ledger directories of releases before 0.4.0 no longer judge the shard.
+	UsesArchive   bool `protobuf:"varint,37,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -233,9 +235,9 @@ func (x *State) GetLostPosition() uint64 {
 	return 0
 }
 
-func (x *State) GetTrialId() uint64 {
+func (x *State) GetCloneId() uint64 {
 	if x != nil {
-		return x.TrialId
+		return x.CloneId
 	}
 	return 0
 }
@@ -273,6 +275,13 @@ func (x *State) GetClaimedIncarnation() uint64 {
 		return x.ClaimedIncarnation
 	}
 	return 0
+}
+
+func (x *State) GetUsesArchive() bool {
+	if x != nil {
+		return x.UsesArchive
+	}
+	return false
 }
 
 // VerifiedResume says that no receipt has a position between ledger_position and the start of incarnation.
@@ -337,35 +346,23 @@ func (x *VerifiedResume) GetIncarnation() uint64 {
 	return 0
 }
 
-// Head describes one node's copy of one shard's ledger.
+// Head describes one copy of a shard's ledger: the archive's, or one that a release before 0.4.0 has written.
 type Head struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// The copy has every entry up to position, and the shard then had these voters.
-	Position     uint64   `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	VoterNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
-	LastIndex    uint64   `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The copy has every entry up to position.
+	Position  uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Those of the State at position.
 	OriginUnixMs int64  `protobuf:"varint,5,opt,name=origin_unix_ms,json=originUnixMs,proto3" json:"origin_unix_ms,omitempty"`
 	HistoryHash  uint64 `protobuf:"fixed64,6,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// When the copy was last known to be current. It is only shown to the operator.
 	CurrentUnixMs int64 `protobuf:"varint,7,opt,name=current_unix_ms,json=currentUnixMs,proto3" json:"current_unix_ms,omitempty"`
-	// Identifies the entry at last_index. It is derived from that entry at each read.
+	// Identifies the entry at last_index.
 	LastDigest uint64 `protobuf:"fixed64,8,opt,name=last_digest,json=lastDigest,proto3" json:"last_digest,omitempty"`
-	// That of the State at position.
-	CoveredPositions []uint64 `protobuf:"varint,9,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
-	// The Raft IDs of the replica on node_id and of the voters. Release 0.2.0 wrote none.
-	ReplicaId       uint64   `protobuf:"varint,10,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	VoterReplicaIds []uint64 `protobuf:"varint,11,rep,packed,name=voter_replica_ids,json=voterReplicaIds,proto3" json:"voter_replica_ids,omitempty"`
-	// Orders the lists of voters within an incarnation.
-	MembershipVersion uint64 `protobuf:"varint,12,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	// That of the State at position.
-	CommonIncarnation uint64 `protobuf:"varint,13,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
-	// For each of voter_replica_ids, a position that its copy has reached. A copy with a lower one is a former directory.
-	VoterPositions []uint64 `protobuf:"varint,14,rep,packed,name=voter_positions,json=voterPositions,proto3" json:"voter_positions,omitempty"`
-	// Set only in the reply to an AppendRequest. It is random for each opening of the store.
-	OpeningId uint64 `protobuf:"fixed64,15,opt,name=opening_id,json=openingId,proto3" json:"opening_id,omitempty"`
-	// The shard's replicas have lost a committed command of position's incarnation.
+	// Those of the State at position.
+	CoveredPositions  []uint64 `protobuf:"varint,9,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
+	CommonIncarnation uint64   `protobuf:"varint,13,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
+	// Release 0.3.0 has found that the shard's replicas lost a committed command of position's incarnation.
 	IsAheadOfData bool `protobuf:"varint,16,opt,name=is_ahead_of_data,json=isAheadOfData,proto3" json:"is_ahead_of_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -401,25 +398,11 @@ func (*Head) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Head) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
 func (x *Head) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
-}
-
-func (x *Head) GetVoterNodeIds() []uint64 {
-	if x != nil {
-		return x.VoterNodeIds
-	}
-	return nil
 }
 
 func (x *Head) GetLastIndex() uint64 {
@@ -464,44 +447,9 @@ func (x *Head) GetCoveredPositions() []uint64 {
 	return nil
 }
 
-func (x *Head) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *Head) GetVoterReplicaIds() []uint64 {
-	if x != nil {
-		return x.VoterReplicaIds
-	}
-	return nil
-}
-
-func (x *Head) GetMembershipVersion() uint64 {
-	if x != nil {
-		return x.MembershipVersion
-	}
-	return 0
-}
-
 func (x *Head) GetCommonIncarnation() uint64 {
 	if x != nil {
 		return x.CommonIncarnation
-	}
-	return 0
-}
-
-func (x *Head) GetVoterPositions() []uint64 {
-	if x != nil {
-		return x.VoterPositions
-	}
-	return nil
-}
-
-func (x *Head) GetOpeningId() uint64 {
-	if x != nil {
-		return x.OpeningId
 	}
 	return 0
 }
@@ -513,137 +461,17 @@ func (x *Head) GetIsAheadOfData() bool {
 	return false
 }
 
-// AppendRequest extends a copy. The reply is the copy's Head.
-type AppendRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	// The request has no effect on a copy whose last_index is lower.
-	AfterIndex uint64   `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	Entries    []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Absent if more entries follow.
-	Head *Head `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
-	// The entries before this index have expired.
-	FirstIndex uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	// If set, the request has no effect on a copy with another last_digest.
-	ExpectedDigest *uint64 `protobuf:"fixed64,6,opt,name=expected_digest,json=expectedDigest,proto3,oneof" json:"expected_digest,omitempty"`
-	// The request only moves the copy to a subdirectory replaced-*.
-	ArchivesCopy bool `protobuf:"varint,7,opt,name=archives_copy,json=archivesCopy,proto3" json:"archives_copy,omitempty"`
-	// The request only sets Head.is_ahead_of_data.
-	ReportsRollback bool `protobuf:"varint,8,opt,name=reports_rollback,json=reportsRollback,proto3" json:"reports_rollback,omitempty"`
-	// The copies of all other voters exclude the directories from before the opening with this Head.opening_id.
-	RecordedOpeningId uint64 `protobuf:"fixed64,9,opt,name=recorded_opening_id,json=recordedOpeningId,proto3" json:"recorded_opening_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *AppendRequest) Reset() {
-	*x = AppendRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AppendRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AppendRequest) ProtoMessage() {}
-
-func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
-func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *AppendRequest) GetShardId() uint32 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *AppendRequest) GetAfterIndex() uint64 {
-	if x != nil {
-		return x.AfterIndex
-	}
-	return 0
-}
-
-func (x *AppendRequest) GetEntries() []*Entry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *AppendRequest) GetHead() *Head {
-	if x != nil {
-		return x.Head
-	}
-	return nil
-}
-
-func (x *AppendRequest) GetFirstIndex() uint64 {
-	if x != nil {
-		return x.FirstIndex
-	}
-	return 0
-}
-
-func (x *AppendRequest) GetExpectedDigest() uint64 {
-	if x != nil && x.ExpectedDigest != nil {
-		return *x.ExpectedDigest
-	}
-	return 0
-}
-
-func (x *AppendRequest) GetArchivesCopy() bool {
-	if x != nil {
-		return x.ArchivesCopy
-	}
-	return false
-}
-
-func (x *AppendRequest) GetReportsRollback() bool {
-	if x != nil {
-		return x.ReportsRollback
-	}
-	return false
-}
-
-func (x *AppendRequest) GetRecordedOpeningId() uint64 {
-	if x != nil {
-		return x.RecordedOpeningId
-	}
-	return 0
-}
-
 type ReadRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ShardId    uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	AfterIndex uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	// Delays the response until there is an entry after after_index, for at most a few seconds.
-	IsLongPoll bool `protobuf:"varint,3,opt,name=is_long_poll,json=isLongPoll,proto3" json:"is_long_poll,omitempty"`
-	// The caller has just brought a copy outside the cluster up to date, for all shards.
-	ReportsCurrentCopy bool `protobuf:"varint,4,opt,name=reports_current_copy,json=reportsCurrentCopy,proto3" json:"reports_current_copy,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +483,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +496,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadRequest) GetShardId() uint32 {
@@ -685,20 +513,6 @@ func (x *ReadRequest) GetAfterIndex() uint64 {
 	return 0
 }
 
-func (x *ReadRequest) GetIsLongPoll() bool {
-	if x != nil {
-		return x.IsLongPoll
-	}
-	return false
-}
-
-func (x *ReadRequest) GetReportsCurrentCopy() bool {
-	if x != nil {
-		return x.ReportsCurrentCopy
-	}
-	return false
-}
-
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Head  *Head                  `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -706,7 +520,7 @@ type ReadResponse struct {
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Identifies the entry at after_index. Zero if there is none.
 	AfterDigest uint64 `protobuf:"fixed64,3,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
-	// Empty for a store that only release 0.2.0 has written.
+	// That of the node which answers.
 	DeploymentId  string `protobuf:"bytes,4,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -714,7 +528,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +540,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +553,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadResponse) GetHead() *Head {
@@ -796,7 +610,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +622,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +635,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -1014,15 +828,16 @@ type Tick struct {
 	UnixMs int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The tick may follow another at once, so it does not raise tick_count, which measures time.
 	IsCheckpoint bool `protobuf:"varint,10,opt,name=is_checkpoint,json=isCheckpoint,proto3" json:"is_checkpoint,omitempty"`
-	// A position that a majority of the copies have reached.
+	// A position that the archive has reached.
 	ReplicatedPosition uint64 `protobuf:"varint,20,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
+	UsesArchive        bool   `protobuf:"varint,37,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +849,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +862,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tick) GetIsReplicated() bool {
@@ -1085,6 +900,13 @@ func (x *Tick) GetReplicatedPosition() uint64 {
 	return 0
 }
 
+func (x *Tick) GetUsesArchive() bool {
+	if x != nil {
+		return x.UsesArchive
+	}
+	return false
+}
+
 // Replay applies the entries that continue the shard's ledger, up to the first that does not.
 type Replay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1095,7 +917,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +929,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +942,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Replay) GetEntries() []*Entry {
@@ -1146,7 +968,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +980,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +993,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Merge) GetCommands() [][]byte {
@@ -1207,7 +1029,7 @@ type Advance struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	FollowsLoss bool                   `protobuf:"varint,2,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
-	// If a majority of the copies was found and the operator has vouched for none: the position of the newest.
+	// The archive's position, unless the ledger may be incomplete.
 	VerifiedPosition uint64 `protobuf:"varint,3,opt,name=verified_position,json=verifiedPosition,proto3" json:"verified_position,omitempty"`
 	// Added to State.covered_positions.
 	CoveredPositions []uint64 `protobuf:"varint,4,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
@@ -1215,15 +1037,16 @@ type Advance struct {
 	HasBranched bool `protobuf:"varint,5,opt,name=has_branched,json=hasBranched,proto3" json:"has_branched,omitempty"`
 	// The resume advances every shard.
 	IncludesAllShards bool `protobuf:"varint,6,opt,name=includes_all_shards,json=includesAllShards,proto3" json:"includes_all_shards,omitempty"`
-	// A random number if the resume is that of a trial restore.
-	TrialId       uint64 `protobuf:"fixed64,36,opt,name=trial_id,json=trialId,proto3" json:"trial_id,omitempty"`
+	// The ID of the cluster, if that is a clone.
+	CloneId       uint64 `protobuf:"fixed64,36,opt,name=clone_id,json=cloneId,proto3" json:"clone_id,omitempty"`
+	UsesArchive   bool   `protobuf:"varint,37,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1058,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1071,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Advance) GetIncarnation() uint64 {
@@ -1293,11 +1116,18 @@ func (x *Advance) GetIncludesAllShards() bool {
 	return false
 }
 
-func (x *Advance) GetTrialId() uint64 {
+func (x *Advance) GetCloneId() uint64 {
 	if x != nil {
-		return x.TrialId
+		return x.CloneId
 	}
 	return 0
+}
+
+func (x *Advance) GetUsesArchive() bool {
+	if x != nil {
+		return x.UsesArchive
+	}
+	return false
 }
 
 type Status struct {
@@ -1313,7 +1143,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1155,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1168,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Status) GetState() *State {
@@ -1373,7 +1203,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1215,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1228,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckRequest) GetReceipts() []*v1.HistoryReceipt {
@@ -1420,7 +1250,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
 	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\rR\aversion\"\xc1\x04\n" +
+	"\aversion\x18\x06 \x01(\rR\aversion\"\xe4\x04\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -1432,20 +1262,19 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eorigin_unix_ms\x18\x06 \x01(\x03R\foriginUnixMs\x12!\n" +
 	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\x12#\n" +
 	"\rlost_position\x18\b \x01(\x04R\flostPosition\x12\x19\n" +
-	"\btrial_id\x18$ \x01(\x06R\atrialId\x12H\n" +
+	"\bclone_id\x18$ \x01(\x06R\acloneId\x12H\n" +
 	"\x10verified_resumes\x18\t \x03(\v2\x1d.korvel.ledger.VerifiedResumeR\x0fverifiedResumes\x12+\n" +
 	"\x11covered_positions\x18\x14 \x03(\x04R\x10coveredPositions\x12/\n" +
 	"\x13replicated_position\x18\x15 \x01(\x04R\x12replicatedPosition\x12-\n" +
 	"\x12common_incarnation\x18\x16 \x01(\x04R\x11commonIncarnation\x12/\n" +
-	"\x13claimed_incarnation\x18\x17 \x01(\x04R\x12claimedIncarnation\"\x80\x01\n" +
+	"\x13claimed_incarnation\x18\x17 \x01(\x04R\x12claimedIncarnation\x12!\n" +
+	"\fuses_archive\x18% \x01(\bR\vusesArchive\"\x80\x01\n" +
 	"\x0eVerifiedResume\x12#\n" +
 	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
 	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xd9\x04\n" +
-	"\x04Head\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12$\n" +
-	"\x0evoter_node_ids\x18\x03 \x03(\x04R\fvoterNodeIds\x12\x1d\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xf6\x02\n" +
+	"\x04Head\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12$\n" +
 	"\x0eorigin_unix_ms\x18\x05 \x01(\x03R\foriginUnixMs\x12!\n" +
@@ -1453,37 +1282,14 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fcurrent_unix_ms\x18\a \x01(\x03R\rcurrentUnixMs\x12\x1f\n" +
 	"\vlast_digest\x18\b \x01(\x06R\n" +
 	"lastDigest\x12+\n" +
-	"\x11covered_positions\x18\t \x03(\x04R\x10coveredPositions\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\n" +
-	" \x01(\x04R\treplicaId\x12*\n" +
-	"\x11voter_replica_ids\x18\v \x03(\x04R\x0fvoterReplicaIds\x12-\n" +
-	"\x12membership_version\x18\f \x01(\x04R\x11membershipVersion\x12-\n" +
+	"\x11covered_positions\x18\t \x03(\x04R\x10coveredPositions\x12-\n" +
 	"\x12common_incarnation\x18\r \x01(\x04R\x11commonIncarnation\x12'\n" +
-	"\x0fvoter_positions\x18\x0e \x03(\x04R\x0evoterPositions\x12\x1d\n" +
-	"\n" +
-	"opening_id\x18\x0f \x01(\x06R\topeningId\x12'\n" +
-	"\x10is_ahead_of_data\x18\x10 \x01(\bR\risAheadOfData\"\x87\x03\n" +
-	"\rAppendRequest\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
-	"\vafter_index\x18\x02 \x01(\x04R\n" +
-	"afterIndex\x12.\n" +
-	"\aentries\x18\x03 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12'\n" +
-	"\x04head\x18\x04 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12\x1f\n" +
-	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\x12,\n" +
-	"\x0fexpected_digest\x18\x06 \x01(\x06H\x00R\x0eexpectedDigest\x88\x01\x01\x12#\n" +
-	"\rarchives_copy\x18\a \x01(\bR\farchivesCopy\x12)\n" +
-	"\x10reports_rollback\x18\b \x01(\bR\x0freportsRollback\x12.\n" +
-	"\x13recorded_opening_id\x18\t \x01(\x06R\x11recordedOpeningIdB\x12\n" +
-	"\x10_expected_digest\"\x9d\x01\n" +
+	"\x10is_ahead_of_data\x18\x10 \x01(\bR\risAheadOfDataJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\n" +
+	"\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"I\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
-	"afterIndex\x12 \n" +
-	"\fis_long_poll\x18\x03 \x01(\bR\n" +
-	"isLongPoll\x120\n" +
-	"\x14reports_current_copy\x18\x04 \x01(\bR\x12reportsCurrentCopy\"\xaf\x01\n" +
+	"afterIndex\"\xaf\x01\n" +
 	"\fReadResponse\x12'\n" +
 	"\x04head\x18\x01 \x01(\v2\x13.korvel.ledger.HeadR\x04head\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.korvel.ledger.EntryR\aentries\x12!\n" +
@@ -1503,14 +1309,15 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x10claimIncarnation\x122\n" +
 	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePosition\x12.\n" +
 	"\x04read\x18\t \x01(\v2\x1a.korvel.ledger.ReadRequestR\x04readB\x06\n" +
-	"\x04body\"\xb0\x01\n" +
+	"\x04body\"\xd3\x01\n" +
 	"\x04Tick\x12#\n" +
 	"\ris_replicated\x18\x01 \x01(\bR\fisReplicated\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12#\n" +
 	"\ris_checkpoint\x18\n" +
 	" \x01(\bR\fisCheckpoint\x12/\n" +
-	"\x13replicated_position\x18\x14 \x01(\x04R\x12replicatedPosition\"8\n" +
+	"\x13replicated_position\x18\x14 \x01(\x04R\x12replicatedPosition\x12!\n" +
+	"\fuses_archive\x18% \x01(\bR\vusesArchive\"8\n" +
 	"\x06Replay\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\x83\x01\n" +
 	"\x05Merge\x12\x1a\n" +
@@ -1518,7 +1325,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12\x1f\n" +
 	"\vafter_index\x18\x03 \x01(\x04R\n" +
 	"afterIndex\x12\x1a\n" +
-	"\bversions\x18\x04 \x03(\rR\bversions\"\x96\x02\n" +
+	"\bversions\x18\x04 \x03(\rR\bversions\"\xb9\x02\n" +
 	"\aAdvance\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\ffollows_loss\x18\x02 \x01(\bR\vfollowsLoss\x12+\n" +
@@ -1526,7 +1333,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11covered_positions\x18\x04 \x03(\x04R\x10coveredPositions\x12!\n" +
 	"\fhas_branched\x18\x05 \x01(\bR\vhasBranched\x12.\n" +
 	"\x13includes_all_shards\x18\x06 \x01(\bR\x11includesAllShards\x12\x19\n" +
-	"\btrial_id\x18$ \x01(\x06R\atrialId\"\x90\x01\n" +
+	"\bclone_id\x18$ \x01(\x06R\acloneId\x12!\n" +
+	"\fuses_archive\x18% \x01(\bR\vusesArchive\"\x90\x01\n" +
 	"\x06Status\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.korvel.ledger.StateR\x05state\x12%\n" +
 	"\x0erollback_cause\x18\x02 \x01(\tR\rrollbackCause\x123\n" +
@@ -1546,45 +1354,42 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: korvel.ledger.Entry
 	(*State)(nil),             // 1: korvel.ledger.State
 	(*VerifiedResume)(nil),    // 2: korvel.ledger.VerifiedResume
 	(*Head)(nil),              // 3: korvel.ledger.Head
-	(*AppendRequest)(nil),     // 4: korvel.ledger.AppendRequest
-	(*ReadRequest)(nil),       // 5: korvel.ledger.ReadRequest
-	(*ReadResponse)(nil),      // 6: korvel.ledger.ReadResponse
-	(*Command)(nil),           // 7: korvel.ledger.Command
-	(*Tick)(nil),              // 8: korvel.ledger.Tick
-	(*Replay)(nil),            // 9: korvel.ledger.Replay
-	(*Merge)(nil),             // 10: korvel.ledger.Merge
-	(*Advance)(nil),           // 11: korvel.ledger.Advance
-	(*Status)(nil),            // 12: korvel.ledger.Status
-	(*CheckRequest)(nil),      // 13: korvel.ledger.CheckRequest
-	(*v1.HistoryReceipt)(nil), // 14: korvel.v1.HistoryReceipt
+	(*ReadRequest)(nil),       // 4: korvel.ledger.ReadRequest
+	(*ReadResponse)(nil),      // 5: korvel.ledger.ReadResponse
+	(*Command)(nil),           // 6: korvel.ledger.Command
+	(*Tick)(nil),              // 7: korvel.ledger.Tick
+	(*Replay)(nil),            // 8: korvel.ledger.Replay
+	(*Merge)(nil),             // 9: korvel.ledger.Merge
+	(*Advance)(nil),           // 10: korvel.ledger.Advance
+	(*Status)(nil),            // 11: korvel.ledger.Status
+	(*CheckRequest)(nil),      // 12: korvel.ledger.CheckRequest
+	(*v1.HistoryReceipt)(nil), // 13: korvel.v1.HistoryReceipt
 }
 var file_internal_cluster_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: korvel.ledger.State.verified_resumes:type_name -> korvel.ledger.VerifiedResume
-	0,  // 1: korvel.ledger.AppendRequest.entries:type_name -> korvel.ledger.Entry
-	3,  // 2: korvel.ledger.AppendRequest.head:type_name -> korvel.ledger.Head
-	3,  // 3: korvel.ledger.ReadResponse.head:type_name -> korvel.ledger.Head
-	0,  // 4: korvel.ledger.ReadResponse.entries:type_name -> korvel.ledger.Entry
-	8,  // 5: korvel.ledger.Command.tick:type_name -> korvel.ledger.Tick
-	9,  // 6: korvel.ledger.Command.replay:type_name -> korvel.ledger.Replay
-	11, // 7: korvel.ledger.Command.advance:type_name -> korvel.ledger.Advance
-	14, // 8: korvel.ledger.Command.lost_receipt:type_name -> korvel.v1.HistoryReceipt
-	10, // 9: korvel.ledger.Command.merge:type_name -> korvel.ledger.Merge
-	5,  // 10: korvel.ledger.Command.read:type_name -> korvel.ledger.ReadRequest
-	0,  // 11: korvel.ledger.Replay.entries:type_name -> korvel.ledger.Entry
-	1,  // 12: korvel.ledger.Status.state:type_name -> korvel.ledger.State
-	6,  // 13: korvel.ledger.Status.ledger:type_name -> korvel.ledger.ReadResponse
-	14, // 14: korvel.ledger.CheckRequest.receipts:type_name -> korvel.v1.HistoryReceipt
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 1: korvel.ledger.ReadResponse.head:type_name -> korvel.ledger.Head
+	0,  // 2: korvel.ledger.ReadResponse.entries:type_name -> korvel.ledger.Entry
+	7,  // 3: korvel.ledger.Command.tick:type_name -> korvel.ledger.Tick
+	8,  // 4: korvel.ledger.Command.replay:type_name -> korvel.ledger.Replay
+	10, // 5: korvel.ledger.Command.advance:type_name -> korvel.ledger.Advance
+	13, // 6: korvel.ledger.Command.lost_receipt:type_name -> korvel.v1.HistoryReceipt
+	9,  // 7: korvel.ledger.Command.merge:type_name -> korvel.ledger.Merge
+	4,  // 8: korvel.ledger.Command.read:type_name -> korvel.ledger.ReadRequest
+	0,  // 9: korvel.ledger.Replay.entries:type_name -> korvel.ledger.Entry
+	1,  // 10: korvel.ledger.Status.state:type_name -> korvel.ledger.State
+	5,  // 11: korvel.ledger.Status.ledger:type_name -> korvel.ledger.ReadResponse
+	13, // 12: korvel.ledger.CheckRequest.receipts:type_name -> korvel.v1.HistoryReceipt
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ledger_ledgerpb_ledger_proto_init() }
@@ -1592,8 +1397,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 	if File_internal_cluster_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_cluster_ledger_ledgerpb_ledger_proto_msgTypes[6].OneofWrappers = []any{
 		(*Command_Tick)(nil),
 		(*Command_Fence)(nil),
 		(*Command_Replay)(nil),
@@ -1611,7 +1415,7 @@ func file_internal_cluster_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,9 +5,8 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/cluster/archive/archivepb"
 	"korvel.example/korvel/internal/cluster/ledger"
@@ -16,9 +15,7 @@ import (
 
 type soleVoterReplica struct{ shard.Replica }
 
-func (soleVoterReplica) GetMembers() shard.Members {
-	return shard.Members{Version: 1, Voters: []shard.Member{{NodeID: 1, ReplicaID: 1}}}
-}
+func (soleVoterReplica) ListVoterNodes() []shard.NodeID { return []shard.NodeID{1} }
 
 type guardedService interface {
 	shard.Service
@@ -27,13 +24,22 @@ type guardedService interface {
 }
 
 // archivingService does the work of the host's archive writer, and stores nothing.
-type archivingService struct{ guardedService }
+type archivingService struct {
+	guardedService
+	archive *Archive
+}
+
+// Archive stores nothing. The zero value never fails.
+type Archive struct {
+	// IsStalled stops the writers for good.
+	IsStalled atomic.Bool
+}
 
 func (s archivingService) RunLeader(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.guardedService.RunLeader(ctx) })
-	for chunk := (&archivepb.Chunk{}); ctx.Err() == nil; {
+	for chunk := (&archivepb.Chunk{}); ctx.Err() == nil && !s.archive.IsStalled.Load(); {
 		if isExtended, _ := s.FillChunk(ctx, chunk, false); !isExtended {
 			select {
 			case <-s.GetArchiveRequests():
@@ -43,18 +49,12 @@ func (s archivingService) RunLeader(ctx context.Context) {
 	}
 }
 
-// WrapFactory guards the services of factory with one ledger copy in memory, on node 1, and an archive that never fails.
-func WrapFactory(t testing.TB, factory shard.ServiceFactory) shard.ServiceFactory {
-	logger := slog.New(slog.DiscardHandler)
-	store, err := ledger.OpenStore(vfs.NewMem(), "/ledgers", 1, logger)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = store.Close() })
+// WrapFactory guards the services of factory.
+func (a *Archive) WrapFactory(_ testing.TB, factory shard.ServiceFactory) shard.ServiceFactory {
 	var once sync.Once
-	guarded := ledger.NewGuards(nil).WrapFactory(factory, logger)
+	guarded := ledger.NewGuards(nil).WrapFactory(factory, slog.New(slog.DiscardHandler))
 	return func(replica shard.Replica, router shard.Router) shard.Service {
-		once.Do(func() { store.Serve(router) })
-		return archivingService{guarded(soleVoterReplica{replica}, router).(guardedService)}
+		once.Do(func() { new(ledger.LegacyStore).Serve(router, "") })
+		return archivingService{guarded(soleVoterReplica{replica}, router).(guardedService), a}
 	}
 }

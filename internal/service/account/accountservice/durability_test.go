@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster/ledger/ledgertest"
-	"korvel.example/korvel/internal/cluster/shard"
-	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -18,11 +16,10 @@ func (f *fixture) requireOnlyEnforced() {
 }
 
 func TestRevocationIsEnforcedButNotAcknowledgedWithoutTheLedger(t *testing.T) {
+	archive := &ledgertest.Archive{}
 	runWithAccountShards(t, 1, func(f *fixture) {
 		f.joinGroup("first")
-		f.cluster.Router(1).RegisterNodeHandler(servicepb.NodeMethodAppendLedger, func(request shard.Request) {
-			request.Reply(nil, shard.ErrNotApplied)
-		})
+		archive.IsStalled.Store(true)
 		start := time.Now()
 		f.revokeLaptop(&korvelv1.RevokeRequest{}, 0)
 		expired := &korvelv1.RevokeRequest{SignIn: &korvelv1.SignIn{IdToken: "expired"}, DeviceKey: f.laptop.key}
@@ -33,7 +30,7 @@ func TestRevocationIsEnforcedButNotAcknowledgedWithoutTheLedger(t *testing.T) {
 		f.requireOnlyEnforced()
 		advanceClock(time.Minute)
 		f.requireOnlyEnforced()
-	}, ledgertest.WrapFactory)
+	}, archive.WrapFactory)
 }
 
 func TestAcknowledgementWaitsForTheLedgerOfASealedGroup(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/cluster/ledger/ledgertest"
-	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -66,10 +65,9 @@ func TestRetryOfAnAppliedApprovalNeedsNoValidToken(t *testing.T) {
 }
 
 func TestRetryWithAnExpiredTokenWaitsForTheLedger(t *testing.T) {
+	archive := &ledgertest.Archive{}
 	runWithAccountShards(t, 1, func(f *fixture) {
-		f.cluster.Router(1).RegisterNodeHandler(servicepb.NodeMethodAppendLedger, func(request shard.Request) {
-			request.Reply(nil, shard.ErrNotApplied)
-		})
+		archive.IsStalled.Store(true)
 		fingerprint := korvelv1.ComputeKeyFingerprint(testUser, newTestDevice().key)
 		approval := &korvelv1.ApproveRecoveryRequest{
 			SignIn: buildSignIn(testUser, korvelv1.SignIn_APPROVE_RECOVERY, &testDevice{key: fingerprint}), KeyFingerprint: fingerprint,
@@ -88,5 +86,5 @@ func TestRetryWithAnExpiredTokenWaitsForTheLedger(t *testing.T) {
 			}
 		}
 		requireTimeouts(&korvelv1.Request{Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: approval}}, approval.SignIn)
-	}, ledgertest.WrapFactory)
+	}, archive.WrapFactory)
 }

@@ -14,12 +14,14 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-func wrapWithLedger(f *fixture, factory shard.ServiceFactory) shard.ServiceFactory {
-	return ledgertest.WrapFactory(f, factory)
+func buildLedgerWrapper(archive *ledgertest.Archive) func(*fixture, shard.ServiceFactory) shard.ServiceFactory {
+	return func(f *fixture, factory shard.ServiceFactory) shard.ServiceFactory {
+		return archive.WrapFactory(f, factory)
+	}
 }
 
 func TestRemovalIsAnsweredWithTheLedger(t *testing.T) {
-	runWithWrapper(t, 2, wrapWithLedger, func(f *fixture) {
+	runWithWrapper(t, 2, buildLedgerWrapper(&ledgertest.Archive{}), func(f *fixture) {
 		f.requireSuccess(f.members[0], f.members[0].BuildCommit(nil, mls.NewRemoveProposal(1)))
 	})
 }
@@ -29,10 +31,9 @@ func TestRepeatedRemovalWaitsForTheLedger(t *testing.T) {
 		1: func(*fixture) proto.Message { return &korvelv1.LeaveRequest{} },
 		2: func(f *fixture) proto.Message { return f.members[0].BuildCommit(nil, mls.NewRemoveProposal(1)) },
 	} {
-		runWithWrapper(t, memberCount, wrapWithLedger, func(f *fixture) {
-			f.cluster.Router(1).RegisterNodeHandler(servicepb.NodeMethodAppendLedger, func(request shard.Request) {
-				request.Reply(nil, shard.ErrNotApplied)
-			})
+		archive := &ledgertest.Archive{}
+		runWithWrapper(t, memberCount, buildLedgerWrapper(archive), func(f *fixture) {
+			archive.IsStalled.Store(true)
 			removal, user := buildRemoval(f), f.members[0].User
 			caller := &servicepb.Caller{User: user, DeviceKey: []byte(user), HandlesDeposits: true}
 			for attempt := range 2 {

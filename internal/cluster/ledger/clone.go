@@ -8,10 +8,10 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// A trial restore has the keys of production and a later incarnation, as a restore that has replaced production does.
-// Only State.trial_id tells them apart. It is in every receipt's MAC, so a trial's receipts fence no other cluster.
+// A clone has the keys of production and a later incarnation, as a recovery that has replaced production does.
+// Only State.clone_id tells them apart. It is in every receipt's MAC, so a clone's receipts fence no other cluster.
 
-// HasOtherTrialReceipt reports whether a device with receipts has used a trial restore other than the cluster of replica.
+// HasOtherTrialReceipt reports whether a device with receipts has used a clone other than the cluster of replica.
 // Its cursors are then ahead of every record, so it must not be served until a later resume of all shards.
 func HasOtherTrialReceipt(replica shard.Replica, receipts []*korvelv1.HistoryReceipt) bool {
 	guarded, isGuarded := replica.(*guardedReplica)
@@ -24,7 +24,7 @@ func HasOtherTrialReceipt(replica shard.Replica, receipts []*korvelv1.HistoryRec
 			return false
 		}
 		status, err := g.readStatus()
-		return err == nil && receipt.TrialId != status.State.TrialId &&
+		return err == nil && receipt.TrialId != status.State.CloneId &&
 			korvelv1.GetIncarnation(receipt.Position) >= status.State.CommonIncarnation
 	})
 }

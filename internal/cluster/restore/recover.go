@@ -1,6 +1,6 @@
 // Package restore returns a cluster to service after some of its shards were rolled back (P9).
 //
-// Every step is an idempotent log command, and fences are lifted last. So a run that fails can be repeated.
+// Every step is idempotent, and fences are lifted last. So a run that fails can be repeated.
 package restore
 
 import (
@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/cluster/archive"
 	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
 	"korvel.example/korvel/internal/cluster/shard"
@@ -29,36 +31,48 @@ const (
 	retryDelay   = 100 * time.Millisecond
 )
 
+// Cluster is implemented by *cluster.Node.
+type Cluster interface {
+	Router() shard.Router
+	ListDataNodes() []shard.NodeID
+	GetCloneID() uint64
+	OpenChainReader(id shard.ID, isSource bool) archive.Reader
+	ClaimChain(ctx context.Context, id shard.ID) error
+	PlanRestarts(ctx context.Context) ([]*cluster.ShardRestart, error)
+	RestartShard(ctx context.Context, restart *cluster.ShardRestart) error
+	WaitForRebuild(ctx context.Context, restart *cluster.ShardRestart) bool
+}
+
 // LedgerPolicy says what to do about a ledger that may be incomplete.
 type LedgerPolicy int
 
 // The values of LedgerPolicy.
 const (
-	// RequireMajority fails with ErrUnverifiedLedger.
-	RequireMajority LedgerPolicy = iota
-	// TrustNewestCopy takes the operator's word that the newest copy is complete.
+	// RequireArchive fails with ErrUnverifiedLedger.
+	RequireArchive LedgerPolicy = iota
+	// TrustNewestCopy takes the operator's word that the disks and the remaining copies are complete.
 	TrustNewestCopy
-	// RevokeAllDevices makes the users of the shard recover their accounts.
+	// RevokeAllDevices makes the users of each rolled-back shard recover their accounts, whether or not it is complete.
 	RevokeAllDevices
 )
 
 // ErrUnverifiedLedger means that a rolled-back shard may lack a revocation or a removal.
 var ErrUnverifiedLedger = errors.New("the ledger may be incomplete")
 
-// Options configures Resume.
+// Options configures Recover.
 type Options struct {
-	// Sources have copies of the ledgers besides those of the running nodes.
+	// Sources have ledgers of a release before 0.4.0, besides those of the running nodes.
 	Sources []ledger.Source
 	Policy  LedgerPolicy
 	// IncludesAllShards treats every shard as rolled back, fenced or not.
 	IncludesAllShards bool
-	// IsTrial marks the cluster as a trial restore, whose receipts do not fence production. Every shard must be fenced.
-	IsTrial bool
+	// IsDryRun ends the run before its first change.
+	IsDryRun bool
 	// Progress, if set, receives a line for each step.
 	Progress io.Writer
 }
 
-// resumption is one run of Resume.
+// resumption is one run of Recover.
 type resumption struct {
 	Options
 	cluster     Cluster
@@ -72,61 +86,55 @@ type resumption struct {
 	mutex sync.Mutex
 	// rolledBack has the shards that are fenced.
 	rolledBack map[shard.ID]*rolledBackShard
-	// hasLostHistory means that a receipt has shown the ledgers of the nodes to be rolled back too.
+	// hasLostHistory means that a receipt has shown the archive to lack part of the history.
 	hasLostHistory bool
-	// commonIncarnation is the highest result of ledger.ReplayPlan.GetCommonIncarnation.
+	// commonIncarnation is the latest that, according to the archive, all shards have entered.
 	commonIncarnation uint64
 }
 
 type rolledBackShard struct {
-	plan          *ledger.ReplayPlan
-	chains        []clusterChain
+	plan *ledger.ReplayPlan
+	// head is that of the chain which the shard continues.
+	head archive.Chunk
+	// copies are those that plan has accepted. isArchived means that the ledger of head is among them.
+	copies        []ledger.Copy
+	isArchived    bool
 	hasLostLedger bool
 }
 
-// Resume replays the ledgers of the fenced shards, reconciles accounts and groups, and lifts the fences.
-// Every shard needs a leader. It returns the new incarnation, or zero if no shard is fenced.
-func Resume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
-	// Replicas that are older than the archive elect no leader unasked.
-	ctx, cancel := context.WithCancel(ctx)
-	var requests sync.WaitGroup
-	defer cluster.AcceptRollbacks(context.WithoutCancel(ctx)) // No step waits for the placement shard.
-	defer requests.Wait()
-	defer cancel()
-	requests.Go(func() {
-		for isActive := true; isActive; isActive = shard.SleepContext(ctx, retryDelay) {
-			cluster.AcceptRollbacks(ctx)
+// Recover restarts the shards that cannot elect a leader. It then replays the ledgers of the fenced shards, reconciles
+// accounts and groups, and lifts the fences. It returns the new incarnation, or zero if no shard was fenced.
+func Recover(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
+	options.Progress = cmp.Or(options.Progress, io.Discard)
+	newRun := func() *resumption {
+		return &resumption{
+			Options: options, cluster: cluster, router: cluster.Router(), layout: cluster.Router().Layout(),
+			rolledBack: map[shard.ID]*rolledBackShard{},
 		}
-	})
+	}
+	if restartCount, err := newRun().restartShards(ctx); err != nil || options.IsDryRun && restartCount > 0 {
+		return 0, err
+	}
 	for {
-		incarnation, err = attemptResume(ctx, cluster, options)
+		incarnation, err = newRun().resumeShards(ctx)
 		if !errors.Is(err, errOutdatedInspection) {
 			return incarnation, err
 		}
 	}
 }
 
-func attemptResume(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
-	if err := checkDeployments(ctx, cluster, options.Sources); err != nil {
-		return 0, err
-	}
-	options.Sources = append(listNodeSources(cluster), options.Sources...)
-	options.Progress = cmp.Or(options.Progress, io.Discard)
-	r := &resumption{
-		Options: options, cluster: cluster, router: cluster.Router(), layout: cluster.Router().Layout(),
-		rolledBack: map[shard.ID]*rolledBackShard{},
-	}
+func (r *resumption) resumeShards(ctx context.Context) (incarnation uint64, err error) {
 	if err := r.findRolledBackShards(ctx); err != nil {
 		return 0, err
 	} else if len(r.rolledBack) == 0 {
 		r.printProgress("No shard is fenced")
 		return 0, nil
-	} else if r.IsTrial && len(r.rolledBack) < r.layout.AccountShardCount+r.layout.GroupShardCount {
-		return 0, errors.New("some shards are serving, so this cluster is not a trial that was just restored")
+	} else if err := r.checkLedgers(ctx); err != nil || r.IsDryRun {
+		return 0, err
 	}
 	for _, step := range []func(context.Context) error{
-		r.printCopyAges, r.checkLedgers, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
-		r.rebuildIndexes, r.restoreAccounts, r.replaceChains, r.liftFences, r.waitForCopies,
+		r.claimChains, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
+		r.rebuildIndexes, r.restoreAccounts, r.liftFences, r.waitForArchive,
 	} {
 		if err := step(ctx); err != nil {
 			return 0, err
@@ -135,12 +143,11 @@ func attemptResume(ctx context.Context, cluster Cluster, options Options) (incar
 	return r.incarnation, nil
 }
 
-func checkDeployments(ctx context.Context, cluster Cluster, sources []ledger.Source) error {
-	deploymentID, err := FindDeployment(ctx, cluster)
-	for index := 0; err == nil && index < len(sources); index++ {
-		err = ledger.CheckDeployment(ctx, sources[index], deploymentID)
+func listNodeSources(cluster Cluster) (sources []ledger.Source) {
+	for _, node := range cluster.ListDataNodes() {
+		sources = append(sources, ledger.NodeSource{Router: cluster.Router(), NodeID: node})
 	}
-	return err
+	return sources
 }
 
 // FindDeployment returns the deployment ID of the cluster's nodes.
@@ -200,29 +207,25 @@ func (r *resumption) findRolledBackShards(ctx context.Context) error {
 			r.incarnation = max(r.incarnation, korvelv1.GetIncarnation(position), status.GetState().GetClaimedIncarnation())
 			if cause := shard.RollbackCause(status.GetRollbackCause()); cause != "" {
 				r.rolledBack[id] = &rolledBackShard{}
-				r.hasLostHistory = r.hasLostHistory || cause == shard.CauseLostHistory
+				r.hasLostHistory = r.hasLostHistory || cause == shard.CauseLostHistory || ledger.HasLostHistory(status.State)
 				isManualCopy = isManualCopy || cause == shard.CauseBehindLedger || cause == shard.CauseMissingLedger
 			}
 			return err
 		})
 	}
 	// A data directory holds many shards, and one that lost less than a second may not have noticed.
-	if err := inspect(&ledgerpb.Command{}); err != nil || !isManualCopy && !r.hasLostHistory && !r.IncludesAllShards {
+	if err := inspect(&ledgerpb.Command{}); err != nil || !isManualCopy && !r.hasLostHistory && !r.IncludesAllShards || r.IsDryRun {
 		return err
 	}
 	return inspect(&ledgerpb.Command{Body: &ledgerpb.Command_Fence{Fence: string(shard.CauseOperator)}})
 }
 
 func (r *resumption) beginIncarnation(ctx context.Context) error {
-	err := visitShards(r.layout.ListShards(shard.KindAccount, shard.KindGroup), func(id shard.ID) (err error) {
-		var result *servicepb.RestoreResult
-		if id.Kind() == shard.KindAccount {
-			result, err = r.executeStep(ctx, id, &servicepb.RestoreStep{Kind: servicepb.RestoreStep_GET_INCARNATION})
-		}
-		newest := ledger.FindCopies(ctx, id, r.Sources).GetNewestHead()
+	err := visitShards(r.layout.ListShards(shard.KindAccount), func(id shard.ID) error {
+		result, err := r.executeStep(ctx, id, &servicepb.RestoreStep{Kind: servicepb.RestoreStep_GET_INCARNATION})
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.incarnation = max(r.incarnation, result.GetIncarnation(), korvelv1.GetIncarnation(newest.GetPosition()))
+		r.incarnation = max(r.incarnation, result.GetIncarnation())
 		return err
 	})
 	if err != nil {
@@ -266,9 +269,8 @@ func (r *resumption) liftFences(ctx context.Context) error {
 	return nil
 }
 
-// waitForCopies returns once a majority of each shard's nodes have a copy in the new incarnation, which the next resume
-// needs. A shard serves only then.
-func (r *resumption) waitForCopies(ctx context.Context) error {
+// waitForArchive returns once the archive has each shard's new incarnation. A shard serves only then.
+func (r *resumption) waitForArchive(ctx context.Context) error {
 	err := visitShards(r.listRolledBack(shard.KindAccount, shard.KindGroup), func(id shard.ID) error {
 		_, err := retryCall(ctx, func() (*ledgerpb.Status, error) {
 			status, err := ledger.Control.Call(ctx, r.router, id, &ledgerpb.Command{})
@@ -278,7 +280,7 @@ func (r *resumption) waitForCopies(ctx context.Context) error {
 			case status.RollbackCause != "":
 				return nil, fmt.Errorf("the shard is fenced again: %s", status.RollbackCause)
 			}
-			return nil, fmt.Errorf("%w: a majority of the shard's nodes have yet to store its ledger", shard.ErrOutcomeUnknown)
+			return nil, fmt.Errorf("%w: the archive has yet to store the shard's ledger", shard.ErrOutcomeUnknown)
 		})
 		return err
 	})

@@ -1,0 +1,150 @@
+//go:build faulttest
+
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/device"
+	"korvel.example/korvel/faulttest/internal/harness"
+)
+
+// waitForBackup returns once the archive has everything that was acknowledged before the call.
+func (c *cluster) waitForBackup() {
+	c.t.Helper()
+	start := time.Now()
+	for id := range c.processes {
+		harness.RequireSuccess(c.t, "wait for the backup", retryCall(callTimeout, func() error {
+			elapsed := time.Since(start).Seconds()
+			if lag := c.readMetric(id, "korvel_backup_lag_seconds"); lag >= elapsed {
+				return fmt.Errorf("node %d has a lag of %v s", id, lag)
+			}
+			return nil
+		}))
+	}
+}
+
+// startOnNewMachines kills all nodes, and starts empty ones.
+func (c *cluster) startOnNewMachines(site string) {
+	c.signalNodes(syscall.SIGKILL, c.listNodes()...)
+	c.site = site
+	c.startNodes(c.listNodes()...)
+}
+
+// P7, P9. All machines are lost twice, each time at once after an acknowledged revocation.
+func TestFaultRecoveryOnEmptyMachinesKeepsRevocations(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	thefts := []theft{c.prepareTheft("kofi"), c.prepareTheft("esi")}
+	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
+	group := ama.createGroup("bob")
+	bob.expectMessage(group, ama.sendMessages(group, "first")[0])
+	bob.closeDevice()
+	texts := []string{"first"}
+	for index, s := range thefts {
+		texts = append(texts, ama.sendMessages(group, fmt.Sprint("before loss ", index))...)
+		c.waitForBackup()
+		c.requireAdmin("revoke", s.laptop.User(), "laptop")
+		c.startOnNewMachines(fmt.Sprint("site-", index))
+		if output := c.recoverShards("--dry-run"); !strings.Contains(output, "The archive has their state") {
+			t.Fatalf("the dry run printed %q", output)
+		}
+		t.Log(c.recoverShards())
+		c.waitUntilHealthy()
+	}
+	for _, s := range thefts {
+		s.laptop.expectLockout(s.colleague, s.group)
+	}
+	bob.openDevice().expectMessages(group, texts...)
+	bob.expectMessage(group, ama.sendMessages(group, "afterwards")[0])
+}
+
+// A clone of the archive runs beside production, which it neither fences nor changes.
+func TestFaultCloneOfTheArchiveLeavesProductionServing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 1})
+	s, later := c.prepareTheft("kofi"), c.prepareTheft("esi")
+	clone := c.addNode()
+	c.addNode() // Its configuration serves the operator's commands.
+	c.retireNodes(nil, []int{1, 2, 3})
+	s.revokeLaptop()
+	c.startEmptyNodeAlone(clone)
+	t.Log(c.requireCommand("recover", "--clone", "--config", c.getConfigPath(clone)))
+	s.laptop.transport.Addresses = c.addresses[clone-1 : clone]
+	if err := s.laptop.openDevice().Sync(s.laptop.createContext()); !errors.Is(err, device.ErrRevoked) {
+		t.Errorf("Sync of the revoked device with the clone returned %v, expected ErrRevoked", err)
+	}
+	c.requireCommand("recover", "--all-shards", "--revoke-all-devices", "--config", c.getConfigPath(clone))
+	later.revokeLaptop()
+	c.waitUntilHealthy()
+}
+
+// P9. The head of a chain is damaged, so it may have had an acknowledged revocation.
+func TestFaultDamagedHeadNeedsTheOperatorsDecision(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 1})
+	s := c.prepareTheft("kofi")
+	s.phone.closeDevice()
+	s.colleague.closeDevice()
+	c.waitForBackup()
+	c.requireAdmin("revoke", "kofi", "laptop")
+	c.signalNodes(syscall.SIGKILL, c.listNodes()...)
+	paths, _ := filepath.Glob(c.buildPath("config/archive/objects/*/account-0/*/*/*")) // The newest sorts first.
+	harness.RequireSuccess(t, "truncate the head", os.Truncate(paths[0], 20))
+	c.startOnNewMachines("standby")
+	for range 2 {
+		if output, _ := c.runOperator("recover"); !strings.Contains(output, "account-0: the ledger may be incomplete") {
+			t.Fatalf("recover printed %q, expected a refusal", output)
+		}
+	}
+	c.recoverShards("--revoke-all-devices")
+	c.waitUntilHealthy()
+	colleague := c.installApplication(s.colleague.User(), "recovered")
+	harness.RequireSuccess(t, "recover an account", colleague.startDevice(device.Recover))
+	s.laptop.expectLockout(colleague, s.group)
+}
+
+// P6. A recovery replaces nodes that keep running. In the control they reach the archive, and are fenced.
+func TestFaultReplacedClusterWithoutTheArchiveServesARevokedDevice(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isCutOff bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1})
+		s := c.prepareTheft("kofi")
+		s.colleague.closeDevice()
+		s.phone.closeDevice()
+		successor, archive := c.addNode(), c.buildPath("config/archive")
+		c.addNode() // Its configuration serves the operator's commands.
+		c.retireNodes(nil, []int{1, 2, 3})
+		c.waitForBackup()
+		if isCutOff {
+			harness.RequireSuccess(t, "move the archive", os.Rename(archive, archive+"-moved"))
+			c.replaceConfigText(successor, regexp.QuoteMeta(archive), archive+"-moved")
+		}
+		c.startEmptyNodeAlone(successor)
+		c.requireCommand("recover", "--config", c.getConfigPath(successor))
+		s.phone.transport.Addresses = c.addresses[successor-1 : successor]
+		s.phone.openDevice()
+		s.revokeLaptop()
+		if !isCutOff {
+			c.waitForStatusText("fenced (the archive belongs to another cluster")
+		}
+		s.laptop.transport.Addresses = c.addresses[:3]
+		if _, err := s.laptop.openDevice().Send(harness.CreateContext(t, callTimeout/4), s.group, []byte("stolen")); err == nil {
+			t.Error("the replaced nodes serve the revoked device")
+		}
+	})
+}
+
+// startEmptyNodeAlone makes node id the only initial member of its configuration.
+func (c *cluster) startEmptyNodeAlone(id int) {
+	c.replaceConfigText(id, `(?s)\[\[cluster.initial_members.*`,
+		fmt.Sprintf("replication_factor = 1\ninitial_members = [{ id = %d, address = %q }]\n", id, c.computePeerAddress(id)))
+	c.startNodes(id)
+}

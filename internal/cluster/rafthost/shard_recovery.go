@@ -1,0 +1,127 @@
+package rafthost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/shard"
+)
+
+// recoveryCountShift is the position of the number of forced recoveries in a membership's version. The replicas from
+// before a recovery therefore have a lower version, and delete themselves if they return.
+const recoveryCountShift = 24
+
+// CountRecoveries returns the number of forced recoveries that precede m.
+func (m Membership) CountRecoveries() uint64 { return m.Version >> recoveryCountShift }
+
+// Restart describes the forced recovery of a shard.
+type Restart struct {
+	// Source is the replica whose log is continued. A repeated request finds another one, and fails.
+	Source ReplicaID           `json:"source"`
+	Cause  shard.RollbackCause `json:"cause"`
+	// MaxTerm and RecoveryCount are the highest of any replica.
+	MaxTerm       uint64 `json:"max_term"`
+	RecoveryCount uint64 `json:"recovery_count"`
+	// FollowsLoss means that the archive lacks a chunk which a replica knows.
+	FollowsLoss bool `json:"follows_loss"`
+}
+
+// ClaimChain makes the shard the owner of its chain, unless it is. The node must lead it, and it must be fenced.
+func (h *Host) ClaimChain(ctx context.Context, id shard.ID) error {
+	r := h.getReplicas()[id]
+	if r == nil || r.leadership.Load() == nil {
+		return fmt.Errorf("node %d does not lead shard %s", h.nodeID, id)
+	}
+	chain, state := r.openChain(), r.getAppliedState()
+	head, err := chain.ReadHeadForRecovery(ctx)
+	if err != nil || !r.isSupersededBy(head, state.Membership) && !head.GetFollowsLoss() {
+		return err
+	} else if id.Kind() != shard.KindPlacement && r.explainFence() == "" {
+		return fmt.Errorf("shard %s is not fenced", id)
+	}
+	next := chain.NewRecoveryChunk(head, state.Applied.Term, state.Membership.CountRecoveries())
+	next.CommittedTerm, next.CommittedIndex = state.Applied.Term, state.Applied.Index
+	_, err = chain.AppendChunk(ctx, next)
+	return err
+}
+
+// RestartShard makes this node's replica of a shard its only voter, under a new ID, after applying every entry of its
+// log. It bypasses I8: acknowledged commands that this replica lacks are lost, so the shard is fenced. A start chunk
+// first supersedes the other replicas.
+func (h *Host) RestartShard(ctx context.Context, id shard.ID, restart Restart) error {
+	findSource := func() (*replica, error) {
+		r, err := h.findReplica(id)
+		if err == nil && (r.record.ID != restart.Source || r.membership.Version == 0) {
+			return nil, fmt.Errorf("the replica of shard %s on node %d is empty or has been replaced", id, h.nodeID)
+		}
+		return r, err
+	}
+	err := h.runOnLoop(func() error { _, err := findSource(); return err })
+	if err != nil {
+		return err
+	}
+	start, err := appendRestartChunk(ctx, h.config.OpenChain(id), restart)
+	if err != nil {
+		return err
+	}
+	return h.awaitLoop(func(done func(error)) {
+		r, err := findSource()
+		if err != nil {
+			done(err)
+			return
+		}
+		r.logger.Warn("restarting the shard from this replica; acknowledged commands may be lost", "last_index", r.log.getLastIndex())
+		r.stopRaft()
+		entries := slices.Clone(r.log.listCachedAfter(r.applied.Index))
+		record := replicaRecord{ID: NewReplicaID(h.nodeID), Term: start.Term, ArchivedTerm: start.Term, Trust: TrustVerified}
+		membership := Membership{Version: start.RecoveryCount<<recoveryCountShift + 1, Voters: []ReplicaID{record.ID}}
+		r.replaceState(func() (appliedState, error) { return r.forceSoleVoter(record.Term, membership, restart.Cause, entries) }, func() {
+			r.record, r.archiveFailure, r.witnessSearch, r.absentVoters = record, nil, nil, nil
+			r.saveRecord()
+			r.startRaft()
+			r.startCampaign()
+			h.loop.runAfterSync(func() { done(nil) })
+		})
+	})
+}
+
+func appendRestartChunk(ctx context.Context, chain archive.Chain, restart Restart) (archive.Chunk, error) {
+	for {
+		head, err := chain.ReadHeadForRecovery(ctx)
+		if err != nil {
+			return head, err
+		}
+		next := chain.NewRecoveryChunk(head, restart.MaxTerm, max(head.GetRecoveryCount(), restart.RecoveryCount)+1)
+		next.CommittedTerm, next.CommittedIndex, next.Epochs = next.Term, 0, nil
+		next.FollowsLoss = next.FollowsLoss || restart.FollowsLoss
+		if start, err := chain.AppendChunk(ctx, next); !errors.Is(err, archive.ErrConflict) {
+			return start, err
+		}
+	}
+}
+
+func (r *replica) forceSoleVoter(
+	term uint64, membership Membership, cause shard.RollbackCause, entries []*raftpb.Entry,
+) (appliedState, error) {
+	current := &r.applier.state
+	entries = slices.DeleteFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= current.Applied.Index })
+	if err := r.executeBatch(&applyBatch{entries: entries}); err != nil {
+		return appliedState{}, err
+	}
+	if r.id.Kind() != shard.KindPlacement {
+		// The other replicas get the mark with their snapshots.
+		shard.MarkRolledBack(r.applier.store, cause)
+		if err := r.executeBatch(&applyBatch{}); err != nil {
+			return appliedState{}, err
+		}
+	}
+	state := appliedState{
+		ReplicaID: membership.Voters[0], Applied: EntryID{term, current.Applied.Index + 1}, Membership: membership, IsCompared: true,
+	}
+	return state, r.host.storage.persistAppliedStates(map[shard.ID]appliedState{r.id: state})
+}

@@ -1,0 +1,51 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"korvel.example/korvel/internal/cluster"
+	"korvel.example/korvel/internal/cluster/shard"
+)
+
+var errOldArchive = errors.New("the archive is empty, damaged, or older than the data")
+
+// restartShards continues each shard that cannot elect a leader from its most current replica. That deletes the others,
+// so it first checks the archive for all shards.
+func (r *resumption) restartShards(ctx context.Context) (restartCount int, _ error) {
+	planned, err := r.cluster.PlanRestarts(ctx)
+	if err != nil {
+		return 0, err
+	}
+	restarts := map[shard.ID]*cluster.ShardRestart{}
+	for _, restart := range planned {
+		restarts[restart.ID] = restart
+		r.printProgress("%s: restarting from entry %d on node %d, because it has no leader: %s",
+			restart.ID, restart.Tail.Index, restart.Source.NodeID(), restart.Reason)
+	}
+	ids := slices.Sorted(maps.Keys(restarts))
+	err = visitShards(ids, func(id shard.ID) error {
+		// A clone's chain is empty until it serves.
+		lacksLedger := restarts[id].Head.GetLedger().GetPosition() == 0 && r.cluster.GetCloneID() == 0
+		if id.Kind() != shard.KindPlacement && r.Policy == RequireArchive && (restarts[id].FollowsLoss || lacksLedger) {
+			return fmt.Errorf("%w: %w", ErrUnverifiedLedger, errOldArchive)
+		}
+		return nil
+	})
+	if err != nil || r.IsDryRun {
+		return len(ids), err
+	}
+	err = visitShards(ids, func(id shard.ID) error { return r.cluster.RestartShard(ctx, restarts[id]) })
+	if err != nil {
+		return len(ids), err
+	}
+	return len(ids), visitShards(ids, func(id shard.ID) error {
+		if !r.cluster.WaitForRebuild(ctx, restarts[id]) && ctx.Err() == nil {
+			r.printProgress("%s: continuing although its other replicas are still being rebuilt", id)
+		}
+		return ctx.Err()
+	})
+}
