@@ -164,6 +164,9 @@ func TestRecoveredClustersReadTheSegmentsOfTheirPredecessors(t *testing.T) {
 func TestLostSegmentIsUnavailableAndBlocksNoBackup(t *testing.T) {
 	c := startClusterWithSegments(t, 1)
 	requireNoError(t, c.archive.Delete(t.Context(), c.listSegmentObjects()[1]))
+	c.killNode(1) // It has cached the file.
+	c.startNode(1)
+	c.waitUntilHealthy()
 	source, directory := c.createBackup()
 	requireNoError(t, source.VerifyShards(t.Context(), source.ListShards(), ignoreProgress))
 	for _, cluster := range []*testCluster{c, startRestoredCluster(t, source, 1)} {

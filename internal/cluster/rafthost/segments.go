@@ -28,6 +28,7 @@ func (c HostConfig) openSegmentStore() (*segmentstore.Store, error) {
 	return segmentstore.Open(segmentstore.Config{
 		Objects: c.SegmentObjects, GetClusterID: c.GetClusterID, CacheBytes: c.BlockCacheBytes / segmentCacheDivisor, Logger: c.Logger,
 		FS: c.DataFS, LocalDirectory: c.getPath(segmentDirectoryName), StagingDirectory: c.getPath(stagingDirectoryName),
+		ReservedBytes: int64(c.MinFreeDiskBytes),
 		QuarantineFile: func(path string, cause error) error {
 			shardName := c.DataFS.PathBase(c.DataFS.PathDir(path))
 			return c.quarantineEntry(c.DataFS.PathJoin(segmentDirectoryName, shardName, c.DataFS.PathBase(path)), cause)

@@ -246,7 +246,9 @@ func TestSnapshotBridgesALogThatWasCompactedDuringAnOutage(t *testing.T) {
 		f.appendForSeconds(20)
 		f.log.modify(func() { f.log.compactedIndex = len(f.log.terms) })
 		f.backend.refusedText.Store(new("/snapshots/"))
-		f.appendForSeconds(10)
+		f.appendForSeconds(5)
+		f.startLeader(1)
+		f.appendForSeconds(5)
 		f.requireRecovery(beforeOutage, "the next snapshot is incomplete")
 		if lag, err := f.writer.GetLag(), f.writer.GetFailure(); lag < 30*time.Second || !errors.Is(err, objectstore.ErrFull) {
 			t.Fatalf("the lag is %v and the failure %v, expected 30 s and a full archive", lag, err)

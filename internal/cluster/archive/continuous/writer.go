@@ -186,6 +186,9 @@ func (w *Writer) loadHead(ctx context.Context) error {
 		interruptSnapshots(head)
 		head.Number, w.isLogDamaged = lastNumber, true
 	}
+	if len(head.Snapshots) > 0 && getContinuedSnapshot(head) == nil { // An earlier leader may have started the bridge.
+		w.currentTime.Store(new(time.UnixMilli(min(head.Snapshots[0].LastUnixMs, w.currentTime.Load().UnixMilli()))))
+	}
 	w.head, w.isLogDamaged = head, w.isLogDamaged || head.Number < w.audit.writtenNumber
 	return nil
 }
@@ -193,7 +196,9 @@ func (w *Writer) loadHead(ctx context.Context) error {
 // interruptSnapshots records that no object after head continues its snapshots.
 func interruptSnapshots(head *continuouspb.LogObject) {
 	for _, snapshot := range head.Snapshots {
-		snapshot.LastNumber = cmp.Or(snapshot.LastNumber, head.Number)
+		if snapshot.LastNumber == 0 {
+			snapshot.LastNumber, snapshot.LastUnixMs = head.Number, head.UnixMs
+		}
 	}
 }
 

@@ -30,6 +30,12 @@ func (l *localFiles) countFiles(id shard.ID) int {
 	return len(l.segments[id])
 }
 
+func (l *localFiles) hasFile(id shard.ID, segment shard.Segment) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Contains(l.segments[id], shard.Segment{Number: segment.Number, Checksum: segment.Checksum})
+}
+
 func (l *localFiles) listSegments(id shard.ID) []shard.Segment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -23,6 +23,8 @@ const (
 	readTimeout = 2 * time.Second
 	// A scan that reads consecutive frames doubles the size of its requests, up to maxReadAheadFrames.
 	maxReadAheadFrames = 16
+	// tailFrames are read together. They hold the footer, and the index of 32 MiB.
+	tailFrames = 3
 )
 
 var errTooManyScans = fmt.Errorf("%d reads are waiting for the archive", maxConcurrentScans)
@@ -66,8 +68,12 @@ func (f *archivedFile) ReadAt(output []byte, offset int64) (count int, _ error) 
 	return count, nil
 }
 
-// loadFrames caches the frames in [start, end), or fewer or more, and returns the first.
+// loadFrames caches the frames in [start, end), or fewer or more, and returns the one at start.
 func (f *archivedFile) loadFrames(start, end int64) ([]byte, error) {
+	neededStart := start
+	if end == f.size {
+		start = max(start-(tailFrames-1)*objectstore.FrameBytes, start-start%partBytes)
+	}
 	neededCount := (end - start + objectstore.FrameBytes - 1) / objectstore.FrameBytes
 	if start == f.nextOffset {
 		neededCount = max(neededCount, 2*f.frameCount)
@@ -81,7 +87,7 @@ func (f *archivedFile) loadFrames(start, end int64) ([]byte, error) {
 	for index, frame := range frames {
 		f.store.cache.Add(frameID{f.keyPrefix, start + int64(index)*objectstore.FrameBytes}, frame)
 	}
-	return frames[0], nil
+	return frames[(neededStart-start)/objectstore.FrameBytes], nil
 }
 
 func (*archivedFile) Close() error { return nil }
@@ -126,14 +132,18 @@ func (s *Store) requestFrames(keyPrefix string, start, end int64) ([][]byte, err
 
 // ScanSegment implements shard.SegmentReader.
 func (s shardStore) ScanSegment(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) error {
-	if s.local.countFiles(s.id) > 0 {
-		// If the file is damaged or has just been moved, the scan continues in the archive.
+	path := s.getRecentPath(s.id, segment)
+	if s.local.hasFile(s.id, segment) {
+		path = s.getLocalPath(s.id, segment)
+	}
+	// If the file is damaged or has just been deleted, the scan continues in the archive.
+	if file, err := s.config.FS.Open(path); err == nil {
 		start = slices.Clone(start)
-		file, err := s.config.FS.Open(s.getLocalPath(s.id, segment))
-		if err == nil && scanTable(file, slices.Clone(start), end, func(key, value []byte) bool {
+		err = scanTable(file, slices.Clone(start), end, func(key, value []byte) bool {
 			start = append(append(start[:0], key...), 0)
 			return visit(key, value)
-		}) == nil {
+		})
+		if err == nil {
 			return nil
 		}
 	}

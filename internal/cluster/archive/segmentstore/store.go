@@ -2,7 +2,7 @@
 //
 // A segment is a Pebble table, stored as objects of partBytes each. The leader uploads and verifies them before it
 // proposes the command that lists the segment (P7). Replicas hold only that list, so a rebuild copies no history.
-// Reads fetch single frames of those objects, through one cache for the node.
+// Reads fetch single frames of those objects, through one cache for the node, unless the node has just written the file.
 //
 // Earlier releases kept the files in the data directory, where the restore of a directory backup puts them too. A node
 // reads such a file until it has moved it to the archive. See journal/segments.md.
@@ -41,7 +41,9 @@ type Config struct {
 	// QuarantineFile receives the path of a damaged file, and moves it out of LocalDirectory.
 	QuarantineFile func(path string, cause error) error
 	CacheBytes     int
-	Logger         *slog.Logger
+	// ReservedBytes of the disk do not count as free.
+	ReservedBytes int64
+	Logger        *slog.Logger
 }
 
 // Store is safe for concurrent use.
@@ -57,6 +59,7 @@ type Store struct {
 	outage     atomic.Pointer[error]
 	isProbing  atomic.Bool
 	local      localFiles
+	recent     recentFiles
 	failureLog rate.Sometimes
 
 	readCount, readFailureCount, writtenBytes atomic.Uint64
@@ -74,8 +77,11 @@ func Open(config Config) (*Store, error) {
 	return s, s.listLocalFiles()
 }
 
-// Start moves the local files to the archive, in the background.
-func (s *Store) Start() { s.tasks.Go(s.runMigration) }
+// Start moves the local files to the archive and evicts recent ones, in the background.
+func (s *Store) Start() {
+	s.tasks.Go(s.runMigration)
+	s.tasks.Go(s.runEviction)
+}
 
 // Close ends the reads and the migration.
 func (s *Store) Close() {

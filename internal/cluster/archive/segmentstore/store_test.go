@@ -117,7 +117,7 @@ func (f fixture) scanRows(store *Store, segment shard.Segment, first, end int) e
 func TestReadsTakeFewRequests(t *testing.T) {
 	runWithFixture(t, func(f fixture) {
 		segment, store := f.writeSegment(), f.openNode(vfs.NewMem())
-		for _, step := range [][3]int{{2000, 2001, 3}, {2000, 2002, 0}, {0, testRowCount, 25}} {
+		for _, step := range [][3]int{{2000, 2001, 2}, {2000, 2002, 0}, {0, testRowCount, 25}} {
 			before := store.GetStatistics().ReadCount
 			f.requireNoError(f.scanRows(store, segment, step[0], step[1]))
 			if count := store.GetStatistics().ReadCount - before; count > uint64(step[2]) {
@@ -165,6 +165,43 @@ func TestSilentArchiveHoldsOnlyTheFirstRead(t *testing.T) {
 		synctest.Wait()
 		f.requireNoError(f.scanRows(store, segment, 0, 1))
 	})
+}
+
+// sizedFS reports availableBytes of free space.
+type sizedFS struct {
+	vfs.FS
+	availableBytes *atomic.Uint64
+}
+
+func (f sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load()}, nil
+}
+
+func TestWriterReadsItsFileUntilThatIsOldOrTheDiskFills(t *testing.T) {
+	for name, evict := range map[string]func(sizedFS){
+		"old":  func(sizedFS) { time.Sleep(maxRecentAge) },
+		"full": func(disk sizedFS) { disk.availableBytes.Store(20 << 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f fixture) {
+				disk := sizedFS{vfs.NewMem(), &atomic.Uint64{}}
+				disk.availableBytes.Store(1 << 30)
+				store := f.openNode(disk)
+				store.Start()
+				segment, err := store.OpenShard(testShard).WriteSegment(f.Context(), 1, produceRows)
+				time.Sleep(time.Hour)
+				f.backend.isSilent.Store(true)
+				f.requireNoError(err, f.scanRows(store, segment, 0, testRowCount))
+				f.backend.isSilent.Store(false)
+				evict(disk)
+				time.Sleep(2 * evictionInterval)
+				if names, err := disk.List("/staging"); len(names) > 0 || err != nil {
+					t.Fatalf("the files are %v with error %v, expected none", names, err)
+				}
+				f.requireNoError(f.scanRows(store, segment, 0, testRowCount))
+			})
+		})
+	}
 }
 
 // createLocalFile returns a disk as an earlier release leaves it.

@@ -52,20 +52,29 @@ func (s shardStore) WriteSegment(ctx context.Context, number uint64, produceRows
 		return shard.Segment{}, err
 	}
 	segment := shard.Segment{Number: number, Size: digest.Size, Checksum: digest.Checksum}
-	return segment, s.uploadFile(ctx, s.id, segment, path)
+	if err := s.uploadFile(ctx, s.id, segment, path); err != nil {
+		return shard.Segment{}, err
+	}
+	s.keepRecentFile(s.id, segment, path)
+	return segment, nil
 }
 
-// writeTable does not sync the file, which need never reach the disk.
+// writeTable does not sync the file, which is only a cache.
 func (s *Store) writeTable(path string, produceRows func(shard.RowFunc) error) (durable.Digest, error) {
 	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return durable.Digest{}, err
 	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20, NoSyncOnClose: true}) // It paces the writeback.
 	output := &tableOutput{buffer: bufio.NewWriterSize(file, 256<<10), maxBytes: 1 << 62}
 	if usage, err := s.config.FS.GetDiskUsage(s.config.StagingDirectory); err == nil {
 		output.maxBytes = usage.AvailBytes / 2
 	}
-	table := sstable.NewWriter(output, sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev2, Compression: sstable.NoCompression})
+	// Large blocks keep the index within tailFrames, so a read takes one request for it and one for the rows.
+	table := sstable.NewWriter(output, sstable.WriterOptions{
+		TableFormat: sstable.TableFormatPebblev2, Compression: sstable.NoCompression,
+		BlockSize: objectstore.FrameBytes, IndexBlockSize: partBytes,
+	})
 	err = errors.Join(produceRows(table.Set), table.Close(), file.Close())
 	return output.digest, err
 }

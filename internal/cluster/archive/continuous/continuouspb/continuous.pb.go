@@ -168,6 +168,8 @@ type Snapshot struct {
 	// The log objects from first_number on have every later entry. If the log is interrupted, last_number precedes that.
 	FirstNumber uint64 `protobuf:"varint,6,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
 	LastNumber  uint64 `protobuf:"varint,7,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	// The unix_ms of the object last_number.
+	LastUnixMs int64 `protobuf:"varint,10,opt,name=last_unix_ms,json=lastUnixMs,proto3" json:"last_unix_ms,omitempty"`
 	// The replay_cost before first_number.
 	ReplayCost uint64 `protobuf:"varint,8,opt,name=replay_cost,json=replayCost,proto3" json:"replay_cost,omitempty"`
 	// Neither the rows nor a later entry list a lower segment.
@@ -255,6 +257,13 @@ func (x *Snapshot) GetLastNumber() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetLastUnixMs() int64 {
+	if x != nil {
+		return x.LastUnixMs
+	}
+	return 0
+}
+
 func (x *Snapshot) GetReplayCost() uint64 {
 	if x != nil {
 		return x.ReplayCost
@@ -289,7 +298,7 @@ const file_internal_cluster_archive_continuous_continuouspb_continuous_proto_raw
 	"\tsnapshots\x18\n" +
 	" \x03(\v2\x1b.korvel.continuous.SnapshotR\tsnapshots\x12\x1f\n" +
 	"\vreplay_cost\x18\v \x01(\x04R\n" +
-	"replayCost\"\xb1\x02\n" +
+	"replayCost\"\xd3\x02\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12#\n" +
@@ -300,7 +309,10 @@ const file_internal_cluster_archive_continuous_continuouspb_continuous_proto_raw
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12!\n" +
 	"\ffirst_number\x18\x06 \x01(\x04R\vfirstNumber\x12\x1f\n" +
 	"\vlast_number\x18\a \x01(\x04R\n" +
-	"lastNumber\x12\x1f\n" +
+	"lastNumber\x12 \n" +
+	"\flast_unix_ms\x18\n" +
+	" \x01(\x03R\n" +
+	"lastUnixMs\x12\x1f\n" +
 	"\vreplay_cost\x18\b \x01(\x04R\n" +
 	"replayCost\x120\n" +
 	"\x14first_segment_number\x18\t \x01(\x04R\x12firstSegmentNumberBHZFkorvel.example/korvel/internal/cluster/archive/continuous/continuouspbb\x06proto3"

@@ -72,6 +72,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.ByteCount = m.ByteCount
 	r.FirstNumber = m.FirstNumber
 	r.LastNumber = m.LastNumber
+	r.LastUnixMs = m.LastUnixMs
 	r.ReplayCost = m.ReplayCost
 	r.FirstSegmentNumber = m.FirstSegmentNumber
 	if len(m.unknownFields) > 0 {
@@ -214,6 +215,11 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastUnixMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FirstSegmentNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSegmentNumber))
 		i--
@@ -346,6 +352,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.FirstSegmentNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstSegmentNumber))
+	}
+	if m.LastUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -848,6 +857,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstSegmentNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastUnixMs", wireType)
+			}
+			m.LastUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
