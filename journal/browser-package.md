@@ -82,6 +82,9 @@ Two nested workers were built next. One run each of `TestFaultLoneBrowserRefresh
 With those workers, three Firefox tests that reload the page or reopen a session hung, and without them they pass. The cause was not found. A terminated
 worker that keeps its Web Lock would explain it. The device's own worker now calls WebCrypto, with 8 slots, so that Go can work while a batch waits.
 
+One run each of `BenchmarkRevocation`, one after another at a load average of about 80, took 48 s in WebAssembly alone and 40 s with WebCrypto and 8 slots,
+with the colleague offline. At that load the difference may be noise. With the colleague online it took 1.1 s. No run was made on an idle machine.
+
 ## Size
 
 The module has 21.4 MB: 4.85 with gzip, 3.91 with Brotli at quality 9 and 3.43 at quality 11, which takes 80 s. Of the gzip size, 1.9 MB is data, and
