@@ -1,4 +1,4 @@
-# A leader with slow state reads keeps its leadership (open)
+# A leader with slow state reads keeps its leadership
 
 **Found by** a model that read the code. Another reproduced it, with small caches and a delay of each `pread64` on one of three nodes.
 
@@ -15,8 +15,9 @@ Messages at the same rate took at most 0.8 s with a delay of 100 ms.
 
 **Cause.** By reading: a [slow disk](../slow-nodes.md) is measured only by the log's syncs, and an applier counts as stalled only if it finishes no batch for 3 s.
 
-**Not fixed.** The age of the oldest unapplied batch also rises under load alone, which must move no leadership. A fix has to time the reads and compare them with the peers'. That was not tried.
+**Fix.** Reads of the state files are a fourth resource of the detector, with the same rule as the others. The age of the oldest unapplied batch was rejected,
+because it also rises under load alone. A peer that reads nothing counts as fast, so 5 ms are added to each read: only reads of over 10 ms move work. Reads of segments are not timed.
 
-**Cost.** None, since nothing has changed.
+**Cost.** Two reads of the clock and two locks for each read that misses the block cache. Not measured.
 
-**Test.** `TestFaultSlowStateReadsDelayRequests` is an expected failure.
+**Test.** `TestFaultSlowStateReadsDelayRequests`.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"korvel.example/korvel/internal/cluster/shard/durable"
+	"korvel.example/korvel/internal/cluster/traffic"
 )
 
 const (
@@ -36,12 +37,14 @@ type expectedFile struct {
 }
 
 // stateFS is Pebble's file system. It records which files exist and what was
-// written to them, and it buffers the writes of table and blob files.
+// written to them, times their reads, and buffers the writes of table and blob files.
 type stateFS struct {
 	vfs.FS
 	reportDamage func(error)
 	// failureTime is when a flush or compaction last failed, or nil.
-	failureTime atomic.Pointer[time.Time]
+	failureTime   atomic.Pointer[time.Time]
+	readCount     atomic.Uint64
+	readStopwatch traffic.Stopwatch
 
 	mutex sync.Mutex
 	files map[string]expectedFile
@@ -125,7 +128,24 @@ func (fs *stateFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 			return nil, fmt.Errorf("blob file %s is damaged", path)
 		}
 	}
-	return fs.FS.Open(path, options...)
+	file, err := fs.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{file, fs}, nil
+}
+
+// timedFile gives the detector of slow nodes the speed of reads.
+type timedFile struct {
+	vfs.File
+	fs *stateFS
+}
+
+func (f timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fs.readStopwatch.AddUsers(1)
+	defer f.fs.readStopwatch.AddUsers(-1)
+	defer f.fs.readCount.Add(1)
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (fs *stateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -226,6 +226,9 @@ type Statistics struct {
 	InstalledSnapshotCount uint64
 	LogSyncCount           uint64
 	LogSyncDuration        time.Duration
+	// StateReadDuration is the time for which any of StateReadCount reads of the state files was in progress.
+	StateReadCount    uint64
+	StateReadDuration time.Duration
 	// CongestedDuration is the time for which a log write or an applier was more than a tick behind.
 	CongestedDuration time.Duration
 	// ArchiveLag is the longest time since the archive of a led shard was known to be current.
@@ -262,6 +265,7 @@ func (h *Host) GetStatistics() Statistics {
 		AppliedCommandCount: c.appliedCommands.Load(), RefusedProposalCount: c.refusedProposals.Load(),
 		LeadershipCount: c.leaderships.Load(), InstalledSnapshotCount: c.installedSnapshots.Load(),
 		LogSyncCount: c.logSyncs.Load(), LogSyncDuration: c.logSyncStopwatch.GetTotal(),
+		StateReadCount: h.storage.stateFS.readCount.Load(), StateReadDuration: h.storage.stateFS.readStopwatch.GetTotal(),
 		CongestedDuration: time.Duration(c.congestedTicks.Load()) * h.config.TickInterval,
 	}
 	for id, r := range h.getReplicas() {

@@ -1,6 +1,6 @@
 // Package slowness decides whether a node's link, processors or disk have lost most of their speed.
 //
-// One rule covers all three: a resource is slow if it is busy, and most peers complete several times as much
+// One rule covers them all: a resource is slow if it is busy, and most peers complete several times as much
 // work in the time for which theirs is busy. Load does not lower that speed, so neither an overloaded
 // cluster nor its busiest node is slow. The package does no I/O. See journal/slow-nodes.md.
 package slowness
@@ -14,12 +14,16 @@ type Resource int
 const (
 	Link Resource = iota
 	Processor
+	// Disk is the syncs of the log, and DiskRead the reads of the state.
 	Disk
+	DiskRead
 	ResourceCount
 )
 
 // String returns the label of r in logs and metrics.
-func (r Resource) String() string { return [ResourceCount]string{"link", "processor", "disk"}[r] }
+func (r Resource) String() string {
+	return [ResourceCount]string{"link", "processor", "disk", "disk_read"}[r]
+}
 
 // CheckInterval is the time between two calls of Detector.CheckUsage.
 const CheckInterval = 250 * time.Millisecond

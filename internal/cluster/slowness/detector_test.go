@@ -17,7 +17,7 @@ type modelNode struct {
 }
 
 func (n *modelNode) measureUsage(random *rand.Rand) Usage {
-	const coreCount, linkBytes, syncCount = 4, 25e6, 100
+	const coreCount, linkBytes, syncCount, readCount = 4, 25e6, 100, 100
 	scale := func(fraction float64) time.Duration { return time.Duration(fraction * float64(CheckInterval)) }
 	previous, s, demand := n.sample, &n.sample, n.demand*(0.7+0.6*random.Float64())
 	if n.verdict.HasSlowResource() {
@@ -30,6 +30,8 @@ func (n *modelNode) measureUsage(random *rand.Rand) Usage {
 	}
 	s.SyncCount += uint64(syncCount * min(demand, n.capacities[Disk]))
 	s.SyncDuration += scale(min(demand/n.capacities[Disk], 1))
+	s.ReadCount += uint64(readCount * min(demand, n.capacities[DiskRead]))
+	s.ReadDuration += scale(min(demand/n.capacities[DiskRead], 1))
 	runFraction := min(demand/2/n.clockRate, n.capacities[Processor])
 	s.RunDuration += coreCount * scale(runFraction)
 	if runFraction == n.capacities[Processor] {
@@ -45,7 +47,7 @@ type modelCluster struct {
 }
 
 func newModelCluster(nodeCount int) *modelCluster {
-	healthy := modelNode{capacities: [ResourceCount]float64{1, 1, 1}, demand: 0.35, clockRate: 1}
+	healthy := modelNode{capacities: [ResourceCount]float64{1, 1, 1, 1}, demand: 0.35, clockRate: 1}
 	c := &modelCluster{slices.Repeat([]modelNode{healthy}, nodeCount), rand.New(rand.NewPCG(1, 2))}
 	c.runChecks(5 * time.Second)
 	return c
@@ -79,6 +81,7 @@ func TestOnlyTheResourceWithATenthOfItsSpeedIsSlow(t *testing.T) {
 		"CPU quota":  {Processor, func(n *modelNode) { n.capacities[Processor] = 0.1 }},
 		"clock rate": {Processor, func(n *modelNode) { n.clockRate = 0.1 }},
 		"disk":       {Disk, func(n *modelNode) { n.capacities[Disk] = 0.1 }},
+		"reads":      {DiskRead, func(n *modelNode) { n.capacities[DiskRead] = 0.1 }},
 	} {
 		c := newModelCluster(3)
 		fault.inject(&c.nodes[0])
