@@ -39,6 +39,9 @@ type connection struct {
 	moveRequested chan struct{}
 	// isOptional means that the client had a working connection when it dialled this one.
 	isOptional bool
+	// expectsBusyNode is set after a busy node's refusal, or a failure of all nodes. A slow answer is then no sign
+	// of a lost node, and a skipped node would waste its key exchange or the time that it has reserved for the client.
+	expectsBusyNode bool
 
 	// isUrgent is Client.isUrgent.
 	isUrgent func() bool
@@ -66,20 +69,33 @@ func newConnection(ctx context.Context) *connection {
 	return c
 }
 
-// open connects to the next of nodes and reads its Hello within timeout.
+// open connects to the next of nodes and reads its Hello. It fails after timeout without a received byte.
 func (c *connection) open(client *Client, nodes *dialer, timeout time.Duration) error {
-	timer := time.AfterFunc(timeout, func() { c.cancel(errReadTimeout) })
-	defer timer.Stop()
+	opening, finishOpening := context.WithCancel(c.ctx)
+	defer finishOpening()
+	go c.cancelIfSilent(opening, timeout)
 	isSilent, err := true, error(nil)
 	for skippedCount := 0; isSilent; skippedCount++ {
 		// After a timeout, the cause may be the client's link or the nodes' queues of handshakes.
-		maySkip := timeout == minReadTimeout && skippedCount < min(maxSkippedNodes, len(nodes.addresses)-1)
+		maySkip := timeout == minReadTimeout && !c.expectsBusyNode && skippedCount < min(maxSkippedNodes, len(nodes.addresses)-1)
 		isSilent, err = c.connectToNextNode(client, nodes, maySkip)
 	}
 	if err != nil {
 		c.cancel(err)
 	}
 	return context.Cause(c.ctx)
+}
+
+// cancelIfSilent ends c after timeout without a received byte, or after maxReadTimeout, unless opening ends first.
+func (c *connection) cancelIfSilent(opening context.Context, timeout time.Duration) {
+	startTime := traffic.ReadClock()
+	for remaining := timeout; remaining > 0; {
+		if backoff.Sleep(opening, remaining) != nil {
+			return
+		}
+		remaining = min(max(startTime, c.health.getLastReadTime())+timeout, startTime+maxReadTimeout) - traffic.ReadClock()
+	}
+	c.cancel(errReadTimeout)
 }
 
 // connectToNextNode may skip a node that accepts the connection and is silent at any step of the handshake.

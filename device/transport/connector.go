@@ -102,6 +102,7 @@ func (c *connector) waitBeforeDial(delay time.Duration) {
 func (c *connector) connectWhenAdmitted(isNeeded func() bool) (_ *connection, isOpen bool) {
 	for refusalCount := 1; ; refusalCount++ {
 		conn := c.newConnection()
+		conn.expectsBusyNode = refusalCount > 1 || c.failureCount > len(c.nodes.addresses)
 		if c.openConnection(conn, c.selectDialer()) {
 			return conn, true
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/internal/test/bubble"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -98,5 +99,24 @@ func TestNodeThatBecomesSilentDuringTheHandshakeIsSkipped(t *testing.T) {
 	conn := newConnection(t.Context())
 	if err := conn.open(&Client{config: config}, newDialer(config), minReadTimeout); conn.address == config.PreferredAddress {
 		t.Fatalf("the client waited for the silent node; error %v", err)
+	}
+}
+
+func TestHandshakeWithABusyNodeIsNotAbandoned(t *testing.T) {
+	t.Parallel()
+	config := startNodePair(t, fakeNode{}, fakeNode{})
+	config.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		// The first reads together exceed the read timeout, and each exceeds the silence after which a node is skipped.
+		readCount := 0
+		return dialIntercepted(ctx, address, func() {
+			if readCount++; readCount <= 3 {
+				time.Sleep(minReadTimeout * 3 / 8)
+			}
+		}, func() {})
+	}
+	conn := newConnection(t.Context())
+	conn.expectsBusyNode = true
+	if err := conn.open(&Client{config: config}, newDialer(config), minReadTimeout); err != nil || conn.address != config.PreferredAddress {
+		t.Fatalf("the client connected to %s, expected %s; error %v", conn.address, config.PreferredAddress, err)
 	}
 }

@@ -21,10 +21,8 @@ const (
 	handshakeBurstDivisor = 10
 	// An optional move counts as this many handshakes, because it must not be noticed by connected devices.
 	optionalHandshakeCost = 2
-	// A handshake counts once more for each saturatedDelay that goroutines wait for the processors, up to
-	// maxHandshakeCost. After much longer waits, clients would take the node for lost and dial again.
-	saturatedDelay   = 10 * time.Millisecond
-	maxHandshakeCost = 8
+	// No optional move is admitted while goroutines wait saturatedDelay for the processors.
+	saturatedDelay = 10 * time.Millisecond
 )
 
 var errConnectionRefused = errors.New("the connection was refused before its key exchange")
@@ -51,15 +49,11 @@ func newHandshakeLimiter(perSecond int64, getProcessorDelay func() time.Duration
 	}
 }
 
-func (l *handshakeLimiter) computeCost() int {
-	if l.getProcessorDelay == nil {
-		return 1
-	}
-	return min(1+int(l.getProcessorDelay()/saturatedDelay), maxHandshakeCost, l.ordinary.Burst())
+func (l *handshakeLimiter) hasSpareProcessors() bool {
+	return l.getProcessorDelay == nil || l.getProcessorDelay() < saturatedDelay
 }
 
-// scheduleReturn returns the delay until the first handshake that no refused client is expected to use. It assumes
-// the full rate: most clients are refused in a burst, which itself saturates the processors for a moment.
+// scheduleReturn returns the delay until the first handshake that no refused client is expected to use.
 func (l *handshakeLimiter) scheduleReturn() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -82,17 +76,16 @@ func (l *handshakeLimiter) hasWaitingClients() bool {
 // korvelv1.EncodeConnectionRefusal.
 func (g *Gateway) admitConnection(protocols []string) (limit string, retryDelay time.Duration) {
 	l, isUrgent := g.handshakes, slices.Contains(protocols, korvelv1.UrgentProtocol)
-	cost := l.computeCost()
 	switch {
 	case isUrgent && l.urgent.Allow():
 	case !isUrgent && g.socketCount.Load() > g.limits.MaxConnections-g.limits.MaxConnections/urgentDivisor:
 		return "connections", 0
 	case slices.Contains(protocols, korvelv1.OptionalProtocol):
-		hasCapacity := cost == 1 && g.isolation.Load() == nil && !g.hub.IsLagging() && !l.hasWaitingClients()
+		hasCapacity := l.hasSpareProcessors() && g.isolation.Load() == nil && !g.hub.IsLagging() && !l.hasWaitingClients()
 		if !hasCapacity || !l.ordinary.AllowN(time.Now(), optionalHandshakeCost) {
 			return "moves", 0
 		}
-	case !l.ordinary.AllowN(time.Now(), cost):
+	case !l.ordinary.Allow():
 		return "handshakes", l.scheduleReturn()
 	}
 	return "", 0
