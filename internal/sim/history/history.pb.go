@@ -2098,7 +2098,9 @@ type Summary struct {
 	// Transmissions in the measured phase, by request type and result.
 	Requests map[string]uint64 `protobuf:"bytes,14,rep,name=requests,proto3" json:"requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From the start until the acknowledgement of each message of the probe that its receiver reported as a gap.
-	ProbeGaps     []*Interval `protobuf:"bytes,15,rep,name=probe_gaps,json=probeGaps,proto3" json:"probe_gaps,omitempty"`
+	ProbeGaps []*Interval `protobuf:"bytes,15,rep,name=probe_gaps,json=probeGaps,proto3" json:"probe_gaps,omitempty"`
+	// The latencies of the whole measured phase, by the index of the organization.
+	Organizations []*Second `protobuf:"bytes,16,rep,name=organizations,proto3" json:"organizations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2234,6 +2236,13 @@ func (x *Summary) GetRequests() map[string]uint64 {
 func (x *Summary) GetProbeGaps() []*Interval {
 	if x != nil {
 		return x.ProbeGaps
+	}
+	return nil
+}
+
+func (x *Summary) GetOrganizations() []*Second {
+	if x != nil {
+		return x.Organizations
 	}
 	return nil
 }
@@ -2492,7 +2501,7 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x01 \x01(\v2\x15.korvel.sim.HistogramR\x10acknowledgements\x125\n" +
 	"\n" +
 	"deliveries\x18\x02 \x01(\v2\x15.korvel.sim.HistogramR\n" +
-	"deliveries\"\xdf\x06\n" +
+	"deliveries\"\x99\a\n" +
 	"\aSummary\x12\x1a\n" +
 	"\bworkload\x18\x01 \x01(\tR\bworkload\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x03R\x04seed\x12\x16\n" +
@@ -2510,7 +2519,8 @@ const file_internal_sim_history_history_proto_rawDesc = "" +
 	"\rprobe_seconds\x18\r \x03(\v2\x12.korvel.sim.SecondR\fprobeSeconds\x12=\n" +
 	"\brequests\x18\x0e \x03(\v2!.korvel.sim.Summary.RequestsEntryR\brequests\x123\n" +
 	"\n" +
-	"probe_gaps\x18\x0f \x03(\v2\x14.korvel.sim.IntervalR\tprobeGaps\x1a;\n" +
+	"probe_gaps\x18\x0f \x03(\v2\x14.korvel.sim.IntervalR\tprobeGaps\x128\n" +
+	"\rorganizations\x18\x10 \x03(\v2\x12.korvel.sim.SecondR\rorganizations\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a;\n" +
@@ -2617,12 +2627,13 @@ var file_internal_sim_history_history_proto_depIdxs = []int32{
 	23, // 40: korvel.sim.Summary.probe_seconds:type_name -> korvel.sim.Second
 	33, // 41: korvel.sim.Summary.requests:type_name -> korvel.sim.Summary.RequestsEntry
 	5,  // 42: korvel.sim.Summary.probe_gaps:type_name -> korvel.sim.Interval
-	26, // 43: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	23, // 43: korvel.sim.Summary.organizations:type_name -> korvel.sim.Second
+	26, // 44: korvel.sim.Placement.ShardsEntry.value:type_name -> korvel.sim.Placement.Replicas
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_sim_history_history_proto_init() }

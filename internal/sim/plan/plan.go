@@ -32,7 +32,8 @@ type Organization struct {
 	// Groups is nil until BuildGroups. It starts with the hot groups, if there are any.
 	Groups []Group
 
-	index int
+	// Index is the position in Plan.Organizations.
+	Index int
 	// The users who are not revoked are [firstUser, endUser).
 	firstUser, endUser                              int
 	onlineDeviceCount, hotGroupCount, minGroupCount int
@@ -44,10 +45,10 @@ type Organization struct {
 // FormatName returns the name of the organization in the service. The first, which the help desk
 // belongs to, is the default organization.
 func (o *Organization) FormatName() string {
-	if o.index == 0 {
+	if o.Index == 0 {
 		return korvelv1.DefaultOrganization
 	}
-	return fmt.Sprint("organization-", o.index)
+	return fmt.Sprint("organization-", o.Index)
 }
 
 // User owns the devices from FirstDevice, of which the first OnlineCount carry background traffic.
@@ -90,7 +91,7 @@ func New(w *workload.Workload) *Plan {
 	}
 	for first, size := 0, w.Population.OrganizationSize; first < w.Population.UserCount; first += size {
 		p.Organizations = append(p.Organizations, &Organization{
-			index: len(p.Organizations), firstUser: max(first, len(p.Revocations)), endUser: min(first+size, w.Population.UserCount),
+			Index: len(p.Organizations), firstUser: max(first, len(p.Revocations)), endUser: min(first+size, w.Population.UserCount),
 		})
 	}
 	for _, revocation := range w.Revocations {
@@ -109,12 +110,12 @@ func (p *Plan) BuildGroups(o *Organization) {
 	}
 	o.Groups = []Group{}
 	random := p.firstRandom
-	if o.index == 0 {
+	if o.Index == 0 {
 		p.addHotGroups(random, o)
 		p.addOrdinaryGroups(random, o)
 		p.addRevokedMembers(random, o)
 	} else {
-		random = p.NewRandom("population", o.index)
+		random = p.NewRandom("population", o.Index)
 		p.addOrdinaryGroups(random, o)
 	}
 	for index := range o.Groups {
@@ -166,7 +167,7 @@ func (p *Plan) addUsers(random *rand.Rand) {
 // addGroup returns the members of the new group.
 func (p *Plan) addGroup(random *rand.Rand, o *Organization, size int) []int32 {
 	members := drawDistinct(random, o.firstUser, o.endUser, min(size, o.endUser-o.firstUser))
-	o.Groups = append(o.Groups, Group{ID: len(o.Groups)*len(p.Organizations) + o.index, Members: members})
+	o.Groups = append(o.Groups, Group{ID: len(o.Groups)*len(p.Organizations) + o.Index, Members: members})
 	return members
 }
 

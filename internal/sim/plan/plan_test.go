@@ -120,7 +120,7 @@ func TestOrganizationsAreIndependentAndShareTheTraffic(t *testing.T) {
 		whole.BuildGroups(o)
 		for operation := range whole.GenerateTraffic(o) {
 			if whole.GetOrganization(operation.User) != o {
-				t.Fatalf("%+v: the user is outside organization %d", operation, o.index)
+				t.Fatalf("%+v: the user is outside organization %d", operation, o.Index)
 			} else if operation.Kind == OperationSend {
 				sendCount++
 			}
@@ -141,10 +141,10 @@ func TestAssignUsersKeepsOrganizationsApart(t *testing.T) {
 		o := p.GetOrganization(user)
 		if organizations[worker] == nil {
 			organizations[worker] = o
-			workerCounts[o.index]++
+			workerCounts[o.Index]++
 		}
 		if organizations[worker] != o || p.IsRevoked(user) && worker >= 10 || worker >= 79 {
-			t.Fatalf("user %d of organization %d is on worker %d", user, o.index, worker)
+			t.Fatalf("user %d of organization %d is on worker %d", user, o.Index, worker)
 		}
 	}
 	if len(organizations) != 79 || workerCounts[0] < 10+3*workerCounts[1] {
@@ -161,6 +161,31 @@ func TestAssignUsersBoundsTheConnectionsOfAWorker(t *testing.T) {
 		}
 		if slices.Max(connectionCounts) > 19_500 || slices.Min(connectionCounts) == 0 {
 			t.Errorf("connections of %d workers = %v, expected 1 to 19,500 for each", workerCount, connectionCounts)
+		}
+	}
+}
+
+func TestSurgeAddsItsRateToTheLastOrganization(t *testing.T) {
+	w, err := workload.Load("../../../workloads/surge.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := New(w)
+	for _, o := range p.Organizations[len(p.Organizations)-2:] {
+		p.BuildGroups(o)
+		var earlyRate, lateRate, expectedIncrease float64
+		for operation := range p.GenerateTraffic(o) {
+			if operation.At < w.Surge.At.Duration {
+				earlyRate += 1 / w.Surge.At.Seconds()
+			} else {
+				lateRate += 1 / (w.Duration.Seconds() - w.Surge.At.Seconds())
+			}
+		}
+		if o.Index == len(p.Organizations)-1 {
+			expectedIncrease = w.Surge.MessagesPerSecond
+		}
+		if increase := lateRate - earlyRate; increase < expectedIncrease-50 || increase > expectedIncrease+50 {
+			t.Errorf("the rate of organization %d rose by %.0f, expected %.0f", o.Index, increase, expectedIncrease)
 		}
 	}
 }

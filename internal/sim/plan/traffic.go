@@ -72,6 +72,12 @@ type trafficSource struct {
 	rate  float64
 }
 
+// trafficPhase lasts from the end of the previous one until endTime.
+type trafficPhase struct {
+	sources []trafficSource
+	endTime time.Duration
+}
+
 // trafficGenerator tracks the membership that the operations drawn so far lead to.
 type trafficGenerator struct {
 	*Plan
@@ -90,24 +96,40 @@ type trafficGenerator struct {
 func (p *Plan) GenerateTraffic(o *Organization) iter.Seq[Operation] {
 	return func(yield func(Operation) bool) {
 		g := p.newTrafficGenerator(o)
-		sources := g.listSources()
-		if len(sources) == 0 {
-			return
-		}
-		rates := newWeightedChoice(len(sources), func(i int) float64 { return sources[i].rate })
-		for seconds := 0.0; ; {
-			seconds += g.random.ExpFloat64() / rates.getTotal()
-			g.now = time.Duration(seconds * float64(time.Second))
-			if seconds >= p.Workload.Duration.Seconds() || !yield(g.drawOperation(sources[rates.drawIndex(g.random)])) {
-				return
+		seconds := 0.0
+		for _, phase := range g.listPhases() {
+			rates := newWeightedChoice(len(phase.sources), func(i int) float64 { return phase.sources[i].rate })
+			for len(phase.sources) > 0 {
+				seconds += g.random.ExpFloat64() / rates.getTotal()
+				if seconds >= phase.endTime.Seconds() {
+					break
+				}
+				g.now = time.Duration(seconds * float64(time.Second))
+				if !yield(g.drawOperation(phase.sources[rates.drawIndex(g.random)])) {
+					return
+				}
 			}
+			seconds = phase.endTime.Seconds()
 		}
+	}
+}
+
+func (g *trafficGenerator) listPhases() []trafficPhase {
+	w, sources := g.Workload, g.listSources()
+	if w.Surge == nil || g.organization.Index < len(g.Organizations)-1 || len(g.ranks) == 0 {
+		return []trafficPhase{{sources, w.Duration.Duration}}
+	}
+	surgeSources := slices.DeleteFunc(
+		[]trafficSource{{OperationSend, -1, w.Surge.MessagesPerSecond}, {OperationUpdate, -1, w.Surge.CommitsPerSecond}},
+		func(s trafficSource) bool { return s.rate == 0 })
+	return []trafficPhase{
+		{sources, min(w.Surge.At.Duration, w.Duration.Duration)}, {slices.Concat(sources, surgeSources), w.Duration.Duration},
 	}
 }
 
 func (p *Plan) newTrafficGenerator(o *Organization) *trafficGenerator {
 	g := &trafficGenerator{
-		Plan: p, organization: o, random: p.NewRandom("traffic", o.index),
+		Plan: p, organization: o, random: p.NewRandom("traffic", o.Index),
 		changedMembers: map[int][]int32{}, cooldownEnds: map[membershipKey]time.Duration{},
 	}
 	for _, index := range g.random.Perm(len(o.Groups)) {

@@ -96,7 +96,7 @@ func (p *Plan) computeMaxFirstFraction(workerCount float64) float64 {
 // ListWorkers returns, in order, the workers to which assignment gives users of organizations.
 func (p *Plan) ListWorkers(assignment []int32, organizations []*Organization) (workers []int) {
 	for _, o := range organizations {
-		for _, worker := range assignment[o.index*p.Workload.Population.OrganizationSize : o.endUser] {
+		for _, worker := range assignment[o.Index*p.Workload.Population.OrganizationSize : o.endUser] {
 			workers = append(workers, int(worker))
 		}
 	}

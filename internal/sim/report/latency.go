@@ -35,9 +35,22 @@ func (r *Report) addLatencies(summaries []*history.Summary) {
 	trafficSeconds := mergeSeconds(summaries, (*history.Summary).GetSeconds)
 	r.Traffic.LatencySummary, r.Timeline = r.summarizeLatency(trafficSeconds)
 	r.extendRecoveries(r.Timeline, r.computeBaseline(trafficSeconds))
+	r.Traffic.addOrganizations(mergeSeconds(summaries, (*history.Summary).GetOrganizations))
 	probeSeconds := mergeSeconds(summaries, (*history.Summary).GetProbeSeconds)
 	r.Probe.LatencySummary, r.Probe.Timeline = r.summarizeLatency(probeSeconds)
 	r.extendRecoveries(r.Probe.Timeline, r.computeBaseline(probeSeconds))
+}
+
+func (t *Traffic) addOrganizations(organizations []*history.Second) {
+	if len(organizations) < 2 {
+		return
+	}
+	others, lastIndex := history.NewSecond(), len(organizations)-1
+	for _, organization := range organizations[1:lastIndex] {
+		others.Merge(organization)
+	}
+	t.FirstOrganization, t.LastOrganization = computeLatencies(organizations[0]), computeLatencies(organizations[lastIndex])
+	t.OtherOrganizations = computeLatencies(others)
 }
 
 // extendRecoveries raises the recovery times of each fault to those of timeline.

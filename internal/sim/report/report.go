@@ -125,6 +125,10 @@ type Traffic struct {
 	InterruptedCount int `json:"interrupted_requests"`
 	// SealedSendMs runs from a message that a sealed group refused until its acknowledgement.
 	SealedSendMs Quantiles `json:"sealed_send_ms"`
+	// The first organization has the revocations and the hot groups, and the last has the surge.
+	FirstOrganization  Latencies `json:"first_organization"`
+	LastOrganization   Latencies `json:"last_organization"`
+	OtherOrganizations Latencies `json:"other_organizations"`
 	LatencySummary
 }
 

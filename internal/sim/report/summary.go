@@ -17,6 +17,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 	fmt.Fprintf(output, "traffic: %.0f messages/s, %.0f commits/s, %.0f deliveries/s, %d failed, %d superseded\n",
 		t.MessagesPerSecond, t.CommitsPerSecond, t.DeliveriesPerSecond, t.FailedRequestCount, t.SupersededCount)
 	t.writeLines(output, "traffic")
+	if t.LastOrganization.AckMs.SampleCount > 0 {
+		t.FirstOrganization.writeLine(output, "first organization")
+		t.LastOrganization.writeLine(output, "last organization")
+		t.OtherOrganizations.writeLine(output, "other organizations")
+	}
 	if q := t.SealedSendMs; q.SampleCount > 0 {
 		fmt.Fprintf(output, "%d sends in sealed groups, p50/p99/max: %.1f/%.1f/%.1f ms\n", q.SampleCount, q.P50, q.P99, q.Max)
 	}
@@ -63,11 +68,14 @@ func (u Usage) writeLine(output io.Writer, role string) {
 func (s *LatencySummary) writeLines(output io.Writer, source string) {
 	for index, l := range []Latencies{s.Latencies, s.OutsideFaults, s.DuringRevocations} {
 		if index == 0 || l.AckMs.SampleCount > 0 && l != s.Latencies {
-			fmt.Fprintf(output, "%s%s, p50/p99/max: acknowledgement %.1f/%.1f/%.1f ms, delivery %.1f/%.1f/%.1f ms\n",
-				source, [...]string{"", " outside faults", " during revocations"}[index],
-				l.AckMs.P50, l.AckMs.P99, l.AckMs.Max, l.DeliveryMs.P50, l.DeliveryMs.P99, l.DeliveryMs.Max)
+			l.writeLine(output, source+[...]string{"", " outside faults", " during revocations"}[index])
 		}
 	}
+}
+
+func (l Latencies) writeLine(output io.Writer, source string) {
+	fmt.Fprintf(output, "%s, p50/p99/max: acknowledgement %.1f/%.1f/%.1f ms, delivery %.1f/%.1f/%.1f ms\n",
+		source, l.AckMs.P50, l.AckMs.P99, l.AckMs.Max, l.DeliveryMs.P50, l.DeliveryMs.P99, l.DeliveryMs.Max)
 }
 
 func writeBlock(output io.Writer, revocations []Revocation) {

@@ -187,7 +187,7 @@ func (d *simulatedDevice) RecordView(view history.View) {
 // RecordEvent implements observe.Sink.
 func (d *simulatedDevice) RecordEvent(event observe.Event) {
 	if event.Kind == engine.EventMessage && d.isOnline {
-		d.worker.metrics.addDelivery(d.index, event.ScheduledTime)
+		d.worker.metrics.addDelivery(d.user, d.index, event.ScheduledTime)
 	} else if builder := d.worker.builder.Load(); builder != nil && event.Kind == engine.EventJoined {
 		builder.handleJoin(d, int(event.Group))
 	}

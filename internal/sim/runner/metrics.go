@@ -29,7 +29,7 @@ type metrics struct {
 	deliveryCount atomic.Int64
 	deliveries    [deliveryShardCount]struct {
 		sync.Mutex
-		bySecond []history.Histogram
+		bySecond, byOrganization []history.Histogram
 	}
 
 	mutex   sync.Mutex
@@ -42,6 +42,10 @@ func newMetrics(p *plan.Plan) *metrics {
 	m.summary.Seconds, m.summary.Requests = history.NewSeconds(duration), map[string]uint64{}
 	for index := range m.deliveries {
 		m.deliveries[index].bySecond = make([]history.Histogram, len(m.summary.Seconds))
+		m.deliveries[index].byOrganization = make([]history.Histogram, len(p.Organizations))
+	}
+	for range p.Organizations {
+		m.summary.Organizations = append(m.summary.Organizations, history.NewSecond())
 	}
 	return m
 }
@@ -59,13 +63,15 @@ func (m *metrics) countDelivery() {
 	}
 }
 
-func (m *metrics) addDelivery(deviceIndex int, scheduledTime int64) {
+func (m *metrics) addDelivery(user, deviceIndex int, scheduledTime int64) {
 	m.countDelivery()
 	if second, isMeasured := m.findSecond(scheduledTime); isMeasured {
 		shard := &m.deliveries[deviceIndex%deliveryShardCount]
 		shard.Lock()
 		defer shard.Unlock()
-		shard.bySecond[second].Add(time.Duration(history.GetTime()-scheduledTime) * time.Microsecond)
+		latency := time.Duration(history.GetTime()-scheduledTime) * time.Microsecond
+		shard.bySecond[second].Add(latency)
+		shard.byOrganization[m.plan.GetOrganization(user).Index].Add(latency)
 	}
 }
 
@@ -93,10 +99,10 @@ func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Durat
 	case err != nil:
 		m.summary.Failures[m.plan.DescribeOperation(operation)+": "+describeCause(err)]++
 		if operation.Kind != plan.OperationReconnect {
-			m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(max(latency, operationTimeout))
+			m.addAcknowledgement(operation, max(latency, operationTimeout))
 		}
 	case operation.Kind != plan.OperationReconnect:
-		m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(latency)
+		m.addAcknowledgement(operation, latency)
 		if operation.At+latency > m.duration {
 			return
 		}
@@ -106,6 +112,11 @@ func (m *metrics) addOperation(operation plan.Operation, lag, latency time.Durat
 			m.summary.Counters[report.CounterCommits]++
 		}
 	}
+}
+
+func (m *metrics) addAcknowledgement(operation plan.Operation, latency time.Duration) {
+	m.summary.Seconds[operation.At/time.Second].Acknowledgements.Add(latency)
+	m.summary.Organizations[m.plan.GetOrganization(operation.User).Index].Acknowledgements.Add(latency)
 }
 
 // describeCause returns a description of err that names no group or user.
@@ -156,6 +167,9 @@ func (m *metrics) buildSummary() *history.Summary {
 		shard.Lock()
 		for index, second := range summary.Seconds {
 			second.Deliveries.Merge(&shard.bySecond[index])
+		}
+		for index, organization := range summary.Organizations {
+			organization.Deliveries.Merge(&shard.byOrganization[index])
 		}
 		shard.Unlock()
 	}

@@ -28,6 +28,7 @@ var requiredKeys = map[string]string{
 	"group_sizes":      "min max weight",
 	"traffic":          "messages_per_second commits_per_second zipf_exponent message_bytes commit_mix",
 	"message_bytes":    "min max",
+	"surge":            "at",
 	"hot_groups":       "count size commits_per_second messages_per_second",
 	"revocations":      "at users groups devices reported_by sibling_state sibling_cores sibling_round_trip sibling_mbit_per_second",
 	"faults":           "kind target duration",
@@ -87,6 +88,10 @@ func (v *validator) checkWorkload(w *Workload) {
 		w.Traffic.MessageBytes = Range{Min: 40, Max: 2000}
 	}
 	v.checkTraffic(&w.Traffic)
+	if surge := w.Surge; surge != nil {
+		checkBounds(v, "surge.messages_per_second", surge.MessagesPerSecond, 0, maxCount)
+		checkBounds(v, "surge.commits_per_second", surge.CommitsPerSecond, 0, maxCount)
+	}
 	organizationSize := min(w.Population.UserCount, w.Population.OrganizationSize)
 	hotGroupCount, revokedCount := 0, 0
 	for _, hot := range w.HotGroups {

@@ -119,6 +119,7 @@ type Workload struct {
 	Cluster      Cluster       `toml:"cluster"`
 	Population   Population    `toml:"population"`
 	Traffic      Traffic       `toml:"traffic"`
+	Surge        *Surge        `toml:"surge"`
 	HotGroups    []HotGroups   `toml:"hot_groups"`
 	Revocations  []Revocation  `toml:"revocations"`
 	Faults       []Fault       `toml:"faults"`
@@ -179,6 +180,13 @@ type CommitMix struct {
 	Update float64 `toml:"update"`
 	Add    float64 `toml:"add"`
 	Remove float64 `toml:"remove"`
+}
+
+// Surge is the [surge] table. From At on, the last organization adds these rates to its part of Traffic.
+type Surge struct {
+	At                Duration `toml:"at"`
+	MessagesPerSecond float64  `toml:"messages_per_second"`
+	CommitsPerSecond  float64  `toml:"commits_per_second"`
 }
 
 // HotGroups is one [[hot_groups]] table.
