@@ -97,6 +97,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 ## Overload and failover
 
 - [overload](overload.md): The gateway sheds load by traffic class.
+- [isolation](isolation.md): One organization's surge, repeated uploads, and the reconnects after a restart.
 - [controllers](controllers.md): What each control loop gains by itself.
 - [full-links](full-links.md): Why nearly full links collapsed the cluster after a fault.
 - [triple-load](triple-load.md): Serving three times the capacity.

@@ -200,6 +200,14 @@ func (n *Node) IsIsolated() bool { return n.transport.IsIsolated() }
 // GetLink returns the budget of everything that the node sends.
 func (n *Node) GetLink() *traffic.Link { return n.transport.GetLink() }
 
+// MeasureQueueDelay is peer.Transport.MeasureQueueDelay.
+func (n *Node) MeasureQueueDelay() time.Duration {
+	return n.transport.MeasureQueueDelay(n.speed.usesProcessors.Load())
+}
+
+// MeasureInputDelay is peer.Transport.MeasureInputDelay.
+func (n *Node) MeasureInputDelay() time.Duration { return n.transport.MeasureInputDelay() }
+
 // ExchangePushLag is peer.Transport.ExchangePushLag.
 func (n *Node) ExchangePushLag(lag time.Duration) time.Duration {
 	return n.transport.ExchangePushLag(lag)

@@ -21,9 +21,10 @@ const (
 
 // speedMonitor gives a slowness.Detector its inputs, and moves the leaderships of a slow node.
 type speedMonitor struct {
-	node       *Node
-	verdict    atomic.Pointer[slowness.Verdict]
-	peerSpeeds sync.Map // shard.NodeID to peerSpeeds
+	node           *Node
+	verdict        atomic.Pointer[slowness.Verdict]
+	usesProcessors atomic.Bool
+	peerSpeeds     sync.Map // shard.NodeID to peerSpeeds
 }
 
 type peerSpeeds struct {
@@ -54,6 +55,7 @@ func (m *speedMonitor) runChecks() {
 	for previous := m.takeSample(); shard.SleepContext(m.node.ctx, slowness.CheckInterval); {
 		current := m.takeSample()
 		usage := slowness.ComputeUsage(previous, current)
+		m.usesProcessors.Store(slowness.UsesProcessors(previous, current))
 		var peers []slowness.Speeds
 		if usage.HasBusyResource() {
 			peers = m.pollPeers()
@@ -75,6 +77,7 @@ func (m *speedMonitor) takeSample() slowness.Sample {
 	if m.node.host != nil {
 		host := m.node.host.GetStatistics()
 		sample.SyncCount, sample.SyncDuration = host.LogSyncCount, host.LogSyncDuration
+		sample.ReadCount, sample.ReadDuration = host.StateReadCount, host.StateReadDuration
 	}
 	return sample
 }

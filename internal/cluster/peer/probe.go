@@ -20,6 +20,8 @@ const (
 	maxReferencePeers = 4
 	// processorWaitCount is how often a probe waits for the processors of each node.
 	processorWaitCount = 2
+	// After maxProbeSilence without a reply, the node more probably has no peer than a full incoming link.
+	maxProbeSilence = time.Minute
 )
 
 type probeReply struct {
@@ -27,6 +29,8 @@ type probeReply struct {
 	Time time.Duration
 	// PushLag is the latest argument of its ExchangePushLag.
 	PushLag time.Duration
+	// QueueDelay is the node's own part of its latest MeasureQueueDelay.
+	QueueDelay time.Duration
 }
 
 // path is the way to one peer.
@@ -41,6 +45,10 @@ type path struct {
 	mutex     sync.Mutex
 	estimator traffic.DelayEstimator
 	lastReply probeReply
+	// inputDelay is the time for which lastReply was queued on its way back.
+	inputDelay time.Duration
+	// inputProbeTime is when measureInputDelay sent its latest probe, or 0 after any reply.
+	inputProbeTime time.Duration
 }
 
 // sendProbe returns probe to link. Without a link it only measures the path.
@@ -75,16 +83,19 @@ func (p *path) recordReply(probe traffic.Probe, reply probeReply) (delay time.Du
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastReply = reply
-	delay = p.estimator.EstimateDelay(probe.SendTime, reply.Time, traffic.ReadClock())
-	processorDelay := p.transport.processor.GetDelay() + time.Duration(p.processorDelay.Load())
-	return max(0, delay-processorWaitCount*processorDelay)
+	now := traffic.ReadClock()
+	delay, returnDelay := p.estimator.EstimateDelays(probe.SendTime, reply.Time, now)
+	processorDelay := processorWaitCount * (p.transport.processor.GetDelay() + time.Duration(p.processorDelay.Load()))
+	p.inputDelay, p.inputProbeTime = max(0, returnDelay-processorDelay), 0
+	p.transport.probeReplyTime.Store(int64(now))
+	return max(0, delay-processorDelay)
 }
 
 // GetProcessorMeter returns the meter of this node.
 func (t *Transport) GetProcessorMeter() *traffic.ProcessorMeter { return &t.processor }
 
 func (t *Transport) handleProbe(_ NodeID, _ Message, reply ReplyFunc) {
-	state := probeReply{traffic.ReadClock(), time.Duration(t.pushLag.Load())}
+	state := probeReply{traffic.ReadClock(), time.Duration(t.pushLag.Load()), time.Duration(t.queueDelay.Load())}
 	reply(binary.Append(nil, binary.LittleEndian, state))
 }
 
@@ -142,4 +153,59 @@ func (t *Transport) ExchangePushLag(lag time.Duration) time.Duration {
 	}
 	slices.Sort(lags)
 	return lags[(len(lags)-1)/2]
+}
+
+// MeasureQueueDelay returns how long work waits for the processors or the link of the node, or of half of its reference
+// peers if that is longer. It reports the node's own delay to the peers, so every node must call it periodically.
+// A wait for processors that the node does not use has another cause than its load, and does not count.
+func (t *Transport) MeasureQueueDelay(usesProcessors bool) time.Duration {
+	link := t.link.GetStatistics()
+	waits := link.WaitDurations
+	// Catch-up and bulk data use spare capacity.
+	ownDelay := max(link.ExcessDelay, waits[traffic.QueuePeer], waits[traffic.QueueResponse], waits[traffic.QueuePush])
+	if usesProcessors {
+		ownDelay = max(ownDelay, t.processor.GetDelay())
+	}
+	t.queueDelay.Store(int64(ownDelay))
+	var peerDelays []time.Duration
+	for _, p := range *t.references.Load() {
+		p.mutex.Lock()
+		peerDelays = append(peerDelays, p.lastReply.QueueDelay)
+		p.mutex.Unlock()
+	}
+	if len(peerDelays) == 0 {
+		return ownDelay
+	}
+	slices.Sort(peerDelays)
+	return max(ownDelay, peerDelays[len(peerDelays)/2])
+}
+
+// MeasureInputDelay returns the least time for which the replies of a reference peer are queued, and probes those peers
+// for the next call. Without one it returns the time since any reply, because a full incoming link ends connections.
+func (t *Transport) MeasureInputDelay() time.Duration {
+	var delays []time.Duration
+	now := traffic.ReadClock()
+	for _, p := range *t.references.Load() {
+		delays = append(delays, p.measureInputDelay(now))
+	}
+	if len(delays) > 0 {
+		return slices.Min(delays)
+	} else if silence := now - time.Duration(t.probeReplyTime.Load()); silence < maxProbeSilence {
+		return silence
+	}
+	return 0
+}
+
+func (p *path) measureInputDelay(now time.Duration) time.Duration {
+	p.mutex.Lock()
+	needsProbe := p.inputProbeTime == 0
+	if needsProbe {
+		p.inputProbeTime = now
+	}
+	delay := max(p.inputDelay, now-p.inputProbeTime-p.estimator.GetMinRoundTrip())
+	p.mutex.Unlock()
+	if needsProbe {
+		p.sendProbe(nil, traffic.Probe{SendTime: now})
+	}
+	return delay
 }

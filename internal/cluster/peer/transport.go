@@ -126,8 +126,10 @@ type Transport struct {
 	pacer          pacing.Pacer
 	processor      traffic.ProcessorMeter
 	link           *traffic.Link
-	// pushLag is for the probeReply.
-	pushLag atomic.Int64
+	// probeReplyTime is the traffic.ReadClock of the latest reply to a probe.
+	probeReplyTime atomic.Int64
+	// pushLag and queueDelay are for the probeReply.
+	pushLag, queueDelay atomic.Int64
 	// references are the peers that answer the probes of link.
 	references atomic.Pointer[[]*path]
 

@@ -28,11 +28,11 @@ const (
 	QueuePeer Queue = iota
 	// QueueResponse holds responses to devices, except for those of QueueDownload.
 	QueueResponse
-	// QueueDownload holds the large responses to reads, such as trees.
+	// QueueDownload holds the large responses to reads, such as trees, for devices that are sending.
 	QueueDownload
 	// QueuePush holds new records for devices.
 	QueuePush
-	// QueueCatchUp holds older records and lazy commits for devices.
+	// QueueCatchUp holds older records, lazy commits and the other large responses.
 	QueueCatchUp
 	// QueueBulk holds Bulk traffic between nodes.
 	QueueBulk
@@ -83,11 +83,12 @@ func NewLink(kind Kind, sendProbe func(Probe)) *Link {
 // RequestWrite reports whether byteCount bytes may be written now. Otherwise the Link calls grant, which
 // must not block, once they may. grant never runs on the caller's goroutine during the call.
 func (l *Link) RequestWrite(queue Queue, byteCount int, grant func()) bool {
-	return l.RequestFlowWrite(queue, &Flow{}, byteCount, grant)
+	return l.RequestFlowWrite(queue, nil, &Flow{}, byteCount, grant)
 }
 
-// RequestFlowWrite is RequestWrite for a write of flow, which waits only for the flows of queue that have sent less.
-func (l *Link) RequestFlowWrite(queue Queue, flow *Flow, byteCount int, grant func()) bool {
+// RequestFlowWrite is RequestWrite for a write of flow, which belongs to the organization of share. Within queue, it
+// waits only for the organizations, and for the flows of its own, that have sent less.
+func (l *Link) RequestFlowWrite(queue Queue, share *Share, flow *Flow, byteCount int, grant func()) bool {
 	if l == nil {
 		return true
 	}
@@ -95,11 +96,11 @@ func (l *Link) RequestFlowWrite(queue Queue, flow *Flow, byteCount int, grant fu
 	defer l.unlockAndProbe(false)
 	q := &l.queues[queue]
 	if l.waitingCount == 0 && l.hasSpace() {
-		l.grantedOffset, flow.finishTag = l.grantedOffset+int64(byteCount), q.servedTag+int64(byteCount)
+		l.grantedOffset += int64(byteCount)
 		return true
 	}
 	q.virtualTime = max(q.virtualTime, l.virtualTime) // an idle queue saves no credit
-	q.addWrite(flow, byteCount, grant)
+	q.addWrite(share, flow, byteCount, grant)
 	l.waitingCount++
 	if l.waitingCount == 1 {
 		l.waitStopwatch.SetRunning(true)
@@ -116,7 +117,7 @@ func (l *Link) CorrectWrite(queue Queue, flow *Flow, extraBytes int) {
 	l.mutex.Lock()
 	defer l.unlockAndProbe(false)
 	l.grantedOffset += int64(extraBytes)
-	flow.finishTag += int64(extraBytes)
+	flow.finishTag += float64(extraBytes)
 	if l.waitingCount > 0 {
 		l.queues[queue].virtualTime += float64(extraBytes) / queueWeights[queue]
 	}
@@ -170,7 +171,7 @@ func (l *Link) takeNextWrite() (grant func()) {
 	var next *writeQueue
 	var weight float64
 	for index := range l.queues {
-		if q := &l.queues[index]; len(q.writes) > 0 && (next == nil || q.virtualTime < next.virtualTime) {
+		if q := &l.queues[index]; q.writeCount > 0 && (next == nil || q.virtualTime < next.virtualTime) {
 			next, weight = q, queueWeights[index]
 		}
 	}
@@ -223,6 +224,8 @@ type LinkStatistics struct {
 	WindowBytes, GrantedBytes int64
 	// TotalWaitDuration is the time for which any write has waited.
 	TotalWaitDuration time.Duration
+	// ExcessDelay is the time by which a recent probe exceeded its target. It rises before the window makes writes wait.
+	ExcessDelay time.Duration
 	// WaitDurations holds, for each Queue, how long its oldest write has waited.
 	WaitDurations [QueueCount]time.Duration
 }
@@ -238,10 +241,11 @@ func (l *Link) GetStatistics() LinkStatistics {
 		WindowBytes: l.window.GetSize(), GrantedBytes: l.grantedOffset, TotalWaitDuration: l.waitStopwatch.GetTotal(),
 	}
 	now := ReadClock()
-	for index, q := range l.queues {
-		for _, write := range q.writes {
-			statistics.WaitDurations[index] = max(statistics.WaitDurations[index], now-write.arrivalTime)
-		}
+	if now-l.window.excessTime < maxProbeRetryDelay {
+		statistics.ExcessDelay = l.window.excessDelay
+	}
+	for index := range l.queues {
+		statistics.WaitDurations[index] = l.queues[index].measureWait(now)
 	}
 	return statistics
 }

@@ -69,6 +69,8 @@ type Window struct {
 	baseDelay time.Duration
 	// jitter is zero unless the policy has a MaxForeignDelay.
 	previousDelay, jitter time.Duration
+	// excessDelay is the time by which the latest sample exceeded the target, and excessTime that sample's ReplyTime.
+	excessDelay, excessTime time.Duration
 	// decreaseTime excludes the samples that were sent under a larger size.
 	decreaseTime time.Duration
 	// cautiousIntervalCount counts down to the next slow start.
@@ -110,6 +112,7 @@ func (w *Window) AddSample(sample Sample) {
 	delay := max(0, sample.Delay-w.baseDelay)
 	roundTrip := max(sample.ReplyTime-sample.SendTime, delay, time.Microsecond)
 	target := max(w.policy.TargetDelay, (roundTrip-delay)/roundTripTargetDivisor, jitterFactor*w.jitter)
+	w.excessDelay, w.excessTime = max(0, delay-target), sample.ReplyTime
 	interval := &w.interval
 	if interval.sampleCount == 0 {
 		*interval = windowInterval{endTime: sample.ReplyTime + max(minIntervalDuration, roundTrip-delay), minDelay: delay}

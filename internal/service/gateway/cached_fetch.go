@@ -33,6 +33,7 @@ var (
 // observeWrite adapts the pushes of s to r, a request that changes a group.
 func (s *clientSession) observeWrite(r request) {
 	s.connection.outbox.pushes.ResetWriteLimit()
+	s.bulkPriorityExpiry.Store(int64(readClock() + traffic.KindMessage.GetPolicy().Timeout))
 	if number, found := cursorFields[r.kind.name]; found && len(r.groupID) == korvelv1.GroupIDBytes {
 		s.subscriber.SkipRecords(fanout.GroupID(r.groupID), findEncodedField(r.body, number).varint)
 	}

@@ -102,6 +102,7 @@ func TestReplyToWritePassesDownloadsOnFullLink(t *testing.T) {
 		g := b.startGateway(t, Config{Link: newSlowLink(t), ExchangePushLag: func(time.Duration) time.Duration { return 0 }})
 		for index := range readerCount {
 			reader := connectClient(t, g).openSession(fmt.Sprint("user", index))
+			reader.expectCode(buildSend(testGroup, 1), korvelv1.Error_UNSPECIFIED)
 			for range 8 {
 				reader.sendRequest(buildFetch(testGroup))
 			}
@@ -122,6 +123,22 @@ func TestReplyToWritePassesDownloadsOnFullLink(t *testing.T) {
 		if elapsed > time.Second/2 || downloadWait < time.Second/2 {
 			t.Errorf("the refusal took %v and a download has waited for %v, expected at most and at least 0.5s",
 				elapsed, downloadWait)
+		}
+	})
+}
+
+func TestDownloadOfASenderPassesThoseOfOtherDevices(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		const readerCount = 64
+		g := newBackend(t).startGateway(t, Config{Link: newSlowLink(t), ExchangePushLag: func(time.Duration) time.Duration { return 0 }})
+		for index := range readerCount {
+			connectClient(t, g).openSession(fmt.Sprint("user", index)).sendRequest(buildFetch(testGroup))
+		}
+		sender := connectClient(t, g).openSession("kofi")
+		sender.expectCode(buildSend(testGroup, 1), korvelv1.Error_UNSPECIFIED)
+		sender.expectCode(buildFetch(testGroup), korvelv1.Error_UNSPECIFIED)
+		if g.link.GetStatistics().WaitDurations[traffic.QueueCatchUp] == 0 {
+			t.Error("the sender's download was the last")
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/platform/wirefield"
 	"korvel.example/korvel/internal/service/gateway/fanout"
 	"korvel.example/korvel/internal/service/gateway/flowcontrol"
@@ -31,9 +32,11 @@ type clientSession struct {
 	gate        *receipts.Gate
 	usage       flowcontrol.Usage
 	meter       atomic.Pointer[byteMeter] // nil until getMeter
-	// countOnce adds the session to connection.activeSessionCount, and sets isCounted, unless it has ended.
-	countOnce sync.Once
-	isCounted bool
+	// countOnce adds the session to connection.activeSessionCount and to its organization, unless it has ended.
+	countOnce         sync.Once
+	leaveOrganization func()
+	// bulkPriorityExpiry is a readClock time, before which the device counts as sending.
+	bulkPriorityExpiry atomic.Int64
 }
 
 // openAndFollow opens s, subscribes it to its account if its device is active, and calls finish.
@@ -48,7 +51,8 @@ func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finis
 			return
 		}
 		s.countOnce.Do(func() {
-			s.isCounted = true
+			s.leaveOrganization = s.connection.gateway.flow.JoinOrganization(&s.usage, s.GetOrganization(), s.User)
+			s.connection.outbox.share.Store(s.getShare())
 			s.connection.activeSessionCount.Add(1)
 		})
 		response.HomeAddresses = s.assignHomes()
@@ -70,6 +74,8 @@ func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finis
 	})
 }
 
+func (s *clientSession) getShare() *traffic.Share { return s.usage.GetOrganization().GetShare() }
+
 // observeResponse gives s priority before its device learns of a revocation from response.
 func (s *clientSession) observeResponse(response []byte) {
 	update := findEncodedField(response, fieldResponseAccount).bytes
@@ -90,7 +96,8 @@ func (s *clientSession) SendEnd(cause *korvelv1.Error) {
 // HandleEnd implements session.Owner.
 func (s *clientSession) HandleEnd() {
 	s.countOnce.Do(func() {})
-	if s.isCounted {
+	if s.leaveOrganization != nil {
+		s.leaveOrganization()
 		s.connection.activeSessionCount.Add(-1)
 	}
 	s.connection.sessionCount.Add(-1)

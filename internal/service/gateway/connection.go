@@ -70,6 +70,8 @@ type connection struct {
 	sessionCount atomic.Int32
 	// activeSessionCount is the part of sessionCount whose devices are active.
 	activeSessionCount atomic.Int32
+	// heldRefusalCount is the number of its refusals in the refusalPacer.
+	heldRefusalCount atomic.Int32
 	// shedAuthentication is the latest OVERLOADED refusal of an authentication, at shedTime.
 	shedAuthentication *korvelv1.Error
 	shedTime           time.Duration
@@ -182,14 +184,21 @@ func (c *connection) handleRequestField(field wireField) error {
 		return err
 	}
 	if refusal := c.handleRequest(r); refusal != nil {
-		c.outbox.sendError(r.id, refusal)
+		response := wirefield.EncodeMessage(servicepb.NewErrorResponse(refusal))
+		if !c.gateway.refusals.holdRefusal(c, heldRefusal{r.id, response, len(r.encoded)}) {
+			c.outbox.sendResponse(r.id, response)
+		}
 	}
 	return c.ctx.Err()
 }
 
-// waitForBacklog stops reading a client that does not read, because even a refusal is output.
+// waitForBacklog stops reading a client that does not read, because even a refusal is output, or whose
+// refusals are paced.
 func (c *connection) waitForBacklog() {
-	isFull := func() bool { return c.outbox.exceedsBacklog(responseBacklogBytes) || c.reads.isFull(len(c.sessions)) }
+	isFull := func() bool {
+		return c.outbox.exceedsBacklog(responseBacklogBytes) || c.reads.isFull(len(c.sessions)) ||
+			int(c.heldRefusalCount.Load()) > maxHeldRefusals*max(len(c.sessions), 1)
+	}
 	if !isFull() {
 		return
 	}

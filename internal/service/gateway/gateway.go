@@ -59,8 +59,11 @@ type Config struct {
 	IsSlow func() (isSlow, isOverloaded bool)
 	// GetProcessorDelay, if set, returns traffic.ProcessorMeter.GetDelay of the node.
 	GetProcessorDelay func() time.Duration
-	// ExchangePushLag is that of flowcontrol.Config.
-	ExchangePushLag func(time.Duration) time.Duration
+	// ExchangePushLag and MeasureQueueDelay are those of flowcontrol.Config.
+	ExchangePushLag   func(time.Duration) time.Duration
+	MeasureQueueDelay func() time.Duration
+	// MeasureInputDelay, if set, returns the time for which packets wait for the node's incoming link.
+	MeasureInputDelay func() time.Duration
 	// MaxPushDelay is the time for which a heavily loaded gateway batches the pushes to a connection.
 	MaxPushDelay time.Duration
 	// Retention, unless it is zero, bounds the age of cached records.
@@ -92,6 +95,7 @@ type Gateway struct {
 	receipts          *receipts.Table
 	directory         *affinity.Directory
 	handshakes        *handshakeLimiter
+	refusals          refusalPacer
 	flusher           *flusher
 	heartbeats        heartbeatTable
 	chunks            *chunkCache
@@ -126,10 +130,11 @@ func Start(config Config) *Gateway {
 	g.flow = flowcontrol.NewController(flowcontrol.Config{
 		Layout: g.layout, MaxBytes: g.limits.MaxRequestBytes, Link: g.link,
 		CountPushes: func() (int64, int64) { return g.hub.CountPushes() }, ExchangePushLag: config.ExchangePushLag,
-		CountSessions: func() int64 { return g.sessions.CountSessions() },
+		CountSessions: func() int64 { return g.sessions.CountSessions() }, MeasureQueueDelay: config.MeasureQueueDelay,
 	})
 	g.metrics, g.chunks, g.flusher = newMetrics(), newChunkCache(), newFlusher()
 	g.handshakes = newHandshakeLimiter(g.limits.MaxHandshakesPerSecond, config.GetProcessorDelay)
+	g.refusals.ctx, g.refusals.measureInputDelay = g.ctx, config.MeasureInputDelay
 	g.meters, _ = lru.New[meterKey, *byteMeter](maxByteMeters)
 	g.generation.Store(newConnectionGeneration())
 	g.sessions = session.NewTable(session.Config{

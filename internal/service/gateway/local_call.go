@@ -27,7 +27,7 @@ func (c *localCall) respondWhenPermitted(response []byte) {
 		})
 	}
 	isMetered := len(response) > maxUnmeteredResponseBytes && !s.IsRefreshing()
-	if !isMetered || s.connection.gateway.link.RequestWrite(selectResponseQueue(true, response), len(response), send) {
+	if !isMetered || s.requestResponseWrite(true, response, send) {
 		send()
 	}
 }

@@ -54,6 +54,8 @@ type outbox struct {
 	// chargedCredit and needsMemory belong to the running drainPushes.
 	chargedCredit *pushCredit
 	needsMemory   bool
+	// share is that of the organization of the latest active session.
+	share atomic.Pointer[traffic.Share]
 
 	// writePath holds the objects that a write to the stream reads. It is constant once the Hello is queued.
 	writePath prefetch.Set

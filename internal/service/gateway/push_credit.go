@@ -56,7 +56,7 @@ func (o *outbox) RequestCredit(queue traffic.Queue, byteCount int) bool {
 	}
 	if !credit.isRequested {
 		credit.isRequested, credit.unusedBytes = true, byteCount
-		credit.isGranted = g.link.RequestFlowWrite(queue, &credit.flow, byteCount, func() { go o.useCredit(credit) })
+		credit.isGranted = g.link.RequestFlowWrite(queue, o.share.Load(), &credit.flow, byteCount, func() { go o.useCredit(credit) })
 	}
 	if credit.isGranted {
 		o.chargedCredit = credit

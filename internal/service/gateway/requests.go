@@ -27,15 +27,16 @@ var errDeviceInactive = korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the s
 // forwardedCall is a device request on its way to a shard's leader. The peer transport batches the
 // calls to each node, and each is answered separately.
 type forwardedCall struct {
-	session *clientSession
-	kind    *requestKind
-	id      uint64
-	shardID shard.ID
-	ticket  flowcontrol.Ticket
-	class   traffic.Class
-	span    *tracing.Span
-	encoded []byte
-	finish  func(responseBytes int)
+	session      *clientSession
+	kind         *requestKind
+	id           uint64
+	shardID      shard.ID
+	ticket       flowcontrol.Ticket
+	class        traffic.Class
+	span         *tracing.Span
+	encoded      []byte
+	finish       func(responseBytes int)
+	requestBytes int
 	// storedBytes is what the request adds to its session's byteMeter if it is served.
 	storedBytes int
 	// isServed means that the shard replied with something other than an error.
@@ -77,6 +78,7 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	wasOpen := s.IsOpen()
 	flowKind := s.selectFlowKind(r)
 	call := &forwardedCall{session: s, kind: r.kind, id: r.id, shardID: shardID, class: flowKind.GetPolicy().Class, finish: finish}
+	call.requestBytes = len(r.encoded)
 	call.awaitsDeposit = r.followsConflict && r.kind.name == "send" && findEncodedField(r.body, fieldSendDepositVersion).varint != 0
 	refusal = g.admitRequest(&call.ticket, flowcontrol.Request{
 		Kind: flowKind, Session: &s.usage, Shard: shardID, GroupID: r.groupID, ByteCount: len(r.encoded),
@@ -92,7 +94,7 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	// Copying the request releases its frame. The caller is appended once it is authenticated.
 	call.encoded = wirefield.AppendMessage(make([]byte, 0, len(r.encoded)+len(s.User)+96), fieldDeviceRequest, r.encoded, nil)
 	call.span = startRequestTrace(r, call.class)
-	if !wasOpen && flowKind != traffic.KindRevocation && r.kind.canBeRefreshStep() {
+	if !wasOpen && flowKind != traffic.KindRevocation {
 		s.CallWhenServable(call.submitPipelined)
 	} else {
 		call.ticket.Submit(call)
@@ -100,13 +102,13 @@ func (s *clientSession) forwardRequest(r request, finish func(responseBytes int)
 	return nil
 }
 
-// submitPipelined follows the authentication, which tells whether the session is refreshing. A sibling that changes its
-// gateway pipelines all its unanswered refreshes.
+// submitPipelined follows the authentication, which tells the session's organization and whether it is refreshing. A
+// sibling that changes its gateway pipelines all its unanswered refreshes.
 func (c *forwardedCall) submitPipelined(refusal *korvelv1.Error) {
 	switch {
 	case refusal != nil:
 		c.fail(refusal)
-	case c.session.IsRefreshing():
+	case c.session.IsRefreshing() && c.kind.canBeRefreshStep():
 		c.class = traffic.Revocation
 		c.StartRequest()
 	default:
@@ -151,8 +153,15 @@ func (c *forwardedCall) StartRequest() {
 	}
 }
 
+// IsAbandoned implements flowcontrol.Handler.
+func (c *forwardedCall) IsAbandoned() bool { return c.session.IsEnded() }
+
 // ExpireRequest implements flowcontrol.Handler.
 func (c *forwardedCall) ExpireRequest() {
+	if cause := c.session.GetEndCause(); cause != nil {
+		c.fail(cause)
+		return
+	}
 	c.refuse(c.session.connection.gateway.shedRequest("queue", "the shard is offered more requests than it can serve"))
 }
 
@@ -198,6 +207,9 @@ func (c *forwardedCall) start(refusal *korvelv1.Error) {
 		caller.Organization = s.GetOrganization()
 	}
 	payload := wirefield.AppendMessage(c.encoded, fieldCaller, wirefield.EncodeMessage(caller), nil)
+	if c.kind.flowKind != traffic.KindMessage { // A message needs no worker.
+		payload = wirefield.AppendVarint(payload, fieldOrganizationHash, uint64(servicepb.HashUser(s.GetOrganization())))
+	}
 	c.encoded = nil
 	// The gateway's context keeps the ticket until the shard answers, even if the client disconnects.
 	g := s.connection.gateway
@@ -220,21 +232,24 @@ func (c *forwardedCall) receiveReply(response []byte, err error) {
 	isGranted := len(response) <= maxUnmeteredResponseBytes ||
 		c.class == traffic.Revocation && (len(response) <= maxUnmeteredSyncBytes || c.session.IsRefreshing())
 	if !isGranted {
-		link, queue := c.session.connection.gateway.link, selectResponseQueue(c.kind.flowKind == traffic.KindRead, response)
-		isGranted = link.RequestWrite(queue, len(response), func() { c.handleReply(response, err) })
+		isGranted = c.session.requestResponseWrite(c.kind.flowKind == traffic.KindRead, response, func() { c.handleReply(response, err) })
 	}
 	if isGranted {
 		c.handleReply(response, err)
 	}
 }
 
-// selectResponseQueue lets the reply to a write pass the downloads, because a whole group may wait for the device
-// that it gives a turn. See journal/fault-test.md.
-func selectResponseQueue(isRead bool, response []byte) traffic.Queue {
-	if isRead && len(response) > maxSmallReadBytes {
-		return traffic.QueueDownload
+// requestResponseWrite is traffic.Link.RequestWrite for a response to s. The reply to a write passes the downloads,
+// because a whole group may wait for the device that it gives a turn (journal/fault-test.md). The downloads of a device
+// that is not sending are bulk data.
+func (s *clientSession) requestResponseWrite(isRead bool, response []byte, grant func()) bool {
+	queue := traffic.QueueCatchUp
+	if !isRead || len(response) <= maxSmallReadBytes {
+		queue = traffic.QueueResponse
+	} else if int64(readClock()) < s.bulkPriorityExpiry.Load() {
+		queue = traffic.QueueDownload
 	}
-	return traffic.QueueResponse
+	return s.connection.gateway.link.RequestFlowWrite(queue, s.getShare(), &traffic.Flow{}, len(response), grant)
 }
 
 func (c *forwardedCall) handleReply(response []byte, err error) {
@@ -298,7 +313,10 @@ func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
 	connection.gateway.metrics.requestDurations[c.kind].Observe(c.ticket.GetAge().Seconds())
 	connection.gateway.metrics.responseBytes[c.kind].Add(float64(len(response)))
-	connection.outbox.sendResponseInClass(c.class, c.id, response)
+	isPaced := findEncodedField(response, fieldResponseError).isBytes && !c.session.IsRefreshing()
+	if !isPaced || !connection.gateway.refusals.holdRefusal(connection, heldRefusal{c.id, response, c.requestBytes}) {
+		connection.outbox.sendResponseInClass(c.class, c.id, response)
+	}
 	c.ticket.Release(c.isServed && !c.awaitsDeposit && !isConflict(response))
 	c.span.End(!c.isServed)
 	if c.finish != nil {

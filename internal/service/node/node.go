@@ -318,7 +318,8 @@ func (n *node) computeLimits() gateway.Limits {
 func (n *node) startServers(listener net.Listener) error {
 	n.gateway = gateway.Start(gateway.Config{
 		Router: n.member.Router(), Link: n.member.GetLink(), ReadTime: n.member.ReadMajorityTime,
-		GetProcessorDelay: n.member.GetProcessorDelay, RunAfterClockPoll: n.member.RunAfterClockPoll,
+		GetProcessorDelay: n.member.GetProcessorDelay, MeasureQueueDelay: n.member.MeasureQueueDelay,
+		MeasureInputDelay: n.member.MeasureInputDelay, RunAfterClockPoll: n.member.RunAfterClockPoll,
 		IsIsolated: n.member.IsIsolated, IsSlow: n.member.IsSlowForClients, ExchangePushLag: n.member.ExchangePushLag,
 		BuildHello: n.secrets.buildHello, Limits: n.computeLimits(), CoreCount: n.environment.CountCores(),
 		Zone: n.member.GetZone(), ClientAddress: n.config.GetClientAddress(), IsGatewayOnly: n.config.GatewayOnly,

@@ -220,6 +220,8 @@ type DeviceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Caller  *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	Request *v1.Request            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// Of the name of the caller's organization. A group's leader divides its workers by it.
+	OrganizationHash uint32 `protobuf:"varint,61,opt,name=organization_hash,json=organizationHash,proto3" json:"organization_hash,omitempty"`
 	// The shard serves the request only if its log has this receipt.
 	LogReceipt []byte `protobuf:"bytes,60,opt,name=log_receipt,json=logReceipt,proto3" json:"log_receipt,omitempty"`
 	// With Caller.administrator. It is not part of Caller, which enters the log.
@@ -270,6 +272,13 @@ func (x *DeviceRequest) GetRequest() *v1.Request {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *DeviceRequest) GetOrganizationHash() uint32 {
+	if x != nil {
+		return x.OrganizationHash
+	}
+	return 0
 }
 
 func (x *DeviceRequest) GetLogReceipt() []byte {
@@ -2051,10 +2060,11 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x0eclient_version\x18\f \x01(\rR\rclientVersion\x12D\n" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
 	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x126\n" +
-	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"\xe4\x01\n" +
+	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"\x91\x02\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
-	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\x12\x1f\n" +
+	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\x12+\n" +
+	"\x11organization_hash\x18= \x01(\rR\x10organizationHash\x12\x1f\n" +
 	"\vlog_receipt\x18< \x01(\fR\n" +
 	"logReceipt\x12T\n" +
 	"\x13administrator_proof\x18\xaa\x01 \x01(\v2\".korvel.service.AdministratorProofR\x12administratorProof\"L\n" +

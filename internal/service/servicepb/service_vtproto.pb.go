@@ -69,6 +69,7 @@ func (m *DeviceRequest) CloneVT() *DeviceRequest {
 	}
 	r := new(DeviceRequest)
 	r.Caller = m.Caller.CloneVT()
+	r.OrganizationHash = m.OrganizationHash
 	r.AdministratorProof = m.AdministratorProof.CloneVT()
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Request }); ok {
@@ -1028,6 +1029,13 @@ func (m *DeviceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.OrganizationHash != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrganizationHash))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.LogReceipt) > 0 {
 		i -= len(m.LogReceipt)
@@ -2918,6 +2926,9 @@ func (m *DeviceRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OrganizationHash != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OrganizationHash))
+	}
 	if m.AdministratorProof != nil {
 		l = m.AdministratorProof.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4135,6 +4146,25 @@ func (m *DeviceRequest) UnmarshalVT(dAtA []byte) error {
 				m.LogReceipt = []byte{}
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrganizationHash", wireType)
+			}
+			m.OrganizationHash = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OrganizationHash |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AdministratorProof", wireType)

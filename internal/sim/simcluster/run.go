@@ -38,6 +38,8 @@ type Scenario struct {
 	// ConnectsToDataNodes and CommitterDelay are those of runner.Options.
 	ConnectsToDataNodes bool
 	CommitterDelay      time.Duration
+	// runClients, unless it is nil, runs devices outside the workload from the start of the measured phase.
+	runClients func(*simulation, *localcluster.Cluster)
 }
 
 // Result is the outcome of a run.
@@ -89,6 +91,9 @@ func (s *simulation) RunMeasuredPhase(
 	var tasks sync.WaitGroup
 	for index, fault := range schedule {
 		tasks.Go(func() { faults[index], problems[index] = s.runFault(cluster, fault) })
+	}
+	if run := s.scenario.runClients; run != nil {
+		tasks.Go(func() { run(s, cluster) })
 	}
 	tasks.Wait()
 	<-ctx.Done()

@@ -110,6 +110,8 @@ func (m *modelMessage) StartRequest() {
 	n.transmitWhenGranted(traffic.QueuePeer, messageBytes, func() { n.processor.serve(1, 0, replicate) })
 }
 
+func (m *modelMessage) IsAbandoned() bool { return false }
+
 func (m *modelMessage) ExpireRequest() {
 	m.Release(false)
 	m.node.refusedCount.Add(1)

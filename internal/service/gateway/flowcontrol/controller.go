@@ -34,6 +34,8 @@ type Config struct {
 	CountSessions func() int64
 	// ExchangePushLag converts the node's push lag to that of the cluster.
 	ExchangePushLag func(time.Duration) time.Duration
+	// MeasureQueueDelay, if set, returns the wait for the processors or links of the node or of most of its peers.
+	MeasureQueueDelay func() time.Duration
 }
 
 // Controller admits the requests of one gateway. It is safe for concurrent use.
@@ -45,6 +47,7 @@ type Controller struct {
 	windows map[shard.ID]*[traffic.WindowedKindCount]window
 	// recordWindows are those of the kinds that append records.
 	recordWindows []*window
+	organizations organizationTable
 	// pushLag and recordRate belong to Run.
 	pushLag    pushLagMeter
 	recordRate recordRate
@@ -52,8 +55,12 @@ type Controller struct {
 
 // Usage is the cost of the admitted requests of one session. The zero value is ready for use.
 type Usage struct {
-	pools [traffic.PoolCount]atomic.Int64
+	pools        [traffic.PoolCount]atomic.Int64
+	organization atomic.Pointer[Organization]
 }
+
+// GetOrganization returns nil until Controller.JoinOrganization.
+func (u *Usage) GetOrganization() *Organization { return u.organization.Load() }
 
 // IsWithinFairShare reports whether the session has few requests in the pool of kind.
 func (u *Usage) IsWithinFairShare(kind traffic.Kind) bool {
@@ -74,7 +81,7 @@ func (u *Usage) SelectRepeatKind(kind traffic.Kind) traffic.Kind {
 // NewController returns a Controller whose waiting requests expire while Run runs.
 func NewController(config Config) *Controller {
 	c := &Controller{config: config, seed: maphash.MakeSeed(), windows: map[shard.ID]*[traffic.WindowedKindCount]window{}}
-	c.pushLag.Config = &c.config
+	c.pushLag.Config, c.organizations.byName = &c.config, map[string]*Organization{}
 	for _, id := range config.Layout.ListShards(shard.KindAccount, shard.KindGroup) {
 		c.windows[id] = new([traffic.WindowedKindCount]window)
 		for kind := range traffic.WindowedKindCount {
@@ -88,20 +95,49 @@ func NewController(config Config) *Controller {
 	return c
 }
 
-// Run limits the rate of new records and expires waiting requests until ctx ends.
+// Run limits the rates of new records and expires waiting requests until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
+	var limiters []*excessLimiter
 	for ctx.Err() == nil {
-		if limit := c.recordRate.limit; limit == 0 {
+		if limit := c.recordRate.limit; limit == 0 && len(limiters) == 0 {
 			shard.SleepContext(ctx, controlInterval)
 		} else {
 			for range permitsPerInterval {
+				for _, limiter := range limiters {
+					limiter.releaseTickets()
+				}
 				c.grantPermits(limit * controlInterval.Seconds() / permitsPerInterval)
 				shard.SleepContext(ctx, controlInterval/permitsPerInterval)
 			}
 		}
 		c.adjustRecordRate()
+		limiters = c.adjustExcessLimits()
 		c.expireRequests()
 	}
+}
+
+// adjustExcessLimits returns the limiters that have a limit.
+func (c *Controller) adjustExcessLimits() (active []*excessLimiter) {
+	var delay time.Duration
+	if c.config.MeasureQueueDelay != nil {
+		delay = c.config.MeasureQueueDelay()
+	}
+	organizations := c.organizations.updateShares()
+	var total load
+	for _, o := range organizations {
+		o.limiter.measureLoad()
+		total.offered, total.finished = total.offered+o.limiter.offered, total.finished+o.limiter.finished
+	}
+	for _, o := range organizations {
+		if c.recordRate.limit > 0 { // The links deliver fewer records than the shards have accepted.
+			o.limiter.capacity = min(o.limiter.capacity, total.finished)
+		}
+		o.limiter.adjustLimit(o.share.GetFraction(), total, delay)
+		if o.limiter.isLimited.Load() {
+			active = append(active, &o.limiter)
+		}
+	}
+	return active
 }
 
 func (c *Controller) adjustRecordRate() {
@@ -145,7 +181,7 @@ func (c *Controller) expireRequests() {
 	now := traffic.ReadClock()
 	for _, windows := range c.windows {
 		for kind := range windows {
-			for _, ticket := range windows[kind].takeExpiredTickets(now) {
+			for _, ticket := range windows[kind].takeAbandonedTickets(now) {
 				ticket.handler.ExpireRequest()
 			}
 		}
@@ -172,7 +208,11 @@ func (c *Controller) Admit(ticket *Ticket, request Request) (exhaustedScope stri
 	p := request.Kind.GetPolicy()
 	*ticket = Ticket{
 		cost: int64(request.ByteCount) + traffic.RequestOverheadBytes, arrivalTime: traffic.ReadClock(),
-		node: &c.node.pools[p.Pool], session: &request.Session.pools[p.Pool],
+		node: &c.node.pools[p.Pool], session: &request.Session.pools[p.Pool], usage: request.Session, kind: request.Kind,
+	}
+	organization := request.Session.GetOrganization()
+	if organization != nil {
+		ticket.organizationPool = &organization.pools[p.Pool]
 	}
 	ticket.deadline = ticket.arrivalTime + min(cmp.Or(request.Timeout, p.Timeout), p.Timeout)
 	ticket.callTime, ticket.queueDeadline = ticket.arrivalTime-request.Waited, ticket.deadline
@@ -195,6 +235,9 @@ func (c *Controller) Admit(ticket *Ticket, request Request) (exhaustedScope stri
 		return "shard"
 	case node >= poolBytes:
 		return "node"
+	case organization.exceedsShare(p.Pool, node, poolBytes),
+		ticket.shard != nil && organization.exceedsShare(p.Pool, ticket.shard.Load(), c.config.MaxBytes/traffic.ShardDivisor):
+		return "organization"
 	}
 	ticket.addUsage(ticket.cost)
 	return ""

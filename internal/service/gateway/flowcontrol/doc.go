@@ -8,13 +8,15 @@
 //
 //   - A request has a traffic.Kind, and the table in traffic/policy.go says all that follows from it.
 //   - Each Kind is charged to a memory pool, so no kind can take the memory of a more urgent one. One
-//     session, group or shard gets only a fraction of a pool.
+//     session, group, shard or organization gets only a fraction of a pool.
 //   - An ordinary request then waits for the window of its shard and kind. The window follows the latency
 //     of the requests, so it covers the leader's processors, disk and followers.
 //   - Ordinary bytes wait for the node's traffic.Link, to peers and to devices alike. Its window follows
 //     the delay of probes.
 //   - New messages and commits start no faster than most nodes' links deliver them (recordRate).
 //   - Processors are efficient only with long queues. So a revocation waits for about one target of those windows.
+//   - Every queue takes the organizations in turn (traffic.FairQueue). That cannot shorten the standing queues behind
+//     it, so an organization far above its share gets only spare capacity (excessLimiter).
 //
 // # Loops
 //
@@ -30,6 +32,8 @@
 //	The rate of new records           the lag of pushes, and sessions    service/gateway/flowcontrol/record_rate.go,
 //	                                                                     service/gateway/flowcontrol/push_lag.go,
 //	                                                                     service/gateway/flowcontrol/controller.go
+//	An organization's excess          the waits for processors and links service/gateway/flowcontrol/excess_limiter.go,
+//	                                                                     cluster/peer/probe.go
 //	A connection's output window      the delay of acknowledgements      service/gateway/output_window.go
 //	Its reads in flight               response sizes, and congestion     service/gateway/read_queue.go
 //	Its catch-up reads                whether the link is full           service/gateway/fanout/backlog.go
@@ -38,8 +42,8 @@
 //	The limit on a device's writes    its push rate                      service/gateway/fanout/batching.go
 //	The release of held commits       spare capacity                     service/gateway/fanout/lazy.go
 //	The delay of heartbeats           the gaps between pushes            service/gateway/heartbeat.go
-//	The rate of handshakes            waits for processors and the index service/gateway/handshake_limiter.go
-//	The admission of moves            those, and the wait of catch-up    service/gateway/fanout/hub.go
+//	The admission of moves            processors, the index and catch-up service/gateway/handshake_limiter.go,
+//	                                                                     service/gateway/fanout/hub.go
 //	Background loads of the index     waits for the index and records    service/gateway/fanout/users.go
 //	Home gateways                     each organization's sessions       service/gateway/affinity/coordinator.go
 //	Moves off a slow node             its speed and that of its peers    cluster/slowness/detector.go, service/gateway/isolation.go
@@ -57,8 +61,8 @@
 //	Hedged commits                    those that have lost               engine/refresh/hedge.go
 //	The delay of the store's writes   their duration                     engine/persist/writer.go
 //
-// The list omits other exponential backoff, fixed quotas, and the terms of invitations and leases with which packages
-// group and groupservice schedule commits.
+// The list omits other exponential backoff, fixed quotas, the pacing of refusals, which keeps no state, and the terms
+// of invitations and leases with which packages group and groupservice schedule commits.
 //
 // # Overload
 //

@@ -1,8 +1,6 @@
 package flowcontrol
 
 import (
-	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,12 +14,11 @@ type window struct {
 	admittedBytes atomic.Int64
 	policy        *traffic.Policy
 
-	mutex    sync.Mutex
-	limit    traffic.Window
-	inFlight int64
-	// queues[1] holds the requests of sessions and groups above their fair share.
-	queues        [2][]*Ticket
-	dequeueCount  uint
+	mutex         sync.Mutex
+	limit         traffic.Window
+	inFlight      int64
+	waiting       traffic.FairQueue[*traffic.Share, ticketQueue, *ticketQueue]
+	waitingCount  int
 	isDispatching bool
 	// While needsPermit is set, each start takes one of permitCount.
 	needsPermit bool
@@ -34,21 +31,16 @@ type window struct {
 func (w *window) enterOrEnqueue(t *Ticket) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	switch {
-	case w.hasSpace() && !w.isDispatching && !w.needsPermit:
-		w.startTicket(t, t.arrivalTime)
+	if w.hasSpace() && !w.isDispatching && !w.needsPermit {
+		w.startTicket(t, traffic.ReadClock())
 		return true
-	case t.exceedsFairShare():
-		w.queues[1] = insertByCallTime(w.queues[1], t)
-	default:
-		w.queues[0] = insertByCallTime(w.queues[0], t)
 	}
+	w.waiting.GetBacklog(t.organization.GetShare()).enqueueTicket(t)
+	w.waitingCount++
 	return false
 }
 
 func (w *window) hasSpace() bool { return w.inFlight < w.limit.GetSize() }
-
-func (w *window) hasBacklog() bool { return len(w.queues[0])+len(w.queues[1]) > 0 }
 
 // startTicket lets no single request fill the window, because it may be slow for reasons of its own.
 func (w *window) startTicket(t *Ticket, now time.Duration) {
@@ -92,7 +84,7 @@ func (w *window) computeDemand() float64 {
 	if !w.hasSpace() {
 		return 0
 	}
-	return float64(len(w.queues[0])+len(w.queues[1])) / w.policy.Timeout.Seconds()
+	return float64(w.waitingCount) / w.policy.Timeout.Seconds()
 }
 
 func (w *window) grantPermits(count int) {
@@ -110,7 +102,7 @@ func (w *window) startDispatcher() {
 }
 
 func (w *window) canDispatch() bool {
-	return (!w.needsPermit || w.permitCount > 0) && w.hasSpace() && w.hasBacklog()
+	return (!w.needsPermit || w.permitCount > 0) && w.hasSpace() && w.waitingCount > 0
 }
 
 func (w *window) dispatchTickets() {
@@ -123,7 +115,7 @@ func (w *window) dispatchTickets() {
 	}
 }
 
-// takeTicket starts the next ticket unless it has expired. After it returns nil, the dispatcher must exit.
+// takeTicket starts the next ticket unless it is abandoned. After it returns nil, the dispatcher must exit.
 func (w *window) takeTicket() (t *Ticket) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -132,47 +124,26 @@ func (w *window) takeTicket() (t *Ticket) {
 		return nil
 	}
 	now := traffic.ReadClock()
-	t = w.dequeueTicket(now)
-	if now < t.queueDeadline {
-		w.startTicket(t, now)
-	}
+	w.waiting.ServeNext(func(share *traffic.Share, queue *ticketQueue) (weightedCost float64) {
+		if t = queue.dequeueTicket(now); !t.isAbandoned(now) {
+			w.startTicket(t, now)
+			weightedCost = float64(t.cost) / share.GetFraction()
+		}
+		return weightedCost
+	})
+	w.waitingCount--
 	return t
 }
 
-// dequeueTicket takes the oldest call, so that a backlog fails no call that it delays by less than its timeout.
-func (w *window) dequeueTicket(now time.Duration) (t *Ticket) {
-	queue, heavy := &w.queues[0], &w.queues[1]
-	w.dequeueCount++
-	if last := len(*queue) - 1; last >= 0 && w.dequeueCount%traffic.NewestShareDivisor == 0 &&
-		(isStale(*queue, now) || isStale(*heavy, now)) {
-		t, (*queue)[last], *queue = (*queue)[last], nil, (*queue)[:last]
-		return t
-	}
-	if len(*queue) == 0 || len(*heavy) > 0 && (*heavy)[0].callTime+traffic.FairSharePenalty < (*queue)[0].callTime {
-		queue = heavy
-	}
-	t, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
-	return t
-}
-
-func isStale(queue []*Ticket, now time.Duration) bool {
-	return len(queue) > 0 && now-queue[0].callTime > traffic.StaleAge
-}
-
-func insertByCallTime(queue []*Ticket, t *Ticket) []*Ticket {
-	index := sort.Search(len(queue), func(index int) bool { return queue[index].callTime > t.callTime })
-	return slices.Insert(queue, index, t)
-}
-
-func (w *window) takeExpiredTickets(now time.Duration) (expired []*Ticket) {
+func (w *window) takeAbandonedTickets(now time.Duration) (abandoned []*Ticket) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for index, queue := range w.queues {
-		for len(queue) > 0 && now >= queue[0].queueDeadline {
-			expired = append(expired, queue[0])
-			queue[0], queue = nil, queue[1:]
-		}
-		w.queues[index] = queue
+	if w.waitingCount == 0 {
+		w.waiting = traffic.FairQueue[*traffic.Share, ticketQueue, *ticketQueue]{}
 	}
-	return expired
+	for queue := range w.waiting.ScanBacklogs() {
+		abandoned = queue.moveAbandonedTickets(abandoned, now)
+	}
+	w.waitingCount -= len(abandoned)
+	return abandoned
 }

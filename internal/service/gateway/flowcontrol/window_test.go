@@ -15,11 +15,12 @@ import (
 
 type recordedRequest struct {
 	Ticket
-	isStarted, isExpired atomic.Bool
+	isStarted, isExpired, hasLostCaller atomic.Bool
 }
 
-func (r *recordedRequest) StartRequest()  { r.isStarted.Store(true) }
-func (r *recordedRequest) ExpireRequest() { r.isExpired.Store(true) }
+func (r *recordedRequest) StartRequest()     { r.isStarted.Store(true) }
+func (r *recordedRequest) IsAbandoned() bool { return r.hasLostCaller.Load() }
+func (r *recordedRequest) ExpireRequest()    { r.isExpired.Store(true) }
 
 // fillWindow returns a function that submits a request to a full window, and one of its active requests.
 func fillWindow(kind traffic.Kind) (submit func(request Request) *recordedRequest, active *recordedRequest) {
@@ -46,6 +47,19 @@ func TestRequestDoesNotStartAfterItsTimeout(t *testing.T) {
 		synctest.Wait()
 		if short.isStarted.Load() || !short.isExpired.Load() || !long.isStarted.Load() {
 			t.Error("expected the request with the short timeout to expire, and the other to take its slot")
+		}
+	})
+}
+
+func TestRequestOfAnEndedSessionTakesNoSlot(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		submit, active := fillWindow(traffic.KindRead)
+		abandoned, awaited := submit(Request{}), submit(Request{})
+		abandoned.hasLostCaller.Store(true)
+		active.Release(false)
+		synctest.Wait()
+		if !abandoned.isExpired.Load() || !awaited.isStarted.Load() {
+			t.Error("expected the abandoned request to be dropped, and the other to take its slot")
 		}
 	})
 }
@@ -104,5 +118,6 @@ type delayedRequest struct {
 	latency time.Duration
 }
 
-func (r *delayedRequest) StartRequest()  { time.AfterFunc(r.latency, func() { r.Release(true) }) }
-func (r *delayedRequest) ExpireRequest() { r.Release(false) }
+func (r *delayedRequest) StartRequest()     { time.AfterFunc(r.latency, func() { r.Release(true) }) }
+func (r *delayedRequest) IsAbandoned() bool { return false }
+func (r *delayedRequest) ExpireRequest()    { r.Release(false) }

@@ -184,7 +184,7 @@ func TestWaitingReadsHoldNoWorker(t *testing.T) {
 	pool, release := newWorkerPool(2, time.Minute), make(chan struct{})
 	defer close(release)
 	for range 5 {
-		pool.submitTask(0, func(error) { pool.runWaiting(func() { <-release }) })
+		pool.submitTask(0, 0, func(error) { pool.runWaiting(func() { <-release }) })
 	}
 	if err := pool.runTask(func() error { return nil }); err != nil {
 		t.Fatal(err)

@@ -265,7 +265,7 @@ func (c *handshakeCall) validateInEpoch(validate func(*group.Epoch) error) error
 	} else if c.isUrgent() {
 		workers = c.refreshWorkers
 	}
-	return workers.runTaskBefore(c.deadline, func() error {
+	return c.runOnWorker(workers, func() error {
 		if cached := c.epochs.getNewestEpoch(c.id); cached != nil && cached.Public.Epoch() > c.epoch {
 			return group.ErrConflict
 		}
@@ -397,7 +397,7 @@ func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.Comm
 		return nil, err
 	}
 	var admission *group.Admission
-	err := c.ordinaryWorkers.runTaskBefore(c.deadline, func() error {
+	err := c.runOnWorker(c.ordinaryWorkers, func() error {
 		return c.readSnapshot(func(view *group.View) (err error) {
 			admission, err = c.admitter.AdmitCreation(c.id, c.caller.User, request, view.GetClock())
 			return err

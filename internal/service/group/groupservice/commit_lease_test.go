@@ -132,7 +132,7 @@ func TestUnusedCommitLeasesLengthenAndExhaustTheQuota(t *testing.T) {
 func occupyWorkers(pool *workerPool) (release func()) {
 	released := make(chan struct{})
 	for range pool.maxWorkerCount {
-		pool.submitTask(0, func(error) { <-released })
+		pool.submitTask(0, 0, func(error) { <-released })
 	}
 	return func() { close(released) }
 }

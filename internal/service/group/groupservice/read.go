@@ -85,7 +85,7 @@ func (c *call) serveFetch(request *korvelv1.FetchRequest, reply replyFunc) {
 			reply(nil, err)
 			return
 		}
-		c.fetchWorkers.submitTask(c.deadline, answerFetch)
+		c.fetchWorkers.submitTask(c.organizationHash, c.deadline, answerFetch)
 	})
 }
 
@@ -106,7 +106,7 @@ func (c *call) runRead(read func() error) error {
 	}
 	c.workers.Store(workers)
 	defer c.workers.Store(nil)
-	return workers.runTaskBefore(c.deadline, read)
+	return c.runOnWorker(workers, read)
 }
 
 func (c *call) fetchRecords(request *korvelv1.FetchRequest, segments shard.SegmentReader) (response *korvelv1.FetchResponse, err error) {

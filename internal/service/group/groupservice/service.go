@@ -223,10 +223,11 @@ func (reply replyFunc) sendResponse(response *korvelv1.Response, err error) {
 // call is one request about one group. ctx is the leader context of the term that received it.
 type call struct {
 	*service
-	ctx      context.Context
-	id       group.ID
-	caller   *servicepb.Caller
-	deadline traffic.Deadline
+	ctx              context.Context
+	id               group.ID
+	caller           *servicepb.Caller
+	deadline         traffic.Deadline
+	organizationHash uint32
 	// waited is the age of the device's operation, as it reports it.
 	waited time.Duration
 	// isAwaited is set for a step of a refresh for which a sender, a turn or a collection waits.
@@ -247,6 +248,7 @@ func (s *service) serveDevice(request shard.Request) {
 		s.sendMessage(ctx, id, buffer, request.Deadline, reply)
 	default:
 		c := &call{service: s, ctx: ctx, id: id, caller: input.Caller, deadline: request.Deadline}
+		c.organizationHash = input.OrganizationHash
 		c.waited = time.Duration(input.Request.GetWaitedMs()) * time.Millisecond
 		if fetch := input.Request.GetFetch(); fetch != nil && !fetch.UseReplayLimit {
 			c.serveFetch(fetch, reply)

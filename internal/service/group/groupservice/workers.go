@@ -25,13 +25,15 @@ var errQueueFull = fmt.Errorf("%w: %d tasks wait for a worker", shard.ErrOverloa
 
 // workerPool runs one class of CPU-bound work on a bounded number of goroutines, which exist only while
 // tasks do. Without it, a burst of requests fills the run queue and delays Raft, and each request grows a
-// stack that the garbage collector must scan (journal/group-state.md, journal/recall.md).
+// stack that the garbage collector must scan (journal/group-state.md, journal/recall.md). The organizations with
+// queued tasks take turns.
 type workerPool struct {
 	maxWorkerCount int
 	queueTimeout   time.Duration
 
 	mutex       sync.Mutex
-	tasks       []queuedTask
+	tasks       traffic.FairQueue[uint32, traffic.List[queuedTask], *traffic.List[queuedTask]]
+	taskCount   int
 	workerCount int
 	// waitingCount is the number of workers in runWaiting, which do not count towards maxWorkerCount.
 	waitingCount int
@@ -48,20 +50,22 @@ func newWorkerPool(maxWorkerCount int, queueTimeout time.Duration) *workerPool {
 }
 
 // submitTask calls run once: with nil on a worker, or with the reason for which the task is dropped.
-func (p *workerPool) submitTask(deadline traffic.Deadline, run func(refusal error)) {
+// organizationHash is that of servicepb.DeviceRequest, or 0 for the service's own work.
+func (p *workerPool) submitTask(organizationHash uint32, deadline traffic.Deadline, run func(refusal error)) {
 	p.mutex.Lock()
-	if len(p.tasks) >= maxQueuedTasks {
+	if p.taskCount >= maxQueuedTasks {
 		p.mutex.Unlock()
 		run(errQueueFull)
 		return
 	}
 	defer p.mutex.Unlock()
-	p.tasks = append(p.tasks, queuedTask{run, deadline, time.Now().Add(p.queueTimeout)})
+	p.tasks.GetBacklog(organizationHash).PushBack(queuedTask{run, deadline, time.Now().Add(p.queueTimeout)})
+	p.taskCount++
 	p.startWorkerIfNeeded()
 }
 
 func (p *workerPool) startWorkerIfNeeded() {
-	if len(p.tasks) > 0 && p.workerCount-p.waitingCount < p.maxWorkerCount {
+	if p.taskCount > 0 && p.workerCount-p.waitingCount < p.maxWorkerCount {
 		p.workerCount++
 		go p.runWorker()
 	}
@@ -83,9 +87,13 @@ func (p *workerPool) runWorker() {
 	shard.GrowStack(0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.tasks) > 0 && p.workerCount-p.waitingCount <= p.maxWorkerCount {
-		task := p.tasks[0]
-		p.tasks[0], p.tasks = queuedTask{}, p.tasks[1:]
+	for p.taskCount > 0 && p.workerCount-p.waitingCount <= p.maxWorkerCount {
+		var task queuedTask
+		p.tasks.ServeNext(func(_ uint32, tasks *traffic.List[queuedTask]) (cost float64) {
+			task = tasks.PopFront()
+			return 1
+		})
+		p.taskCount--
 		p.mutex.Unlock()
 		task.run(p.checkDeadlines(task))
 		p.mutex.Lock()
@@ -108,8 +116,17 @@ func (p *workerPool) runTask(task func() error) error { return p.runTaskBefore(0
 
 // runTaskBefore is runTask for the first step of a request, which has had no effect yet.
 func (p *workerPool) runTaskBefore(deadline traffic.Deadline, task func() error) error {
+	return p.runOrganizationTask(0, deadline, task)
+}
+
+// runOnWorker is runTaskBefore in the turn of the caller's organization.
+func (c *call) runOnWorker(workers *workerPool, task func() error) error {
+	return workers.runOrganizationTask(c.organizationHash, c.deadline, task)
+}
+
+func (p *workerPool) runOrganizationTask(organizationHash uint32, deadline traffic.Deadline, task func() error) error {
 	result := make(chan error, 1)
-	p.submitTask(deadline, func(err error) {
+	p.submitTask(organizationHash, deadline, func(err error) {
 		if err == nil {
 			err = task()
 		}
@@ -119,13 +136,15 @@ func (p *workerPool) runTaskBefore(deadline traffic.Deadline, task func() error)
 }
 
 // measureBacklog returns about how long the oldest queued task has waited.
-func (p *workerPool) measureBacklog() time.Duration {
+func (p *workerPool) measureBacklog() (wait time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.tasks) == 0 {
-		return 0
+	for tasks := range p.tasks.ScanBacklogs() {
+		if tasks.Len() > 0 {
+			wait = max(wait, p.queueTimeout-time.Until((*tasks)[0].queueDeadline))
+		}
 	}
-	return (p.queueTimeout - time.Until(p.tasks[0].queueDeadline)).Round(backlogResolution)
+	return wait.Round(backlogResolution)
 }
 
 func (p *workerPool) isIdle() bool {

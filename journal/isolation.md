@@ -1,0 +1,72 @@
+# Isolating organizations
+
+**Problem.** All queues were fair to sessions, groups or connections, and an organization has any number of those.
+`TestFaultSurgeOfOneOrganizationDelaysTheOthers` runs a tenth of `workloads/surge.toml` in virtual time: ten organizations at about 70% of the links or of the
+processors, and from second 5 one of them offers ten times its share. Each figure is one run with seed 37, and covers all 25 s.
+
+| p99 of the others' acknowledgements; deliveries, ms | Links: messages | Links: commits | Processors: messages | Processors: commits |
+|---|---|---|---|---|
+| Control | 152; 193 | 152; 193 | 90; 88 | 90; 88 |
+| Before | 11,010; 11,010 | 5,636; 5,898 | 590; 606 | 344; 303 |
+| Fair queues, and a limit for each kind of request on any organization at twice the others' rate | 4,456; 4,850 | 7,471; 6,816 | 201; 184 | 401; 418 |
+| At four times their rate | 303; 500 | 393; 1,475 | 184; 180 | 184; 180 |
+| One limit for both kinds, and the delay of probes as a signal | 209; 311 | 184; 225 | 184; 176 | 188; 180 |
+| A target of 5 ms instead of 10 | 213; 287 | 152; 193 | 119; 131 | 111; 111 |
+
+[Performance](../docs/performance.md#one-organizations-surge) has the final figures. Fair queues were not measured alone.
+
+## Why fair queues are not enough
+
+A window keeps 150 ms of work in the processors behind it, and its minimum of 32 requests for each gateway and shard holds more. Those queues are FIFO.
+[A lower target for everybody costs throughput](triple-load.md#cores). So only the organization in excess is held to short queues, by a rate. It replaces the loop on the rate of handshakes.
+
+| Option | Verdict |
+|---|---|
+| A fixed window for each organization, in proportion to its users | Rejected on paper. Its constant is a workload's requests for each user |
+| A limit that follows the others' latency | Rejected on paper. Batching makes latency several times its idle value on nodes that are 40% busy |
+| Leaders decide who is in excess | Not needed. [Homes](home-gateways.md) give each gateway a mix of organizations, and only the signal of saturation must come from the peers |
+| Equal shares | Kept for a leader's workers, which do not know the users. On a gateway, a tiny organization could take half from a huge one |
+| A limit on refreshes | Not built. A refresh that waits loses its epoch, and P3 must hold for the organization that has the incident |
+
+## Wrong guesses
+
+- **Twice the others' rate is no abuse.** The organization with the busiest group had that, and the control's p99 rose from 152 to 819 ms.
+- **A floor of "the capacity minus twice the others' traffic"** was meant to bound the harm of a delay that the load does not cause. For commits the others' traffic is tiny, so the floor disabled the limit.
+  And when traffic began on a host that was already starved, the capacity was that of the first instant: a model served 32 of 500 messages a second. A wait for processors now counts only if the node keeps half of them busy.
+- **A limit that lasts until its backlog is served** kept an innocent organization waiting for 30 s after a restart. It now grows quickly once the organization is not in excess.
+
+## Not solved
+
+- Refreshes are not limited. At ten times the peak's rate of refreshes, the others' p99 rose 1.1 to 2.2 times. At 110 times, which alone exceeds the capacity, it was 10 to 19 s and their revocations took up to 9.5 s.
+- With seed 38 the control leaves the links idler, at 82; 92 ms. The surge of commits then gave 156; 233 ms, which misses the goal. A full link costs at least its target of 13 ms on each hop.
+- Nothing here has run on real processes with a saturated resource.
+
+## Repeated uploads
+
+[A node cannot order incoming packets](triple-load.md#repeated-uploads-stopped-the-cluster), but it decides when a client hears the refusal that makes it upload again.
+
+| Build | `TestFaultRepeatedUploadsDelayARevocation` |
+|---|---|
+| Before | 12.4 s |
+| Refusals are paced by the delay of the probes that are sent anyway, four a second | 7.9 and 6.7 s. The link filled between two probes |
+| The pacer sends its own probes | 0.6 s |
+
+A fixed rate of refusals for each client was rejected: it would have to delay an honest client's first error for minutes. The first upload of each connection still arrives unpaced, and in that test
+cuts the nodes off from each other for 19 s. Conflicts of commits and accepted duplicates are not paced.
+
+## The restart of all nodes
+
+In `TestFaultRestartOfBusyGatewaysStopsPushes` no push had stopped. Devices were not connected: they skipped a gateway that was silent for 0.4 s, after it had paid for the key exchange, and left the times that it had reserved unused.
+The test's limit on handshakes alone needs until 16 s after the kill.
+
+| Build | Slowest delivery, s |
+|---|---|
+| Before | 30.5 |
+| No loop on the rate of handshakes. It gave the processors to messages, and [had never shown a gain](controllers.md#each-remaining-loop-switched-off) | 31.3, 30.8 |
+| A client skips no node after a refusal | 23.7 |
+| Nor after all nodes have failed, and its timeout counts from the last byte. **Kept** | 22.2, 22.6, 23.5 |
+| Also: the index is loaded at the authentication | 21.4, 21.9, 21.9 |
+| That, and fewer pings after a slow handshake | 21.4, 21.6, 22.0 |
+| That, and a larger burst of handshakes | 26.1, 29.1 |
+| That, and instead the rate of new records follows the processors | 20.4 to 22.0 |
+| That, and instead pushes wait 0.9 s on saturated processors | 20.2, 20.9 |
