@@ -77,6 +77,8 @@ func (c *Credential) encodeSignedMessage() []byte {
 type KeySet struct {
 	keys     map[KeyID]ed25519.PublicKey
 	verified *lru.Cache[[sha256.Size]byte, struct{}]
+	// distrusted is a subset of keys.
+	distrusted []KeyID
 }
 
 // NewKeySet returns a KeySet that trusts keys. To rotate, add the new key
@@ -104,7 +106,7 @@ func NewKeySet(keys ...ed25519.PublicKey) (*KeySet, error) {
 	return set, nil
 }
 
-// Verify checks that a trusted issuer signed c.
+// Verify checks that a key of the set signed c. That proves nothing if IsDistrusted holds.
 func (k *KeySet) Verify(c *Credential) error {
 	if err := c.validateFields(); err != nil {
 		return err

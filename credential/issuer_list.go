@@ -20,7 +20,7 @@ const (
 // ErrUnknownRoot means that another key than the pinned root key has signed an IssuerList.
 var ErrUnknownRoot = errors.New("credential: unknown root key")
 
-// KeyState is the state of a key in an IssuerList. A key in any other state than these is not trusted.
+// KeyState is the state of a key in an IssuerList. A key in any other state than these is unknown.
 type KeyState uint8
 
 const (
@@ -30,6 +30,8 @@ const (
 	KeyActive
 	// KeyRetired has signed credentials that may still be in leaves.
 	KeyRetired
+	// KeyDistrusted has leaked. Its signatures verify, so that old records replay, but a leaf with one needs a voucher.
+	KeyDistrusted
 )
 
 // ListedKey is one issuer key of an IssuerList.
@@ -38,7 +40,7 @@ type ListedKey struct {
 	State KeyState
 }
 
-// IssuerList holds a deployment's public keys. The root key signs it, and a higher Version replaces a lower one.
+// IssuerList holds a deployment's public keys. The root key signs it.
 type IssuerList struct {
 	Version uint64
 	RootKey ed25519.PublicKey
@@ -112,7 +114,25 @@ func (l *IssuerList) ListKeys(states ...KeyState) (keys []ed25519.PublicKey) {
 	return keys
 }
 
-// ListTrustedKeys returns the keys whose credentials are valid.
-func (l *IssuerList) ListTrustedKeys() []ed25519.PublicKey {
-	return l.ListKeys(KeyUpcoming, KeyActive, KeyRetired)
+// ListVerifyingKeys returns the keys whose signatures verify.
+func (l *IssuerList) ListVerifyingKeys() []ed25519.PublicKey {
+	return l.ListKeys(KeyUpcoming, KeyActive, KeyRetired, KeyDistrusted)
+}
+
+// Replaces reports whether l is newer than previous. A list from an old copy of the root key's directory can have a
+// higher version, and must not undo a distrust.
+func (l *IssuerList) Replaces(previous *IssuerList) bool {
+	return l.Version > previous.Version && len(l.ListKeys(KeyDistrusted)) >= len(previous.ListKeys(KeyDistrusted))
+}
+
+// BuildKeySet returns the KeySet of the listed keys.
+func (l *IssuerList) BuildKeySet() (*KeySet, error) {
+	set, err := NewKeySet(l.ListVerifyingKeys()...)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range l.ListKeys(KeyDistrusted) {
+		set.distrusted = append(set.distrusted, ComputeKeyID(key))
+	}
+	return set, nil
 }

@@ -13,7 +13,7 @@ import (
 func TestIssuerListIsVerifiedAgainstItsRoot(t *testing.T) {
 	rootKey, root, _ := ed25519.GenerateKey(nil)
 	generateKey := func() ed25519.PublicKey { key, _, _ := ed25519.GenerateKey(nil); return key }
-	const laterState = credential.KeyRetired + 1
+	const laterState = credential.KeyDistrusted + 1
 	list := &credential.IssuerList{Version: 7, RootKey: rootKey, SenderKey: generateKey(), Keys: []credential.ListedKey{
 		{Key: generateKey(), State: laterState}, {Key: generateKey(), State: credential.KeyActive},
 	}}
@@ -26,7 +26,7 @@ func TestIssuerListIsVerifiedAgainstItsRoot(t *testing.T) {
 			t.Errorf("with root key %x, VerifyIssuerList returned %v, %v, expected %v", pinnedKey, actual, err, list)
 		}
 	}
-	if keys := list.ListTrustedKeys(); len(keys) != 1 || !keys[0].Equal(list.Keys[1].Key) {
+	if keys := list.ListVerifyingKeys(); len(keys) != 1 || !keys[0].Equal(list.Keys[1].Key) {
 		t.Errorf("the trusted keys are %x, expected only the active one", keys)
 	}
 	if _, err := credential.VerifyIssuerList(encoded, generateKey()); !errors.Is(err, credential.ErrUnknownRoot) {

@@ -30,8 +30,7 @@ consensus, no log format and no place in a backup.
 
 - A refused list does not end the session. The device keeps its keys and logs a warning, so a node with a forged list cannot stop it from reporting a theft. Only enrolment fails.
 - `Config.RootKey` overrides the stored root key, which is the way to correct a wrong first use.
-- A key in an unknown state is not trusted, and signed bytes after the keys are ignored. A later release can so mark a key as distrusted and add a cutoff.
-  A running device still forgets no key.
+- A key in an unknown state is not trusted, and signed bytes after the keys are ignored, so a later release can add both.
 
 ## Wrong guess
 

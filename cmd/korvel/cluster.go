@@ -17,7 +17,7 @@ func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
 		Short: "Create and rotate a cluster's configuration, certificates and keys",
-		Long:  "Create and rotate a cluster's configuration, certificates and keys. Only install and --install contact a host.",
+		Long:  "Create and rotate a cluster's configuration, certificates and keys. Only install, --install and the commands for issuer keys contact a host.",
 		Args:  cobra.NoArgs,
 		RunE:  printHelp,
 	}
@@ -32,7 +32,8 @@ func newClusterCommand() *cobra.Command {
 		newRotateCommand("renew-certificates", "Issue a new certificate for every node", nil),
 		newRotateCommand("rotate-authority", "Issue every node's certificate from the next certificate authority",
 			pki.Directory.RotateAuthority),
-		newRotateCommand("rotate-issuer-key", "Sign credentials with the next issuer key", pki.Directory.RotateIssuer),
+		newRotateIssuerCommand(),
+		newDistrustIssuersCommand(),
 	)
 	return command
 }

@@ -173,6 +173,11 @@ func (g *group) applyQueue(ctx context.Context) error {
 				return err
 			}
 			continue
+		} else if errors.Is(err, errVoucherPending) {
+			if err := g.fetchPendingVoucher(ctx); err != nil {
+				return err
+			}
+			continue
 		} else if !errors.Is(err, errAccountBehind) {
 			return err
 		}

@@ -44,6 +44,9 @@ func (a *account) useGeneration(ctx context.Context, operationType virtualclient
 		if !isOutdated || errors.Is(err, mls.ErrInvalidKeyPackage) {
 			return err
 		}
+		if hasCode(err, korvelv1.Error_STALE_CREDENTIAL) && attemptCount > 1 {
+			a.renewDistrustedCredential()
+		}
 		if err := errors.Join(a.sync(ctx), backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))); err != nil {
 			return err
 		}

@@ -41,6 +41,7 @@ type group struct {
 	pushedSequence atomic.Uint64
 	secrets        secretSlot
 	escrow         escrowState
+	vouchedTree    atomic.Pointer[vouchedTree]
 	// isRejoinRefused reports that the group or the account was full at a rejoin since the latest link began.
 	isRejoinRefused atomic.Bool
 

@@ -122,6 +122,9 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.getPublicKey())
 	if isTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
 		return err
+	} else if a.credential == nil && record.Kind != korvelv1.AccountRecord_INNER_CREATION && d.trust.isDistrusted(record.Credential) {
+		// Only this credential proves that the approver is a sibling.
+		return fmt.Errorf("%w: the link's credential has a distrusted issuer key; link the device again", errInvalidResponse)
 	} else if issued != nil && !a.acceptsEscrowKey(issued) {
 		d.config.Logger.Warn("the credential has an unknown escrow key", "credential_epoch", issued.Epoch)
 		if a.credential == nil {

@@ -59,12 +59,6 @@ func (a *account) trustIssuers() error {
 	return err
 }
 
-func (t *trustDomain) trustIssuers(keys []ed25519.PublicKey) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.trustIssuersLocked(keys)
-}
-
 // applyList verifies encoded and returns the domain's highest version. Without rootKey, the domain's first list pins it.
 func (t *trustDomain) applyList(encoded []byte, rootKey ed25519.PublicKey, externalSenders []byte) (*signedIssuerList, error) {
 	t.mutex.Lock()
@@ -83,10 +77,13 @@ func (t *trustDomain) applyList(encoded []byte, rootKey ed25519.PublicKey, exter
 	if err := checkExternalSenders(externalSenders, list.SenderKey); err != nil {
 		return nil, err
 	}
-	if t.list == nil || list.Version > t.list.Version {
-		if err := t.trustIssuersLocked(list.ListTrustedKeys()); err != nil {
+	if t.list == nil || list.Replaces(t.list.IssuerList) {
+		keySet, err := list.BuildKeySet()
+		if err != nil {
 			return nil, err
 		}
+		// A store of 0.3.0 also has the next key of that release, which its gateways have held and no list names.
+		t.keySet.Store(keySet)
 		t.list = list
 	}
 	return t.list, nil

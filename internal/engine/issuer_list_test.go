@@ -21,7 +21,7 @@ func (h *harness) announceIssuerList(signedList []byte) *proxy {
 	return h.startEditingProxy(func(frame *korvelv1.ServerFrame) {
 		if frame.Hello != nil {
 			frame.Hello.IssuerList, frame.Hello.IssuerKeys = signedList, nil
-			for _, key := range list.ListTrustedKeys() {
+			for _, key := range list.ListVerifyingKeys() {
 				frame.Hello.IssuerKeys = append(frame.Hello.IssuerKeys, key)
 			}
 		}

@@ -92,6 +92,9 @@ func (g *group) attemptJoin(ctx context.Context) error {
 		joined, err = g.findEarliestJoin(ctx, view)
 	}
 	if err == nil {
+		err = g.verifyJoinedTree(ctx, joined.Group)
+	}
+	if err == nil {
 		err = g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence))
 	}
 	if err == nil {

@@ -102,7 +102,7 @@ func (g *group) importSecrets(ctx context.Context, transferred *virtualclient.Tr
 	if err != nil {
 		return nil, markUnusable(err)
 	}
-	return imported, nil
+	return imported, g.verifyJoinedTree(ctx, imported)
 }
 
 // verifyTransferredCursor refuses a position that would hide the user's leaf or later records from the device (P3, P7).

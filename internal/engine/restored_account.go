@@ -59,7 +59,10 @@ func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
 // verifyIncarnation requires a credential from the incarnation of sequence. Only the issuer can
 // therefore make the device return to an earlier epoch of a group.
 func (a *account) verifyIncarnation(ctx context.Context, sequence uint64) error {
-	isCertified := func() bool { return korvelv1.GetIncarnation(a.credential.Epoch) >= korvelv1.GetIncarnation(sequence) }
+	isCertified := func() bool {
+		return korvelv1.GetIncarnation(sequence) == 0 ||
+			korvelv1.GetIncarnation(a.credential.Epoch) >= korvelv1.GetIncarnation(sequence) && !a.device.trust.isDistrusted(a.stored.Credential)
+	}
 	if readLocked(a, isCertified) {
 		return nil
 	} else if err := a.operationMutex.lock(ctx); err != nil {

@@ -333,11 +333,14 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return nil
 	}
 	processed, err := t.processCommit(record)
+	if err == nil {
+		err = t.verifyNewLeaves(record, processed)
+	}
 	switch {
 	case err == nil:
 		t.adoptCommit(record, processed)
 		return nil
-	case isTransient(err):
+	case isTransient(err) || errors.Is(err, errVoucherPending):
 		return err
 	case isAnyError(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome) && !isAccountCurrent:
 		return errAccountBehind

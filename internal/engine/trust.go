@@ -60,15 +60,17 @@ func (t *trustDomain) buildMLSConfig(clock *serviceClock, hasStore bool) *mls.Co
 	return config
 }
 
-// trustIssuersLocked adds addedKeys to the keys that may sign credentials.
-func (t *trustDomain) trustIssuersLocked(addedKeys []ed25519.PublicKey) error {
+// trustIssuers adds addedKeys to the keys that may sign credentials, unless the domain has a list.
+func (t *trustDomain) trustIssuers(addedKeys []ed25519.PublicKey) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	keys := slices.Clip(t.issuerKeys)
 	for _, key := range addedKeys {
 		if !slices.ContainsFunc(keys, func(known ed25519.PublicKey) bool { return known.Equal(key) }) {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == len(t.issuerKeys) {
+	if len(keys) == len(t.issuerKeys) || t.list != nil {
 		return nil
 	}
 	keySet, err := credential.NewKeySet(keys...)

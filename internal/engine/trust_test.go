@@ -30,7 +30,7 @@ func TestSharedDoesNotWidenPinnedIssuerKeys(t *testing.T) {
 	p := h.announceIssuerList(grouptest.Must(list.Sign(ed25519.NewKeyFromSeed(generateSecret()))))
 	unpinned := h.enrolUser(withShared, p.configureDevice)
 	pinned := h.enrolUser(withShared, func(config *engine.Config) {
-		config.IssuerKeys = h.loadServiceKeys().List.ListTrustedKeys()
+		config.IssuerKeys = h.loadServiceKeys().List.ListVerifyingKeys()
 	})
 	group := h.createGroup(unpinned, pinned)
 

@@ -28,10 +28,12 @@ type Guards struct {
 	fencedCount atomic.Int64
 }
 
-// NewGuards returns the Guards of a node. secret is the same on all nodes, and never changes.
+// NewGuards returns the Guards of a node. secret is the same on all nodes.
 func NewGuards(secret []byte) *Guards {
 	queues := map[shard.ID][]*korvelv1.HistoryReceipt{}
-	return &Guards{receiptKey: deriveReceiptKey(secret), forwarder: receiptForwarder{queues: queues}}
+	g := &Guards{forwarder: receiptForwarder{queues: queues}}
+	g.SetReceiptSecret(secret)
+	return g
 }
 
 // WrapFactory puts the ledger and the fence around the services of factory. The replicas must have the

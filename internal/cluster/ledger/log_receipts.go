@@ -36,23 +36,41 @@ func presentsReceipt(method shard.Method) bool {
 // must not name its successor's commands with its own nonce.
 type logRun struct {
 	shardKey, nonce uint32
-	// cipher computes the MAC. AES is a pseudorandom function of one block, which holds a whole receipt.
-	cipher    cipher.Block
+	// cipher is derived from the current value of key, and from label.
+	cipher    atomic.Pointer[runCipher]
+	key       *receiptKey
+	label     []byte
 	lastIndex atomic.Uint64
 	// previous is the end of the run before, whose receipts the gateways present just after a failover.
 	previous korvelv1.LogReceipt
 }
 
+// runCipher computes the MAC. AES is a pseudorandom function of one block, which holds a whole receipt.
+type runCipher struct {
+	cipher.Block
+	key *[sha256.Size]byte
+}
+
+func (r *logRun) getCipher() cipher.Block {
+	current, key := r.cipher.Load(), r.key.Load()
+	if current == nil || current.key != key {
+		mac := hmac.New(sha256.New, key[:])
+		mac.Write(r.label)
+		block, err := aes.NewCipher(mac.Sum(nil))
+		requireCoded(err)
+		current = &runCipher{block, key}
+		r.cipher.Store(current)
+	}
+	return current.Block
+}
+
 // newLogRun follows applyStartRun. The key depends on the origin, so the receipts of a cluster that has run on empty volumes
 // by mistake are invalid in the original one. The same holds for a clone.
 func (g *guard) newLogRun(reader shard.Reader, nonce uint32) *logRun {
-	mac := hmac.New(sha256.New, g.receiptKey)
 	state := readState(reader)
-	mac.Write(binary.BigEndian.AppendUint64([]byte("log receipt"), uint64(max(state.OriginUnixMs, upgradedOrigin))))
-	mac.Write(binary.BigEndian.AppendUint64(nil, state.CloneId))
-	block, err := aes.NewCipher(mac.Sum(nil))
-	requireCoded(err)
-	run := &logRun{shardKey: servicepb.ComputeShardKey(g.replica.ShardID()), nonce: nonce, cipher: block}
+	run := &logRun{shardKey: servicepb.ComputeShardKey(g.replica.ShardID()), nonce: nonce, key: &g.receiptKey}
+	run.label = binary.BigEndian.AppendUint64([]byte("log receipt"), uint64(max(state.OriginUnixMs, upgradedOrigin)))
+	run.label = binary.BigEndian.AppendUint64(run.label, state.CloneId)
 	run.lastIndex.Store(readLogIndex(reader))
 	run.previous.Index = run.lastIndex.Load() - 1
 	scanRuns(reader, run.previous.Index, func(_ uint64, nonce uint32) bool {
@@ -67,7 +85,7 @@ func (r *logRun) appendReceipt(output []byte, receipt korvelv1.LogReceipt) []byt
 	block := output[len(output) : len(output)+aes.BlockSize]
 	binary.BigEndian.PutUint64(block, uint64(receipt.ShardKey)<<32|uint64(receipt.Nonce))
 	binary.BigEndian.PutUint64(block[8:], receipt.Index)
-	r.cipher.Encrypt(block, block)
+	r.getCipher().Encrypt(block, block)
 	return output[:len(output)+korvelv1.LogReceiptMACBytes]
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"korvel.example/korvel/internal/cluster/ledger/ledgerpb"
 	"korvel.example/korvel/internal/cluster/shard"
@@ -20,15 +21,18 @@ const receiptMACBytes = 16
 var errLostHistory = fmt.Errorf("%w: the cluster is fenced: %s", shard.ErrNotApplied, shard.CauseLostHistory)
 
 // receiptKey authenticates receipts. Only nodes verify them, so it is symmetric.
-type receiptKey []byte
-
-func deriveReceiptKey(secret []byte) receiptKey {
-	mac := hmac.New(sha256.New, secret)
-	mac.Write([]byte("korvel history receipt"))
-	return mac.Sum(nil)
+type receiptKey struct {
+	atomic.Pointer[[sha256.Size]byte]
 }
 
-func (k receiptKey) computeMAC(receipt *korvelv1.HistoryReceipt) []byte {
+// SetReceiptSecret replaces the secret after a leak. Earlier receipts then have a wrong MAC, and are ignored.
+func (g *Guards) SetReceiptSecret(secret []byte) {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write([]byte("korvel history receipt"))
+	g.receiptKey.Store((*[sha256.Size]byte)(mac.Sum(nil)))
+}
+
+func (k *receiptKey) computeMAC(receipt *korvelv1.HistoryReceipt) []byte {
 	message := binary.BigEndian.AppendUint32(make([]byte, 0, sha256.Size), receipt.ShardId)
 	for _, field := range []uint64{uint64(receipt.OriginUnixMs), receipt.Position, receipt.HistoryHash} {
 		message = binary.BigEndian.AppendUint64(message, field)
@@ -36,7 +40,7 @@ func (k receiptKey) computeMAC(receipt *korvelv1.HistoryReceipt) []byte {
 	if receipt.TrialId != 0 {
 		message = binary.BigEndian.AppendUint64(message, receipt.TrialId)
 	}
-	mac := hmac.New(sha256.New, k)
+	mac := hmac.New(sha256.New, k.Load()[:])
 	mac.Write(message)
 	return mac.Sum(message[:0])[:receiptMACBytes]
 }

@@ -109,7 +109,7 @@ func TestOnlyAnAuthenticReceiptFences(t *testing.T) {
 }
 
 func BenchmarkReceiptMAC(b *testing.B) {
-	key, receipt := deriveReceiptKey(nil), &korvelv1.HistoryReceipt{}
+	key, receipt := &NewGuards(nil).receiptKey, &korvelv1.HistoryReceipt{}
 	for b.Loop() {
 		key.computeMAC(receipt)
 	}

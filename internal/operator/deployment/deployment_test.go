@@ -50,7 +50,7 @@ func (s nodeSecrets) acceptsCertificate(other nodeSecrets) bool {
 }
 
 func (s nodeSecrets) acceptsIssuer(other nodeSecrets) bool {
-	return slices.ContainsFunc(s.keys.List.ListTrustedKeys(), func(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(s.keys.List.ListVerifyingKeys(), func(key ed25519.PublicKey) bool {
 		return key.Equal(other.keys.Issuer.Public())
 	})
 }

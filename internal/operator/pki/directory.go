@@ -91,10 +91,15 @@ func (d Directory) RotateAuthority() error {
 }
 
 // RotateIssuer applies ServiceKeys.RotateIssuer to the stored keys.
-func (d Directory) RotateIssuer() error {
+func (d Directory) RotateIssuer() error { return d.changeKeys((*ServiceKeys).RotateIssuer) }
+
+// DistrustIssuers applies ServiceKeys.DistrustIssuers to the stored keys.
+func (d Directory) DistrustIssuers() error { return d.changeKeys((*ServiceKeys).DistrustIssuers) }
+
+func (d Directory) changeKeys(change func(*ServiceKeys, time.Time) error) error {
 	keys, err := d.LoadServiceKeys()
 	if err == nil {
-		err = keys.RotateIssuer(time.Now())
+		err = change(keys, time.Now())
 	}
 	if err != nil {
 		return err

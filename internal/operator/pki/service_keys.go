@@ -22,6 +22,7 @@ const (
 	blockSenderKey     = "KORVEL V1 SENDER PRIVATE KEY"
 	blockIssuerKey     = "KORVEL V1 ISSUER PRIVATE KEY"
 	blockStorageKey    = "KORVEL V1 STORAGE KEY"
+	blockReceiptKey    = "KORVEL V1 RECEIPT KEY"
 	blockRotationTimes = "KORVEL V1 ROTATION TIMES"
 	// Only releases before 0.4.0 wrote these.
 	blockNextIssuerKey    = "KORVEL V1 NEXT ISSUER PRIVATE KEY"
@@ -45,6 +46,8 @@ type ServiceKeys struct {
 	Issuer ed25519.PrivateKey
 
 	storageKey []byte
+	// receiptKey is nil unless an issuer key is distrusted.
+	receiptKey []byte
 	// root signs List, and the upcoming issuer keys are derived from it. No node has it.
 	root ed25519.PrivateKey
 	// rotationTimes are those of the latest upcomingKeyCount rotations, oldest first.
@@ -58,7 +61,7 @@ func GenerateServiceKeys() (*ServiceKeys, error) {
 
 func createServiceKeys(sender, issuer ed25519.PrivateKey, retiredKeys []ed25519.PublicKey) (*ServiceKeys, error) {
 	k := &ServiceKeys{Sender: sender, Issuer: issuer, storageKey: generateSecret(), root: ed25519.NewKeyFromSeed(generateSecret())}
-	return k, k.signList(1, retiredKeys)
+	return k, k.signList(1, retiredKeys, 0)
 }
 
 func generateSecret() []byte {
@@ -76,7 +79,7 @@ func deriveSecret(secret []byte, label string) []byte {
 func (k *ServiceKeys) SelectForRole(role Role) *ServiceKeys {
 	selected := &ServiceKeys{List: k.List, SignedList: k.SignedList}
 	if role == RoleDataNode {
-		selected.Sender, selected.Issuer = k.Sender, k.Issuer
+		selected.Sender, selected.Issuer, selected.receiptKey = k.Sender, k.Issuer, k.receiptKey
 	}
 	if role == RoleDataNode || role == RoleOperator {
 		selected.storageKey = k.storageKey
@@ -112,15 +115,20 @@ func (k *ServiceKeys) listSecretBlocks() []*pem.Block {
 	buildBlock := func(blockType string, key []byte) *pem.Block {
 		return &pem.Block{Type: blockType, Bytes: key[:min(len(key), secretKeyBytes)]} // A private key starts with its seed.
 	}
-	return []*pem.Block{
+	blocks := []*pem.Block{
 		buildBlock(blockRootKey, k.root), buildBlock(blockIssuerKey, k.Issuer), buildBlock(blockSenderKey, k.Sender),
 		buildBlock(blockStorageKey, k.storageKey),
 	}
+	if len(k.List.ListKeys(credential.KeyDistrusted)) > 0 {
+		blocks = append(blocks, buildBlock(blockReceiptKey, k.receiptKey))
+	}
+	return blocks
 }
 
 // Save writes the keys to path.
-func (k *ServiceKeys) Save(path string) error {
-	var data []byte
+func (k *ServiceKeys) Save(path string) error { return WriteSecretFile(path, k.encode()) }
+
+func (k *ServiceKeys) encode() (data []byte) {
 	// The list is last, so that a truncated file does not load.
 	for _, block := range append(k.listSecretBlocks(),
 		&pem.Block{Type: blockRotationTimes, Bytes: []byte(formatTimes(k.rotationTimes))},
@@ -130,7 +138,7 @@ func (k *ServiceKeys) Save(path string) error {
 			data = append(data, pem.EncodeToMemory(block)...)
 		}
 	}
-	return WriteSecretFile(path, data)
+	return data
 }
 
 // LoadServiceKeys reads the file that Save wrote, and verifies its list.
@@ -154,9 +162,14 @@ func readKeyBlocks(path string) (keyBlocks, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeKeyBlocks(path, data)
+}
+
+// decodeKeyBlocks names path in its errors.
+func decodeKeyBlocks(path string, data []byte) (keyBlocks, error) {
 	knownTypes := []string{
 		blockIssuerList, blockRotationTimes, blockRootKey, blockSenderKey, blockIssuerKey, blockStorageKey,
-		blockNextIssuerKey, blockRetiredIssuerKey,
+		blockReceiptKey, blockNextIssuerKey, blockRetiredIssuerKey,
 	}
 	blocks := keyBlocks{}
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
@@ -187,7 +200,7 @@ func (b keyBlocks) getPrivateKey(blockType string) ed25519.PrivateKey {
 
 func decodeServiceKeys(blocks keyBlocks) (k *ServiceKeys, err error) {
 	k = &ServiceKeys{
-		SignedList: blocks.getBytes(blockIssuerList), storageKey: blocks.getBytes(blockStorageKey),
+		SignedList: blocks.getBytes(blockIssuerList), storageKey: blocks.getBytes(blockStorageKey), receiptKey: blocks.getBytes(blockReceiptKey),
 		Sender: blocks.getPrivateKey(blockSenderKey), Issuer: blocks.getPrivateKey(blockIssuerKey), root: blocks.getPrivateKey(blockRootKey),
 	}
 	if blocks[blockNextIssuerKey] != nil || blocks[blockRetiredIssuerKey] != nil {

@@ -26,7 +26,7 @@ func TestNoIssuerKeySignsSoonAfterItIsListed(t *testing.T) {
 			t.Fatalf("rotation %d returned %v", index+1, err)
 		}
 		keys = requireValue(LoadServiceKeys(path))
-		if !getPublicKey(keys.Issuer).Equal(firstList.ListTrustedKeys()[index+1]) {
+		if !getPublicKey(keys.Issuer).Equal(firstList.ListVerifyingKeys()[index+1]) {
 			t.Errorf("the first list lacks the key of rotation %d", index+1)
 		}
 	}
@@ -85,6 +85,29 @@ func TestNodeFileWithoutARetiredKeyOrABlockIsRefused(t *testing.T) {
 	} {
 		if checkBlocks(append(slices.Clone(blocks[:len(blocks)-1]), &pem.Block{Type: blockIssuerList, Bytes: list})...) == nil {
 			t.Errorf("a list %s is accepted", name)
+		}
+	}
+}
+
+func TestOldCopyOfTheDirectoryCannotUndoADistrust(t *testing.T) {
+	keys, err := GenerateServiceKeys()
+	if err != nil {
+		t.Fatal(err)
+	}
+	oldCopy, node := *keys, keys.SelectForRole(RoleDataNode)
+	if err := keys.DistrustIssuers(time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	updated, err := node.ApplyIssuerUpdate(keys.EncodeIssuerUpdate())
+	if err != nil || !updated.Issuer.Equal(keys.Issuer) || bytes.Equal(updated.GetReceiptSecret(), node.GetReceiptSecret()) {
+		t.Fatalf("the update returned %v, or has kept the issuer key or the secret of receipts", err)
+	}
+	for range 2 { // The first list has the node's version, and the second a higher one.
+		if err := oldCopy.RotateIssuer(time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := updated.ApplyIssuerUpdate(oldCopy.EncodeIssuerUpdate()); err == nil {
+			t.Errorf("the node accepts list %d, which trusts the leaked key", oldCopy.List.Version)
 		}
 	}
 }

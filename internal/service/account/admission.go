@@ -39,6 +39,8 @@ type CredentialIssuer interface {
 // CredentialVerifier is implemented by *credential.KeySet.
 type CredentialVerifier interface {
 	VerifyLeaf(identity, leafSignatureKey []byte) (*credential.Credential, error)
+	IsDistrusted(identity []byte) bool
+	CountDistrustedKeys() int
 }
 
 // Admitter turns requests into commands. It does all their public-key work, so that Apply does none.

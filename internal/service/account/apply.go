@@ -155,6 +155,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.editAccount(t.caller.User).reserveGenerations(body.ReserveGenerations)
 	case *accountpb.Command_Upload:
 		return t.editAccount(t.caller.User).uploadKeyPackages(body.Upload)
+	case *accountpb.Command_DeleteKeyPackages:
+		t.editAccount(body.DeleteKeyPackages.User).deleteKeyPackages(body.DeleteKeyPackages.KeyPackageRefs)
 	case *accountpb.Command_Claim:
 		return t.editAccount(body.Claim.User).claimKeyPackage(body.Claim)
 	case *accountpb.Command_PrepareJoin:

@@ -83,7 +83,9 @@ func (e *editor) applyTransition(kind korvelv1.AccountRecord_Kind, transition *a
 	e.setRow(tableInnerGroup, nil, transition.Group)
 	if len(transition.Credential) > 0 {
 		e.EpochId, e.CredentialRevocationCount = transition.EpochId, transition.RevocationCount
-		e.recordCredential(transition.Credential)
+		if !e.recordCredential(transition.Credential) {
+			e.store.Set(tableEpochID.buildUserKey(e.user, e.EpochId), nil)
+		}
 		e.reserveInitialGenerations()
 		e.recordEscrowKey(e.caller.DeviceKey, transition.EscrowKey, transition.EscrowKeyEndorsement)
 	}

@@ -199,6 +199,10 @@ func (e *editor) deleteExpiredKeyPackages(refs [][]byte, expiryUnixMs int64) {
 			e.deleteRow(tableClaim, row.ClaimDigest)
 		}
 	}
+	e.dropDeletedPoolHeads()
+}
+
+func (e *editor) dropDeletedPoolHeads() {
 	for e.PoolStart < e.PoolEnd {
 		if _, row := e.getPoolEntry(e.PoolStart); row != nil {
 			break

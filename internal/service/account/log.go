@@ -70,6 +70,7 @@ func (e *editor) trimLog() {
 		} else {
 			e.deleteRow(tableRecord, encodeUint64(record.Sequence))
 		}
+		e.recordCredential(record.Credential)
 		e.store.Delete(buildReceiptKey(e.user, record.Kind, record.Body))
 		e.TrimmedSequence, e.SkippedSequenceCount = record.Sequence, e.SkippedSequenceCount-(record.Sequence-1-e.TrimmedSequence)
 		e.LogBytes -= uint64(len(record.Body))

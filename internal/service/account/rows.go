@@ -47,7 +47,7 @@ const (
 	tableLink         table = 'w' // device key: GetLinkResponse
 	tableGenerations  table = 'g' // device key: GenerationCounters
 	tableEpochID      table = 'e' // epoch ID that has been certified: empty, or one byte if tableCredential has its credential
-	tableCredential   table = 'l' // signing key: digest of its latest credential
+	tableCredential   table = 'l' // digests of a signing key and of a credential with it: empty
 	tableInnerGroup   table = 'n' // InnerGroup
 	tableCatchUp      table = 'a' // device key: CatchUpRow
 	tableSealedEpoch  table = 'b' // recipient's device key, sequence: SealedEpoch

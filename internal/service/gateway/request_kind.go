@@ -98,6 +98,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "get_recovery", destination: destinationGroup, flowKind: traffic.KindRead},
 	{name: "get_evictions", destination: destinationGroup, flowKind: traffic.KindRead},
 	{name: "get_commit_history", destination: destinationGroup, flowKind: traffic.KindRead},
+	{name: "get_voucher", destination: destinationGroup},
 	{name: "get_escrow", destination: destinationGroup, flowKind: traffic.KindRead},
 })
 

@@ -43,6 +43,8 @@ func EncodeExternalSenders(senderKey ed25519.PublicKey) []byte {
 // CredentialVerifier checks that the service issued a credential for a leaf's signature key.
 type CredentialVerifier interface {
 	VerifyLeaf(identity, leafSignatureKey []byte) (*credential.Credential, error)
+	IsDistrusted(identity []byte) bool
+	CountDistrustedKeys() int
 }
 
 // Admitter validates handshakes against public state. It is safe for concurrent use.

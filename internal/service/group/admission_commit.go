@@ -314,7 +314,8 @@ func (a *Admitter) SettleRemovals(admission *Admission, removals []*grouppb.Remo
 		count := parseCredential(leaf.Credential).RevocationCount
 		hasJoined := change.GetJoinKind() != korvelv1.GetJoinResponse_UNSPECIFIED
 		removal.AwaitsJoin = removal.AwaitsJoin && !hasJoined
-		if mayRejoin(removal) && count >= removal.EvictBelowCount && !removal.AwaitsJoin || removal.IsReinstated && hasJoined {
+		isEvictable := isStillUnverifiable(removal, leaf) || count < removal.EvictBelowCount || removal.AwaitsJoin
+		if mayRejoin(removal) && !isEvictable || removal.IsReinstated && hasJoined {
 			continue
 		}
 		if removal.IsExpelled && admission.removedByService[removal.User] { // The committer adds the user anew.

@@ -27,6 +27,9 @@ func (t *transaction) applyCommit(id ID, commit *grouppb.Commit) error {
 		t.reportClosedAttempt(id, record.Epoch, BuildIntentID(commit), ListJoiningUsers(commit.Changes))
 		return t.answerFromHistory(id, nextEpoch, hash)
 	}
+	if err := t.checkAuditFence(commit); err != nil {
+		return err
+	}
 	if isCreation {
 		if commit.CreationClock < t.loadCounters().ExpiryCutoff { // Its fence may have been deleted.
 			return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "the creation of group %x was delayed beyond the retention period", id)

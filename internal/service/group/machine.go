@@ -160,6 +160,10 @@ func (t *transaction) applyCommand(command *grouppb.Command) error {
 		return t.applyReinstate(id, body.Reinstate)
 	case *grouppb.Command_SuspectCommits:
 		t.applySuspectCommits(id, body.SuspectCommits)
+	case *grouppb.Command_AdvanceAudit:
+		t.applyAdvanceAudit(body.AdvanceAudit)
+	case *grouppb.Command_RemoveForgedLeaf:
+		return t.applyRemoveForgedLeaf(id, body.RemoveForgedLeaf)
 	case *grouppb.Command_Refuse:
 		return t.applyRefuse(id, body.Refuse)
 	case *grouppb.Command_Seal:

@@ -112,7 +112,7 @@ func (t *transaction) appendRemoveProposal(group *groupState, removal *grouppb.R
 func (t *transaction) saveRemoval(group *groupState, removal *grouppb.Removal) {
 	t.saveRow(removalTable.buildNameKey(group.id, removal.User), removal)
 	group.HasRemovals = true
-	if removal.IsExpelled { // The user holds the keys of this epoch.
+	if removal.IsExpelled || len(removal.UnverifiableCredential) > 0 { // The user holds the keys of this epoch.
 		group.FirstMessageEpoch = group.Epoch + 1
 	}
 }

@@ -44,22 +44,23 @@ const (
 
 // node is a running delivery node.
 type node struct {
-	config         *Config
-	environment    *env.Environment
-	logger         *slog.Logger
-	secrets        secretStore
-	signIn         signin.Providers
-	accountMetrics *accountservice.Metrics
-	webhook        *wake.Webhook
-	clock          majorityClock
-	member         *cluster.Node
-	gateway        *gateway.Gateway
-	server         *gateway.Server
-	httpServers    []*http.Server
-	serveErrors    chan error
-	heapTuner      heapTuner
-	guards         *ledger.Guards
-	archive        *archive.Archive // nil on a gateway-only node
+	config             *Config
+	environment        *env.Environment
+	logger             *slog.Logger
+	secrets            secretStore
+	signIn             signin.Providers
+	accountMetrics     *accountservice.Metrics
+	webhook            *wake.Webhook
+	clock              majorityClock
+	member             *cluster.Node
+	gateway            *gateway.Gateway
+	server             *gateway.Server
+	httpServers        []*http.Server
+	serveErrors        chan error
+	heapTuner          heapTuner
+	guards             *ledger.Guards
+	archive            *archive.Archive // nil on a gateway-only node
+	issuerPollRequests chan struct{}
 }
 
 // Run runs a node until ctx ends or the node fails. It logs JSON, and reloads certificates and keys
@@ -94,13 +95,14 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment, 
 	}
 	n := &node{
 		config: config, environment: environment, accountMetrics: accountservice.NewMetrics(),
-		serveErrors: make(chan error, 3),
+		serveErrors: make(chan error, 3), issuerPollRequests: make(chan struct{}, 1),
 	}
 	n.logger = slog.New(slog.NewJSONHandler(environment.LogOutput, &slog.HandlerOptions{Level: config.LogLevel}))
 	n.webhook = wake.NewWebhook(config.Service.WakeWebhookURL, n.logger)
 	if err := n.secrets.reload(config); err != nil {
 		return err
 	}
+	n.loadIssuerUpdate()
 	if n.signIn, err = config.buildProviders(environment.HTTPClient); err != nil {
 		return err
 	}
@@ -115,7 +117,7 @@ func runOnce(ctx context.Context, config *Config, environment *env.Environment, 
 		return fmt.Errorf("listen.client: %w", err)
 	}
 	defer listener.Close()
-	n.guards = ledger.NewGuards(n.secrets.Load().getReceiptSecret())
+	n.guards = ledger.NewGuards(n.secrets.Load().keys.GetReceiptSecret())
 	if !config.GatewayOnly {
 		if n.archive, err = config.openArchive(environment, n.secrets.Load().keys); err != nil {
 			return err
@@ -194,8 +196,7 @@ func (n *node) reloadSecrets() {
 		return
 	}
 	if n.secrets.Load().keys.List.Version > previousVersion {
-		// Devices learn the keys of later rotations from the Hello of a new connection.
-		n.gateway.ExpireConnections()
+		n.announceIssuerList()
 	}
 	n.logger.Info("secrets reloaded")
 }
@@ -272,6 +273,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 	groups := groupservice.Config{
 		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
 		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
+		SignVoucher: n.secrets.SignVoucher, RequestIssuerKeys: n.requestIssuerPoll,
 		SegmentAge: n.config.Storage.SegmentAge.Duration, MaxSealWait: 3 * policy.SiblingTimeout.Duration,
 		Retention: policy.Retention.Duration, CacheBytes: n.config.Storage.GroupCacheBytes, Logger: n.logger,
 		ReadTime: n.clock.readTime,

@@ -43,8 +43,8 @@ var rolePermissions = map[pki.Role]cluster.Permissions{
 	pki.RoleOperator: {
 		ShardMethods: map[shard.Kind][]shard.Method{
 			shard.KindAccount: slices.Concat(restoreMethods, operatorAccountMethods),
-			shard.KindGroup:   restoreMethods,
+			shard.KindGroup:   append(slices.Clip(restoreMethods), servicepb.GetLeafAudit.Method),
 		},
-		NodeMethods: []shard.Method{servicepb.NodeMethodReadLedger, nodeMethodGetIssuerList},
+		NodeMethods: []shard.Method{servicepb.NodeMethodReadLedger, nodeMethodGetIssuerList, nodeMethodInstallIssuerUpdate},
 	},
 }

@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/operator/pki"
+	"korvel.example/korvel/internal/platform/iolock"
 	"korvel.example/korvel/internal/service/group"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// secrets is one consistent reading of a node's key files. keys.List may be a newer one from another node.
+// secrets is one consistent reading of a node's key files. The issuer list and key may be newer ones from another node.
 type secrets struct {
 	identity          *pki.Identity
 	clientCertificate tls.Certificate
@@ -44,13 +44,18 @@ func loadSecrets(config *Config) (s *secrets, err error) {
 	if err := s.keys.CheckRole(holder.Role); err != nil {
 		return nil, fmt.Errorf("%w: install the file from this node's subdirectory of the cluster's directory", err)
 	}
-	if !config.GatewayOnly {
-		if s.issuer, err = credential.NewIssuer(s.keys.Issuer); err != nil {
+	return s.replaceKeys(s.keys)
+}
+
+// replaceKeys returns a copy of s with keys.
+func (s secrets) replaceKeys(keys *pki.ServiceKeys) (_ *secrets, err error) {
+	if s.keys = keys; keys.Issuer != nil {
+		if s.issuer, err = credential.NewIssuer(keys.Issuer); err != nil {
 			return nil, err
 		}
 	}
-	s.keySet, err = credential.NewKeySet(s.keys.List.ListTrustedKeys()...)
-	return s, err
+	s.keySet, err = keys.List.BuildKeySet()
+	return &s, err
 }
 
 // GetPrincipal returns the holder of the certificate that the node needs.
@@ -58,35 +63,9 @@ func (c *Config) GetPrincipal() pki.Principal {
 	return pki.NewNodePrincipal(uint32(c.NodeID), c.GatewayOnly)
 }
 
-// getReceiptSecret returns nil on a gateway, which has no shard to issue receipts.
-func (s *secrets) getReceiptSecret() []byte {
-	if s.keys.Sender == nil {
-		return nil
-	}
-	return s.keys.Sender.Seed()
-}
-
-// countRotations returns the number of issuer keys before the one with which the node signs, or on a gateway before
-// the active one.
+// countRotations returns the number of issuer keys before the active one.
 func (s *secrets) countRotations() int {
-	return slices.IndexFunc(s.keys.List.Keys, func(listed credential.ListedKey) bool {
-		if s.issuer == nil {
-			return listed.State == credential.KeyActive
-		}
-		return listed.Key.Equal(s.issuer.PublicKey())
-	})
-}
-
-// applyList returns a copy of s with the list in signedList, or s itself if that list is not newer.
-func (s *secrets) applyList(signedList []byte) (*secrets, error) {
-	list, err := credential.VerifyIssuerList(signedList, s.keys.List.RootKey)
-	if err != nil || list.Version <= s.keys.List.Version {
-		return s, err
-	}
-	next, keys := *s, *s.keys
-	next.keys, keys.List, keys.SignedList = &keys, list, signedList
-	next.keySet, err = credential.NewKeySet(list.ListTrustedKeys()...)
-	return &next, err
+	return len(s.keys.List.ListKeys(credential.KeyDistrusted, credential.KeyRetired))
 }
 
 // getExpiry returns the earliest expiry of the certificates.
@@ -97,10 +76,10 @@ func (s *secrets) getExpiry() time.Time {
 // secretStore gives the node's components the most recently loaded secrets.
 type secretStore struct {
 	atomic.Pointer[secrets]
-	mutex sync.Mutex // serializes updates
+	mutex iolock.Mutex // serializes updates, and the writes of issuerUpdateFile
 }
 
-// reload replaces the secrets, but keeps a newer issuer list. After an error, the previous ones stay in use.
+// reload replaces the secrets, but keeps newer issuer keys. After an error, the previous ones stay in use.
 func (s *secretStore) reload(config *Config) error {
 	next, err := loadSecrets(config)
 	if err != nil {
@@ -109,24 +88,49 @@ func (s *secretStore) reload(config *Config) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if current := s.Load(); current != nil {
-		if next, err = next.applyList(current.keys.SignedList); err != nil {
-			return fmt.Errorf("%s belongs to another cluster: %w", pki.ServiceKeysFile, err)
+		keys, err := next.keys.ApplyList(current.keys.SignedList)
+		if err == nil && !config.GatewayOnly {
+			keys, err = next.keys.ApplyIssuerUpdate(current.keys.EncodeIssuerUpdate())
+		}
+		if err == nil {
+			next, err = next.replaceKeys(keys)
+		}
+		if err != nil {
+			return fmt.Errorf("%s belongs to another cluster, or to an old copy of its directory: %w", pki.ServiceKeysFile, err)
 		}
 	}
 	s.Store(next)
 	return nil
 }
 
-// adoptList replaces the issuer list if signedList holds a newer one.
-func (s *secretStore) adoptList(signedList []byte) (isNewer bool, _ error) {
+// updateKeys stores the result of update, unless that returns its argument.
+func (s *secretStore) updateKeys(update func(*pki.ServiceKeys) (*pki.ServiceKeys, error)) (isChanged bool, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next, err := s.Load().applyList(signedList)
-	if err != nil {
+	current := s.Load()
+	keys, err := update(current.keys)
+	if err != nil || keys == current.keys {
 		return false, err
 	}
-	return s.Swap(next) != next, nil
+	next, err := current.replaceKeys(keys)
+	if err == nil {
+		s.Store(next)
+	}
+	return err == nil, err
 }
+
+// SignVoucher signs with the current issuer key.
+func (s *secretStore) SignVoucher(statement credential.TreeStatement) ([]byte, error) {
+	return s.Load().issuer.SignVoucher(statement)
+}
+
+// IsDistrusted is that of the current credential.KeySet.
+func (s *secretStore) IsDistrusted(identity []byte) bool {
+	return s.Load().keySet.IsDistrusted(identity)
+}
+
+// CountDistrustedKeys is that of the current credential.KeySet.
+func (s *secretStore) CountDistrustedKeys() int { return s.Load().keySet.CountDistrustedKeys() }
 
 // Issue signs a credential with the current issuer key.
 func (s *secretStore) Issue(unsigned credential.Credential) (*credential.Credential, error) {
@@ -141,7 +145,7 @@ func (s *secretStore) VerifyLeaf(identity, signatureKey []byte) (*credential.Cre
 func (s *secretStore) buildHello() *korvelv1.Hello {
 	keys := s.Load().keys
 	hello := &korvelv1.Hello{ExternalSenders: group.EncodeExternalSenders(keys.List.SenderKey), IssuerList: keys.SignedList}
-	for _, key := range keys.List.ListTrustedKeys() {
+	for _, key := range keys.List.ListVerifyingKeys() {
 		hello.IssuerKeys = append(hello.IssuerKeys, key)
 	}
 	return hello

@@ -888,6 +888,7 @@ type Request struct {
 	//	*Request_GetRecovery
 	//	*Request_GetEvictions
 	//	*Request_GetCommitHistory
+	//	*Request_GetVoucher
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1377,6 +1378,15 @@ func (x *Request) GetGetCommitHistory() *GetCommitHistoryRequest {
 	return nil
 }
 
+func (x *Request) GetGetVoucher() *GetVoucherRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetVoucher); ok {
+			return x.GetVoucher
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1561,6 +1571,10 @@ type Request_GetCommitHistory struct {
 	GetCommitHistory *GetCommitHistoryRequest `protobuf:"bytes,51,opt,name=get_commit_history,json=getCommitHistory,proto3,oneof"`
 }
 
+type Request_GetVoucher struct {
+	GetVoucher *GetVoucherRequest `protobuf:"bytes,59,opt,name=get_voucher,json=getVoucher,proto3,oneof"`
+}
+
 func (*Request_Send) isRequest_Body() {}
 
 func (*Request_Commit) isRequest_Body() {}
@@ -1651,6 +1665,8 @@ func (*Request_GetEvictions) isRequest_Body() {}
 
 func (*Request_GetCommitHistory) isRequest_Body() {}
 
+func (*Request_GetVoucher) isRequest_Body() {}
+
 // Response answers the request with the same id. A success with nothing to return has no body.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1687,6 +1703,7 @@ type Response struct {
 	//	*Response_Recovery
 	//	*Response_Evictions
 	//	*Response_CommitHistory
+	//	*Response_Voucher
 	//	*Response_MembershipChanges
 	//	*Response_Undo
 	//	*Response_SentMessages
@@ -1968,6 +1985,15 @@ func (x *Response) GetCommitHistory() *GetCommitHistoryResponse {
 	return nil
 }
 
+func (x *Response) GetVoucher() *GetVoucherResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Voucher); ok {
+			return x.Voucher
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMembershipChanges() *ListMembershipChangesResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_MembershipChanges); ok {
@@ -2100,6 +2126,10 @@ type Response_CommitHistory struct {
 	CommitHistory *GetCommitHistoryResponse `protobuf:"bytes,71,opt,name=commit_history,json=commitHistory,proto3,oneof"`
 }
 
+type Response_Voucher struct {
+	Voucher *GetVoucherResponse `protobuf:"bytes,59,opt,name=voucher,proto3,oneof"`
+}
+
 type Response_MembershipChanges struct {
 	MembershipChanges *ListMembershipChangesResponse `protobuf:"bytes,27,opt,name=membership_changes,json=membershipChanges,proto3,oneof"`
 }
@@ -2161,6 +2191,8 @@ func (*Response_Recovery) isResponse_Body() {}
 func (*Response_Evictions) isResponse_Body() {}
 
 func (*Response_CommitHistory) isResponse_Body() {}
+
+func (*Response_Voucher) isResponse_Body() {}
 
 func (*Response_MembershipChanges) isResponse_Body() {}
 
@@ -2239,7 +2271,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"K\n" +
 	"\x13CloseSessionRequest\x124\n" +
 	"\x16has_unprocessed_pushes\x18\x01 \x01(\bR\x14hasUnprocessedPushes\"\r\n" +
-	"\vPingRequest\"\x9a\x1a\n" +
+	"\vPingRequest\"\xdb\x1a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2296,8 +2328,10 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x16report_verified_epochs\x18* \x01(\v2&.korvel.v1.ReportVerifiedEpochsRequestH\x00R\x14reportVerifiedEpochs\x12B\n" +
 	"\fget_recovery\x185 \x01(\v2\x1d.korvel.v1.GetRecoveryRequestH\x00R\vgetRecovery\x12E\n" +
 	"\rget_evictions\x182 \x01(\v2\x1e.korvel.v1.GetEvictionsRequestH\x00R\fgetEvictions\x12R\n" +
-	"\x12get_commit_history\x183 \x01(\v2\".korvel.v1.GetCommitHistoryRequestH\x00R\x10getCommitHistoryB\x06\n" +
-	"\x04body\"\xdc\x0e\n" +
+	"\x12get_commit_history\x183 \x01(\v2\".korvel.v1.GetCommitHistoryRequestH\x00R\x10getCommitHistory\x12?\n" +
+	"\vget_voucher\x18; \x01(\v2\x1c.korvel.v1.GetVoucherRequestH\x00R\n" +
+	"getVoucherB\x06\n" +
+	"\x04body\"\x97\x0f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x1a.korvel.v1.GenerationRangeR\vgenerations\x12B\n" +
@@ -2331,7 +2365,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x06escrow\x18\x14 \x01(\v2\x1c.korvel.v1.GetEscrowResponseH\x00R\x06escrow\x12<\n" +
 	"\brecovery\x18M \x01(\v2\x1e.korvel.v1.GetRecoveryResponseH\x00R\brecovery\x12?\n" +
 	"\tevictions\x18F \x01(\v2\x1f.korvel.v1.GetEvictionsResponseH\x00R\tevictions\x12L\n" +
-	"\x0ecommit_history\x18G \x01(\v2#.korvel.v1.GetCommitHistoryResponseH\x00R\rcommitHistory\x12Y\n" +
+	"\x0ecommit_history\x18G \x01(\v2#.korvel.v1.GetCommitHistoryResponseH\x00R\rcommitHistory\x129\n" +
+	"\avoucher\x18; \x01(\v2\x1d.korvel.v1.GetVoucherResponseH\x00R\avoucher\x12Y\n" +
 	"\x12membership_changes\x18\x1b \x01(\v2(.korvel.v1.ListMembershipChangesResponseH\x00R\x11membershipChanges\x12>\n" +
 	"\x04undo\x18\x1c \x01(\v2(.korvel.v1.UndoMembershipChangesResponseH\x00R\x04undo\x12J\n" +
 	"\rsent_messages\x18\x1d \x01(\v2#.korvel.v1.ListSentMessagesResponseH\x00R\fsentMessages\x12+\n" +
@@ -2412,30 +2447,32 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*GetRecoveryRequest)(nil),            // 57: korvel.v1.GetRecoveryRequest
 	(*GetEvictionsRequest)(nil),           // 58: korvel.v1.GetEvictionsRequest
 	(*GetCommitHistoryRequest)(nil),       // 59: korvel.v1.GetCommitHistoryRequest
-	(*GenerationRange)(nil),               // 60: korvel.v1.GenerationRange
-	(*SendResponse)(nil),                  // 61: korvel.v1.SendResponse
-	(*CommitResponse)(nil),                // 62: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),               // 63: korvel.v1.GetLinkResponse
-	(*GetMissedSecretsResponse)(nil),      // 64: korvel.v1.GetMissedSecretsResponse
-	(*RevocationStatus)(nil),              // 65: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),           // 66: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),       // 67: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),      // 68: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),                 // 69: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),               // 70: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),               // 71: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),          // 72: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),           // 73: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),             // 74: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),           // 75: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),             // 76: korvel.v1.GetEscrowResponse
-	(*GetRecoveryResponse)(nil),           // 77: korvel.v1.GetRecoveryResponse
-	(*GetEvictionsResponse)(nil),          // 78: korvel.v1.GetEvictionsResponse
-	(*GetCommitHistoryResponse)(nil),      // 79: korvel.v1.GetCommitHistoryResponse
-	(*ListMembershipChangesResponse)(nil), // 80: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesResponse)(nil), // 81: korvel.v1.UndoMembershipChangesResponse
-	(*ListSentMessagesResponse)(nil),      // 82: korvel.v1.ListSentMessagesResponse
-	(*Review)(nil),                        // 83: korvel.v1.Review
+	(*GetVoucherRequest)(nil),             // 60: korvel.v1.GetVoucherRequest
+	(*GenerationRange)(nil),               // 61: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 62: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 63: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 64: korvel.v1.GetLinkResponse
+	(*GetMissedSecretsResponse)(nil),      // 65: korvel.v1.GetMissedSecretsResponse
+	(*RevocationStatus)(nil),              // 66: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 67: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 68: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 69: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 70: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 71: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 72: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 73: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 74: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 75: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 76: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 77: korvel.v1.GetEscrowResponse
+	(*GetRecoveryResponse)(nil),           // 78: korvel.v1.GetRecoveryResponse
+	(*GetEvictionsResponse)(nil),          // 79: korvel.v1.GetEvictionsResponse
+	(*GetCommitHistoryResponse)(nil),      // 80: korvel.v1.GetCommitHistoryResponse
+	(*GetVoucherResponse)(nil),            // 81: korvel.v1.GetVoucherResponse
+	(*ListMembershipChangesResponse)(nil), // 82: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 83: korvel.v1.UndoMembershipChangesResponse
+	(*ListSentMessagesResponse)(nil),      // 84: korvel.v1.ListSentMessagesResponse
+	(*Review)(nil),                        // 85: korvel.v1.Review
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -2497,40 +2534,42 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	57, // 56: korvel.v1.Request.get_recovery:type_name -> korvel.v1.GetRecoveryRequest
 	58, // 57: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
 	59, // 58: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
-	60, // 59: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	16, // 60: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	15, // 61: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	61, // 62: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	62, // 63: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 64: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 65: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	63, // 66: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	64, // 67: korvel.v1.Response.missed_secrets:type_name -> korvel.v1.GetMissedSecretsResponse
-	65, // 68: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	66, // 69: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	60, // 70: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	67, // 71: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	68, // 72: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	69, // 73: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	70, // 74: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	71, // 75: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	72, // 76: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	73, // 77: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	74, // 78: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	75, // 79: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	76, // 80: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	77, // 81: korvel.v1.Response.recovery:type_name -> korvel.v1.GetRecoveryResponse
-	78, // 82: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
-	79, // 83: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
-	80, // 84: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
-	81, // 85: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
-	82, // 86: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
-	83, // 87: korvel.v1.Response.review:type_name -> korvel.v1.Review
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	60, // 59: korvel.v1.Request.get_voucher:type_name -> korvel.v1.GetVoucherRequest
+	61, // 60: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	16, // 61: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	15, // 62: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	62, // 63: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	63, // 64: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 65: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 66: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	64, // 67: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	65, // 68: korvel.v1.Response.missed_secrets:type_name -> korvel.v1.GetMissedSecretsResponse
+	66, // 69: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	67, // 70: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	61, // 71: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	68, // 72: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	69, // 73: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	70, // 74: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	71, // 75: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	72, // 76: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	73, // 77: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	74, // 78: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	75, // 79: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	76, // 80: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	77, // 81: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	78, // 82: korvel.v1.Response.recovery:type_name -> korvel.v1.GetRecoveryResponse
+	79, // 83: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
+	80, // 84: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
+	81, // 85: korvel.v1.Response.voucher:type_name -> korvel.v1.GetVoucherResponse
+	82, // 86: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	83, // 87: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	84, // 88: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
+	85, // 89: korvel.v1.Response.review:type_name -> korvel.v1.Review
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -2593,6 +2632,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_GetRecovery)(nil),
 		(*Request_GetEvictions)(nil),
 		(*Request_GetCommitHistory)(nil),
+		(*Request_GetVoucher)(nil),
 	}
 	file_proto_korvel_v1_delivery_proto_msgTypes[12].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -2618,6 +2658,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Response_Recovery)(nil),
 		(*Response_Evictions)(nil),
 		(*Response_CommitHistory)(nil),
+		(*Response_Voucher)(nil),
 		(*Response_MembershipChanges)(nil),
 		(*Response_Undo)(nil),
 		(*Response_SentMessages)(nil),

@@ -1464,6 +1464,7 @@ type Command struct {
 	//	*Command_SaveProviderKeys
 	//	*Command_ReserveSubject
 	//	*Command_SaveDeactivations
+	//	*Command_DeleteKeyPackages
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1859,6 +1860,15 @@ func (x *Command) GetSaveDeactivations() *servicepb.LookupResponse {
 	return nil
 }
 
+func (x *Command) GetDeleteKeyPackages() *Expiry {
+	if x != nil {
+		if x, ok := x.Body.(*Command_DeleteKeyPackages); ok {
+			return x.DeleteKeyPackages
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1998,6 +2008,11 @@ type Command_SaveDeactivations struct {
 	SaveDeactivations *servicepb.LookupResponse `protobuf:"bytes,121,opt,name=save_deactivations,json=saveDeactivations,proto3,oneof"`
 }
 
+type Command_DeleteKeyPackages struct {
+	// Of user and key_package_refs: KeyPackages whose credential the account has not issued.
+	DeleteKeyPackages *Expiry `protobuf:"bytes,170,opt,name=delete_key_packages,json=deleteKeyPackages,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -2063,6 +2078,8 @@ func (*Command_SaveProviderKeys) isCommand_Body() {}
 func (*Command_ReserveSubject) isCommand_Body() {}
 
 func (*Command_SaveDeactivations) isCommand_Body() {}
+
+func (*Command_DeleteKeyPackages) isCommand_Body() {}
 
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
@@ -3607,7 +3624,7 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12(\n" +
 	"\x0fsecret_sequence\x18\xa0\x01 \x01(\x04R\x0esecretSequence\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xf1\x13\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xbc\x14\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3656,7 +3673,8 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\rdecide_review\x18A \x01(\v2\x1c.korvel.account.DecideReviewH\x00R\fdecideReview\x12L\n" +
 	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeys\x12B\n" +
 	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubject\x12O\n" +
-	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivationsB\x06\n" +
+	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivations\x12I\n" +
+	"\x13delete_key_packages\x18\xaa\x01 \x01(\v2\x16.korvel.account.ExpiryH\x00R\x11deleteKeyPackagesB\x06\n" +
 	"\x04body\"\x83\x04\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -3893,25 +3911,26 @@ var file_internal_service_account_accountpb_account_proto_depIdxs = []int32{
 	56, // 45: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
 	37, // 46: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
 	57, // 47: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
-	7,  // 48: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	58, // 49: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	59, // 50: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
-	15, // 51: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	15, // 52: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	60, // 53: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
-	36, // 54: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	61, // 55: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	25, // 56: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	30, // 57: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	14, // 58: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 59: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	62, // 60: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	12, // 61: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	13, // 48: korvel.account.Command.delete_key_packages:type_name -> korvel.account.Expiry
+	7,  // 49: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	58, // 50: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	59, // 51: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
+	15, // 52: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	15, // 53: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	60, // 54: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
+	36, // 55: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	61, // 56: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	25, // 57: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	30, // 58: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	14, // 59: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 60: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	62, // 61: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	12, // 62: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_account_accountpb_account_proto_init() }
@@ -3953,6 +3972,7 @@ func file_internal_service_account_accountpb_account_proto_init() {
 		(*Command_SaveProviderKeys)(nil),
 		(*Command_ReserveSubject)(nil),
 		(*Command_SaveDeactivations)(nil),
+		(*Command_DeleteKeyPackages)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

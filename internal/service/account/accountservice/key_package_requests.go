@@ -56,7 +56,7 @@ func (c deviceCall) claimKeyPackage(request *korvelv1.ClaimKeyPackageRequest) (*
 	if err := c.claims.takeToken(claimPair{c.caller.User, request.User}, time.Now()); err != nil {
 		return nil, err
 	}
-	result, err := c.proposeAsCaller(&accountpb.Command{Body: &accountpb.Command_Claim{Claim: request}})
+	result, err := c.claimIssuedKeyPackage(request)
 	if refusal, _ := errors.AsType[*korvelv1.Error](err); refusal.GetCode() == korvelv1.Error_NO_KEY_PACKAGE &&
 		c.config.IsOnline(c.replica.ShardID(), request.User) {
 		refusal.RetryAfterMs = uploadRetryDelayMs
@@ -126,6 +126,9 @@ func (c deviceCall) uploadKeyPackages(request *korvelv1.UploadKeyPackagesRequest
 		upload, err = c.admitter.AdmitUpload(c.caller.User, request, c.config.ObtainTime())
 		return err
 	})
+	if err == nil {
+		err = c.checkUploadedCredentials(c.ctx, upload)
+	}
 	if err == nil && len(request.Upload) > 0 {
 		err = c.checkUploadOrigin(request.Upload)
 	}

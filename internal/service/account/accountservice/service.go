@@ -205,6 +205,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.ListGroups.ServeInGoroutine(request, newSnapshotHandler(s, account.ListGroups))
 	case servicepb.FindOutdatedUsers.Method:
 		servicepb.FindOutdatedUsers.ServeInGoroutine(request, newSnapshotHandler(s, account.FindOutdatedUsers))
+	case servicepb.JudgeCredentials.Method:
+		servicepb.JudgeCredentials.ServeInGoroutine(request, newSnapshotHandler(s, judgeCredentials))
 	case servicepb.MethodRenewLease:
 		s.serveLease(request)
 	case servicepb.MethodPrepareJoin:

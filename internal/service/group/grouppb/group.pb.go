@@ -1231,9 +1231,11 @@ type Removal struct {
 	// The leaf is evicted unless the user has a new join first.
 	AwaitsJoin bool `protobuf:"varint,15,opt,name=awaits_join,json=awaitsJoin,proto3" json:"awaits_join,omitempty"`
 	// Before a rebuild: that of the user's Minimum, which the proposal names.
-	EscrowKey     []byte `protobuf:"bytes,16,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EscrowKey []byte `protobuf:"bytes,16,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
+	// The group is sealed, and the leaf is evicted, while it has this credential of a distrusted key.
+	UnverifiableCredential []byte `protobuf:"bytes,170,opt,name=unverifiable_credential,json=unverifiableCredential,proto3" json:"unverifiable_credential,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
@@ -1325,6 +1327,13 @@ func (x *Removal) GetAwaitsJoin() bool {
 func (x *Removal) GetEscrowKey() []byte {
 	if x != nil {
 		return x.EscrowKey
+	}
+	return nil
+}
+
+func (x *Removal) GetUnverifiableCredential() []byte {
+	if x != nil {
+		return x.UnverifiableCredential
 	}
 	return nil
 }
@@ -1560,6 +1569,8 @@ type Counters struct {
 	DeliveredOutboxId uint64 `protobuf:"varint,3,opt,name=delivered_outbox_id,json=deliveredOutboxId,proto3" json:"delivered_outbox_id,omitempty"`
 	// Rows dated before this clock value may have been deleted.
 	ExpiryCutoff uint32 `protobuf:"varint,4,opt,name=expiry_cutoff,json=expiryCutoff,proto3" json:"expiry_cutoff,omitempty"`
+	// As in the shard's LeafAudit.
+	DistrustedKeyCount uint32 `protobuf:"varint,170,opt,name=distrusted_key_count,json=distrustedKeyCount,proto3" json:"distrusted_key_count,omitempty"`
 	// The incarnation of the shard's latest rollback.
 	Incarnation   uint64 `protobuf:"varint,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1620,6 +1631,13 @@ func (x *Counters) GetDeliveredOutboxId() uint64 {
 func (x *Counters) GetExpiryCutoff() uint32 {
 	if x != nil {
 		return x.ExpiryCutoff
+	}
+	return 0
+}
+
+func (x *Counters) GetDistrustedKeyCount() uint32 {
+	if x != nil {
+		return x.DistrustedKeyCount
 	}
 	return 0
 }
@@ -1800,6 +1818,8 @@ type Commit struct {
 	// except for the commits up to unlisted_epoch.
 	RecoveryVersion uint64 `protobuf:"varint,71,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
 	UnlistedEpoch   uint64 `protobuf:"varint,72,opt,name=unlisted_epoch,json=unlistedEpoch,proto3" json:"unlisted_epoch,omitempty"`
+	// The number of issuer keys that the leader distrusted before it checked the new leaves.
+	DistrustedKeyCount uint32 `protobuf:"varint,170,opt,name=distrusted_key_count,json=distrustedKeyCount,proto3" json:"distrusted_key_count,omitempty"`
 	// The key update in the commit's authenticated data.
 	UpdatedKeys   []*UpdatedKey `protobuf:"bytes,80,rep,name=updated_keys,json=updatedKeys,proto3" json:"updated_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1937,6 +1957,13 @@ func (x *Commit) GetRecoveryVersion() uint64 {
 func (x *Commit) GetUnlistedEpoch() uint64 {
 	if x != nil {
 		return x.UnlistedEpoch
+	}
+	return 0
+}
+
+func (x *Commit) GetDistrustedKeyCount() uint32 {
+	if x != nil {
+		return x.DistrustedKeyCount
 	}
 	return 0
 }
@@ -2300,6 +2327,59 @@ func (x *Reinstate) GetRemovals() []*Removal {
 	return nil
 }
 
+// RemoveForgedLeaf expels one user. With reinstate, the real user may rejoin.
+type RemoveForgedLeaf struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expel         *Expel                 `protobuf:"bytes,1,opt,name=expel,proto3" json:"expel,omitempty"`
+	Reinstate     *Reinstate             `protobuf:"bytes,2,opt,name=reinstate,proto3" json:"reinstate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveForgedLeaf) Reset() {
+	*x = RemoveForgedLeaf{}
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveForgedLeaf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveForgedLeaf) ProtoMessage() {}
+
+func (x *RemoveForgedLeaf) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveForgedLeaf.ProtoReflect.Descriptor instead.
+func (*RemoveForgedLeaf) Descriptor() ([]byte, []int) {
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RemoveForgedLeaf) GetExpel() *Expel {
+	if x != nil {
+		return x.Expel
+	}
+	return nil
+}
+
+func (x *RemoveForgedLeaf) GetReinstate() *Reinstate {
+	if x != nil {
+		return x.Reinstate
+	}
+	return nil
+}
+
 // DepositEscrow stores escrow, unless the epoch has one or the group has another recipients_version.
 type DepositEscrow struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -2316,7 +2396,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2408,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2421,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -2393,7 +2473,7 @@ type WrapState struct {
 
 func (x *WrapState) Reset() {
 	*x = WrapState{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2485,7 @@ func (x *WrapState) String() string {
 func (*WrapState) ProtoMessage() {}
 
 func (x *WrapState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2498,7 @@ func (x *WrapState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapState.ProtoReflect.Descriptor instead.
 func (*WrapState) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WrapState) GetTableDigest() []byte {
@@ -2453,7 +2533,7 @@ type StoreAttestation struct {
 
 func (x *StoreAttestation) Reset() {
 	*x = StoreAttestation{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2545,7 @@ func (x *StoreAttestation) String() string {
 func (*StoreAttestation) ProtoMessage() {}
 
 func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2558,7 @@ func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAttestation.ProtoReflect.Descriptor instead.
 func (*StoreAttestation) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreAttestation) GetEpoch() uint64 {
@@ -2505,7 +2585,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2597,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2610,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -2553,7 +2633,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2645,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2658,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -2612,7 +2692,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2704,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2717,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -2658,7 +2738,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2750,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2763,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -2712,7 +2792,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2804,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2817,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Writer) GetUser() string {
@@ -2798,6 +2878,8 @@ type Command struct {
 	//	*Command_Reinstate
 	//	*Command_SuspectCommits
 	//	*Command_FenceWraps
+	//	*Command_AdvanceAudit
+	//	*Command_RemoveForgedLeaf
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2805,7 +2887,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2899,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2912,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{31}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -3062,6 +3144,24 @@ func (x *Command) GetFenceWraps() uint64 {
 	return 0
 }
 
+func (x *Command) GetAdvanceAudit() *servicepb.LeafAudit {
+	if x != nil {
+		if x, ok := x.Body.(*Command_AdvanceAudit); ok {
+			return x.AdvanceAudit
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemoveForgedLeaf() *RemoveForgedLeaf {
+	if x != nil {
+		if x, ok := x.Body.(*Command_RemoveForgedLeaf); ok {
+			return x.RemoveForgedLeaf
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -3149,6 +3249,15 @@ type Command_FenceWraps struct {
 	FenceWraps uint64 `protobuf:"varint,90,opt,name=fence_wraps,json=fenceWraps,proto3,oneof"`
 }
 
+type Command_AdvanceAudit struct {
+	// The counts are those since the previous command.
+	AdvanceAudit *servicepb.LeafAudit `protobuf:"bytes,170,opt,name=advance_audit,json=advanceAudit,proto3,oneof"`
+}
+
+type Command_RemoveForgedLeaf struct {
+	RemoveForgedLeaf *RemoveForgedLeaf `protobuf:"bytes,171,opt,name=remove_forged_leaf,json=removeForgedLeaf,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_RequestRemoval) isCommand_Body() {}
@@ -3189,6 +3298,10 @@ func (*Command_SuspectCommits) isCommand_Body() {}
 
 func (*Command_FenceWraps) isCommand_Body() {}
 
+func (*Command_AdvanceAudit) isCommand_Body() {}
+
+func (*Command_RemoveForgedLeaf) isCommand_Body() {}
+
 type Hint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId []byte                 `protobuf:"bytes,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -3202,7 +3315,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3327,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3340,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{32}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Hint) GetGroupId() []byte {
@@ -3262,7 +3375,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3387,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3428,7 @@ var File_internal_service_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"*internal/service/group/grouppb/group.proto\x12\fkorvel.group\x1a+internal/service/servicepb/change_log.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xc1\b\n" +
+	"*internal/service/group/grouppb/group.proto\x12\fkorvel.group\x1a+internal/service/servicepb/change_log.proto\x1a)internal/service/servicepb/distrust.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xc1\b\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -3443,7 +3556,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1f.korvel.v1.GetJoinResponse.KindR\x04kind\x12#\n" +
 	"\rwelcome_index\x18\x04 \x01(\rR\fwelcomeIndex\x12+\n" +
 	"\x11eviction_sequence\x18\x05 \x01(\x04R\x10evictionSequence\x12%\n" +
-	"\x0eis_replacement\x18\x06 \x01(\bR\risReplacement\"\xbb\x02\n" +
+	"\x0eis_replacement\x18\x06 \x01(\bR\risReplacement\"\xf5\x02\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
 	"\x0fleaving_devices\x18\x02 \x03(\fR\x0eleavingDevices\x12*\n" +
@@ -3456,7 +3569,8 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\vawaits_join\x18\x0f \x01(\bR\n" +
 	"awaitsJoin\x12\x1d\n" +
 	"\n" +
-	"escrow_key\x18\x10 \x01(\fR\tescrowKey\"\x99\x01\n" +
+	"escrow_key\x18\x10 \x01(\fR\tescrowKey\x128\n" +
+	"\x17unverifiable_credential\x18\xaa\x01 \x01(\fR\x16unverifiableCredential\"\x99\x01\n" +
 	"\aMinimum\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
@@ -3480,12 +3594,13 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdevice_keys\x18\x02 \x03(\fR\n" +
 	"deviceKeys\x12+\n" +
-	"\x11eviction_sequence\x18\x03 \x01(\x04R\x10evictionSequence\"\xbd\x01\n" +
+	"\x11eviction_sequence\x18\x03 \x01(\x04R\x10evictionSequence\"\xf0\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\rR\x05clock\x12$\n" +
 	"\x0elast_outbox_id\x18\x02 \x01(\x04R\flastOutboxId\x12.\n" +
 	"\x13delivered_outbox_id\x18\x03 \x01(\x04R\x11deliveredOutboxId\x12#\n" +
-	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x12 \n" +
+	"\rexpiry_cutoff\x18\x04 \x01(\rR\fexpiryCutoff\x121\n" +
+	"\x14distrusted_key_count\x18\xaa\x01 \x01(\rR\x12distrustedKeyCount\x12 \n" +
 	"\vincarnation\x18\x0f \x01(\x04R\vincarnation\"\xe2\x03\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
@@ -3501,7 +3616,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\ffallback_key\x18\n" +
 	" \x01(\fR\vfallbackKey\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12\"\n" +
-	"\forganization\x18- \x01(\tR\forganization\"\xdf\x05\n" +
+	"\forganization\x18- \x01(\tR\forganization\"\x92\x06\n" +
 	"\x06Commit\x12)\n" +
 	"\x06record\x18\x01 \x01(\v2\x11.korvel.v1.RecordR\x06record\x12'\n" +
 	"\x04next\x18\x02 \x01(\v2\x13.korvel.group.EpochR\x04next\x12\x12\n" +
@@ -3517,7 +3632,8 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\tproposers\x18\x15 \x03(\tR\tproposers\x120\n" +
 	"\tkey_table\x18F \x01(\v2\x13.korvel.v1.KeyTableR\bkeyTable\x12)\n" +
 	"\x10recovery_version\x18G \x01(\x04R\x0frecoveryVersion\x12%\n" +
-	"\x0eunlisted_epoch\x18H \x01(\x04R\runlistedEpoch\x12;\n" +
+	"\x0eunlisted_epoch\x18H \x01(\x04R\runlistedEpoch\x121\n" +
+	"\x14distrusted_key_count\x18\xaa\x01 \x01(\rR\x12distrustedKeyCount\x12;\n" +
 	"\fupdated_keys\x18P \x03(\v2\x18.korvel.group.UpdatedKeyR\vupdatedKeys\"?\n" +
 	"\n" +
 	"UpdatedKey\x12\x12\n" +
@@ -3542,7 +3658,10 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
-	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\xc4\x01\n" +
+	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"t\n" +
+	"\x10RemoveForgedLeaf\x12)\n" +
+	"\x05expel\x18\x01 \x01(\v2\x13.korvel.group.ExpelR\x05expel\x125\n" +
+	"\treinstate\x18\x02 \x01(\v2\x17.korvel.group.ReinstateR\treinstate\"\xc4\x01\n" +
 	"\rDepositEscrow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12,\n" +
@@ -3571,7 +3690,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x126\n" +
-	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\xcc\v\n" +
+	"\x17active_revocation_count\x18\x03 \x01(\x04R\x15activeRevocationCount\"\xe0\f\n" +
 	"\aCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12+\n" +
 	"\x05actor\x18( \x01(\v2\x15.korvel.service.ActorR\x05actor\x12,\n" +
@@ -3602,7 +3721,9 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\treinstate\x18* \x01(\v2\x17.korvel.group.ReinstateH\x00R\treinstate\x12G\n" +
 	"\x0fsuspect_commits\x18J \x01(\v2\x1c.korvel.group.SuspectCommitsH\x00R\x0esuspectCommits\x12!\n" +
 	"\vfence_wraps\x18Z \x01(\x04H\x00R\n" +
-	"fenceWrapsB\x06\n" +
+	"fenceWraps\x12A\n" +
+	"\radvance_audit\x18\xaa\x01 \x01(\v2\x19.korvel.service.LeafAuditH\x00R\fadvanceAudit\x12O\n" +
+	"\x12remove_forged_leaf\x18\xab\x01 \x01(\v2\x1e.korvel.group.RemoveForgedLeafH\x00R\x10removeForgedLeafB\x06\n" +
 	"\x04body\"O\n" +
 	"\x04Hint\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\fR\agroupId\x12\x14\n" +
@@ -3621,7 +3742,7 @@ func file_internal_service_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_service_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                      // 0: korvel.group.Group
 	(*Rebuild)(nil),                    // 1: korvel.group.Rebuild
@@ -3646,83 +3767,89 @@ var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*Expel)(nil),                      // 20: korvel.group.Expel
 	(*SuspectCommits)(nil),             // 21: korvel.group.SuspectCommits
 	(*Reinstate)(nil),                  // 22: korvel.group.Reinstate
-	(*DepositEscrow)(nil),              // 23: korvel.group.DepositEscrow
-	(*WrapState)(nil),                  // 24: korvel.group.WrapState
-	(*StoreAttestation)(nil),           // 25: korvel.group.StoreAttestation
-	(*Resolve)(nil),                    // 26: korvel.group.Resolve
-	(*Refuse)(nil),                     // 27: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),         // 28: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                     // 29: korvel.group.Expire
-	(*Writer)(nil),                     // 30: korvel.group.Writer
-	(*Command)(nil),                    // 31: korvel.group.Command
-	(*Hint)(nil),                       // 32: korvel.group.Hint
-	(*PendingDeposit_User)(nil),        // 33: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),           // 34: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),       // 35: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),                  // 36: korvel.v1.Record
-	(*v1.KeyTable)(nil),                // 37: korvel.v1.KeyTable
-	(*servicepb.Actor)(nil),            // 38: korvel.service.Actor
-	(*servicepb.UndoneRange)(nil),      // 39: korvel.service.UndoneRange
-	(*servicepb.JoinAttempt)(nil),      // 40: korvel.service.JoinAttempt
-	(*servicepb.MembershipReport)(nil), // 41: korvel.service.MembershipReport
-	(*v1.CancelRejoinRequest)(nil),     // 42: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),      // 43: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),      // 44: korvel.service.SealRequest
+	(*RemoveForgedLeaf)(nil),           // 23: korvel.group.RemoveForgedLeaf
+	(*DepositEscrow)(nil),              // 24: korvel.group.DepositEscrow
+	(*WrapState)(nil),                  // 25: korvel.group.WrapState
+	(*StoreAttestation)(nil),           // 26: korvel.group.StoreAttestation
+	(*Resolve)(nil),                    // 27: korvel.group.Resolve
+	(*Refuse)(nil),                     // 28: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),         // 29: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                     // 30: korvel.group.Expire
+	(*Writer)(nil),                     // 31: korvel.group.Writer
+	(*Command)(nil),                    // 32: korvel.group.Command
+	(*Hint)(nil),                       // 33: korvel.group.Hint
+	(*PendingDeposit_User)(nil),        // 34: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),           // 35: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),       // 36: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),                  // 37: korvel.v1.Record
+	(*v1.KeyTable)(nil),                // 38: korvel.v1.KeyTable
+	(*servicepb.Actor)(nil),            // 39: korvel.service.Actor
+	(*servicepb.UndoneRange)(nil),      // 40: korvel.service.UndoneRange
+	(*servicepb.JoinAttempt)(nil),      // 41: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 42: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 43: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 44: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 45: korvel.service.SealRequest
+	(*servicepb.LeafAudit)(nil),        // 46: korvel.service.LeafAudit
 }
 var file_internal_service_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	34, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	35, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
 	9,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
 	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
 	6,  // 6: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
-	35, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	33, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	34, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	35, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	36, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	36, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	34, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	35, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	36, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	37, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
 	2,  // 12: korvel.group.Commit.next:type_name -> korvel.group.Epoch
 	15, // 13: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
 	10, // 14: korvel.group.Commit.removals:type_name -> korvel.group.Removal
 	5,  // 15: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
 	18, // 16: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	37, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
+	38, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
 	17, // 18: korvel.group.Commit.updated_keys:type_name -> korvel.group.UpdatedKey
-	38, // 19: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	39, // 19: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
 	10, // 20: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
 	10, // 21: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	39, // 22: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
+	40, // 22: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
 	10, // 23: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
-	12, // 24: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	40, // 25: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	38, // 26: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	30, // 27: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	32, // 28: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	41, // 29: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
-	16, // 30: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	19, // 31: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	42, // 32: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	26, // 33: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	27, // 34: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	28, // 35: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	29, // 36: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	43, // 37: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	44, // 38: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	23, // 39: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	13, // 40: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	25, // 41: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 42: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	7,  // 43: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	8,  // 44: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	20, // 45: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	22, // 46: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	21, // 47: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	20, // 24: korvel.group.RemoveForgedLeaf.expel:type_name -> korvel.group.Expel
+	22, // 25: korvel.group.RemoveForgedLeaf.reinstate:type_name -> korvel.group.Reinstate
+	12, // 26: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	41, // 27: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	39, // 28: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	31, // 29: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	33, // 30: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	42, // 31: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	16, // 32: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	19, // 33: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	43, // 34: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	27, // 35: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	28, // 36: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	29, // 37: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	30, // 38: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	44, // 39: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	45, // 40: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	24, // 41: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	13, // 42: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	26, // 43: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 44: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	7,  // 45: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	8,  // 46: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	20, // 47: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	22, // 48: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	21, // 49: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	46, // 50: korvel.group.Command.advance_audit:type_name -> korvel.service.LeafAudit
+	23, // 51: korvel.group.Command.remove_forged_leaf:type_name -> korvel.group.RemoveForgedLeaf
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_group_grouppb_group_proto_init() }
@@ -3730,7 +3857,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 	if File_internal_service_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_service_group_grouppb_group_proto_msgTypes[31].OneofWrappers = []any{
+	file_internal_service_group_grouppb_group_proto_msgTypes[32].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -3751,6 +3878,8 @@ func file_internal_service_group_grouppb_group_proto_init() {
 		(*Command_Reinstate)(nil),
 		(*Command_SuspectCommits)(nil),
 		(*Command_FenceWraps)(nil),
+		(*Command_AdvanceAudit)(nil),
+		(*Command_RemoveForgedLeaf)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3758,7 +3887,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_group_grouppb_group_proto_rawDesc), len(file_internal_service_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -301,11 +301,17 @@ func (c *handshakeCall) isUrgent() bool { return c.carriesReplacement || c.isRef
 // consultAccounts records the commit's joins (I5). It returns the devices of the leaving users whom the commit
 // affects, and of the users whom it evicts for a repair.
 func (c *handshakeCall) consultAccounts() (map[string]*korvelv1.ListDevicesResponse, error) {
+	if err := c.checkNewCredentials(c.admission, c.removals); isRefusal(err) {
+		return nil, c.refuseEdits(err)
+	} else if err != nil {
+		return nil, err
+	}
 	var users []string
 	for _, removal := range c.removals {
 		change := c.admission.FindChange(removal.User)
 		isAffected := removal.User == c.caller.User || change != nil
-		if len(removal.LeavingDevices) > 0 && isAffected || removal.AwaitsJoin && change.GetState() == korvelv1.Membership_REMOVED {
+		lacksSeal := removal.AwaitsJoin || len(removal.UnverifiableCredential) > 0
+		if len(removal.LeavingDevices) > 0 && isAffected || lacksSeal && change.GetState() == korvelv1.Membership_REMOVED {
 			users = append(users, removal.User)
 		}
 	}
@@ -386,6 +392,9 @@ func (c *handshakeCall) admitUpdate() error {
 	} else if err := c.checkRows(); err != nil {
 		return err
 	}
+	if err := c.checkCredentials(c.handshake.GetProposedCredential()); err != nil {
+		return err
+	}
 	return c.validateInEpoch(func(epoch *group.Epoch) (err error) {
 		c.proposal, err = group.AdmitUpdate(epoch, c.handshake)
 		return err
@@ -408,7 +417,10 @@ func (c *call) createGroup(request *korvelv1.CreateGroupRequest) (*korvelv1.Comm
 	}
 	admission.Joins[0].CreatorTag = korvelv1.ComputeDeviceTag(c.caller.DeviceKey)
 	response, exists := &korvelv1.CommitResponse{}, false
-	if err = c.prepareJoins(admission.Joins, nil); err == nil {
+	if err = c.checkNewCredentials(admission, nil); err == nil {
+		err = c.prepareJoins(admission.Joins, nil)
+	}
+	if err == nil {
 		response.Sequence, err = c.proposeAdmission(admission, nil)
 	} else if isRefusal(err) {
 		response.Sequence, err = c.refuseAttempt(0, group.BuildIntentID(admission.Command), admission, err)

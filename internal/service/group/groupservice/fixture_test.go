@@ -181,7 +181,8 @@ type fixture struct {
 	// expectedRefreshCount is the sum of the arguments of Config.ExpectRefreshes.
 	expectedRefreshCount atomic.Int64
 	// clockOffset is the duration by which Config.ReadTime is ahead of the local clock.
-	clockOffset atomic.Int64
+	clockOffset        atomic.Int64
+	distrustedKeyCount atomic.Int64
 	// clientVersion is that of every caller, and waitedMs that of every request.
 	clientVersion, waitedMs uint32
 }
@@ -215,7 +216,7 @@ func runWithWrapper(
 			unattendedCounts: map[string]int{},
 		}}
 		factory := NewFactory(Config{
-			IssuerKeys: f.authority.IssuerKeys, SenderKey: f.authority.SenderKey, Retention: testRetention,
+			IssuerKeys: distrustingKeySet{f.authority.IssuerKeys, &f.distrustedKeyCount}, SenderKey: f.authority.SenderKey, Retention: testRetention,
 			SegmentAge:      testSegmentAge,
 			ReadTime:        func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) },
 			PushToOneMember: f.gateway.pushToOneMember,

@@ -56,6 +56,9 @@ func (c *call) serveRead(request *korvelv1.Request) (*korvelv1.Response, error) 
 	case *korvelv1.Request_GetCommitHistory:
 		response, err := c.getCommitHistory(body.GetCommitHistory)
 		return &korvelv1.Response{Body: &korvelv1.Response_CommitHistory{CommitHistory: response}}, err
+	case *korvelv1.Request_GetVoucher:
+		response, err := c.getVoucher(body.GetVoucher)
+		return &korvelv1.Response{Body: &korvelv1.Response_Voucher{Voucher: response}}, err
 	case *korvelv1.Request_GetRecovery:
 		response, err := c.getRecovery(body.GetRecovery)
 		return &korvelv1.Response{Body: &korvelv1.Response_Recovery{Recovery: response}}, err

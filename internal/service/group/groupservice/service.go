@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
@@ -39,6 +40,10 @@ const maxTreeCacheBytes = 128 << 20
 // Config is shared by the group shards of one node.
 type Config struct {
 	IssuerKeys group.CredentialVerifier
+	// SignVoucher is needed once an issuer key is distrusted. RequestIssuerKeys, if set, makes the node look for newer
+	// keys without blocking.
+	SignVoucher       func(credential.TreeStatement) ([]byte, error)
+	RequestIssuerKeys func()
 	// SenderKey signs the service's Remove proposals. It must be the same on every node.
 	SenderKey ed25519.PrivateKey
 	// Publish receives new records on every replica, in log order. It must not block or retain them.
@@ -68,14 +73,15 @@ func (c *Config) getTreeCacheBytes() int { return min(c.CacheBytes/4, maxTreeCac
 
 // node is the state that the group shards of one node share.
 type node struct {
-	config         Config
-	admitter       *group.Admitter
-	epochs         *epochCache
-	recipients     *group.RecipientCache
-	clientVersions *clientVersionCache
-	wrappers       *wrapperCache
-	depositLeases  depositLeases
-	depositWaiters depositWaiters
+	config            Config
+	admitter          *group.Admitter
+	epochs            *epochCache
+	recipients        *group.RecipientCache
+	clientVersions    *clientVersionCache
+	wrappers          *wrapperCache
+	depositLeases     depositLeases
+	depositWaiters    depositWaiters
+	issuedCredentials *issuedCredentialCache
 	// replicaCount includes stopped replicas until their memory is collected.
 	replicaCount *atomic.Int64
 	// Refreshes have their own workers, so that they never queue behind other work. So do those for which
@@ -119,16 +125,17 @@ func NewFactory(config Config) shard.ServiceFactory {
 	}
 	shared := &node{
 		config: config, replicaCount: new(atomic.Int64), admitter: group.NewAdmitter(config.IssuerKeys, config.SenderKey),
-		epochs:          &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
-		recipients:      group.NewRecipientCache(config.SenderKey),
-		wrappers:        newWrapperCache(),
-		clientVersions:  newClientVersionCache(),
-		awaitedWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
-		refreshWorkers:  newWorkerPool(coreCount/2, refreshQueueTimeout),
-		ordinaryWorkers: newWorkerPool(coreCount-1, ordinaryQueueTimeout),
-		scanWorkers:     newWorkerPool(coreCount-1, ordinaryQueueTimeout),
-		headWorkers:     newWorkerPool(coreCount-1, refreshQueueTimeout),
-		fetchWorkers:    newWorkerPool(coreCount/2, fetchQueueTimeout),
+		epochs:            &epochCache{entries: group.NewCache[*group.Epoch](config.getTreeCacheBytes())},
+		recipients:        group.NewRecipientCache(config.SenderKey),
+		wrappers:          newWrapperCache(),
+		clientVersions:    newClientVersionCache(),
+		awaitedWorkers:    newWorkerPool(coreCount/2, refreshQueueTimeout),
+		refreshWorkers:    newWorkerPool(coreCount/2, refreshQueueTimeout),
+		ordinaryWorkers:   newWorkerPool(coreCount-1, ordinaryQueueTimeout),
+		scanWorkers:       newWorkerPool(coreCount-1, ordinaryQueueTimeout),
+		headWorkers:       newWorkerPool(coreCount-1, refreshQueueTimeout),
+		fetchWorkers:      newWorkerPool(coreCount/2, fetchQueueTimeout),
+		issuedCredentials: newIssuedCredentialCache(),
 	}
 	return func(replica shard.Replica, router shard.Router) shard.Service {
 		s := &service{node: shared, Machine: shared.newMachine(), replica: replica, router: router}
@@ -172,6 +179,8 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.FindSentMessages.ServeInGoroutine(request, newScanHandler(s, (*group.View).FindSentMessages))
 	case servicepb.UndoChanges.Method:
 		servicepb.UndoChanges.ServeInGoroutine(request, s.undoChanges)
+	case servicepb.GetLeafAudit.Method:
+		servicepb.GetLeafAudit.ServeInGoroutine(request, s.getLeafAudit)
 	case servicepb.MethodEvict:
 		servicepb.Evict.ServeInGoroutine(request, s.evictUser)
 	default:
@@ -202,6 +211,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(s.prepareCacheScan(ctx))
 	tasks.Go(func() { s.runRetention(ctx) })
+	tasks.Go(func() { s.runLeafAudit(ctx) })
 	tasks.Go(func() { s.runArchiver(ctx) })
 	tasks.Go(func() { s.runTreeFill(ctx) })
 	tasks.Go(func() { s.runCleanup(ctx) })

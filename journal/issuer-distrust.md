@@ -1,0 +1,40 @@
+# Distrusting a leaked issuer key
+
+## Problem
+
+Every gateway of 0.3.0 held the issuer key, and a retired key stayed trusted for good. Deleting it broke joins, because idle members' leaves carry its signatures.
+With that key and a user's session, a test replaced the user's leaf by one with a higher credential epoch, which the owner could not resync over (I3).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Raise every revocation count | 300 million refreshes take 42 hours at 2,000 a second, ahead of real revocations. Not built |
+| Each group logs a cutoff, after which no leaf of the key enters. Accounts re-sign, and pools are voided | Offline users cannot be invited, and a Replacement in flight becomes invalid. It also fails on devices: a gateway forces a resync, and serves a tree whose forged leaf passes for an old one. Not built |
+| The cutoff is the first leaf of a later key in the tree | It needs no log entry, but has the same hole. Not built |
+| The new key countersigns each old credential | A device would download a signature for each member of each group, and history with a forged leaf would not replay. Not built |
+| **The service asks the account, and vouches for whole trees** | Chosen. Honest users do nothing, and no leaf is replaced unless it is suspect |
+
+## The service
+
+An account stores a digest of each credential that it issues. For those of earlier releases it has the certified epoch IDs, and the credentials in the last 4,096 records of its log.
+An epoch ID is public, so it alone proves nothing. A credential without a record is *unverifiable* if the log was trimmed before the upgrade or a restore may have lost it.
+Such a leaf is evicted with escrow. A forger can aim for that verdict, but the outer layer of a deposit is for the account's real devices.
+
+The audit's first command raises a count in the shard, and `Apply` refuses a commit that was admitted under a lower one. Without it, a commit in flight, or a leader with an old list, could put a
+forged leaf into a group that the audit has passed. A forged leaf is removed by an undo's two commands in one entry: the expulsion seals the group and
+marks the leaf's commits for a repair, and the reinstatement lets the real user rejoin without a deposit.
+
+## Devices
+
+A voucher covers the hash of a tree that the service has accepted, at any retained epoch. So history replays even with a forged leaf in it, and a gateway can only withhold.
+
+## Wrong guesses
+
+- My first design also had a voucher for each claimed KeyPackage, and a separate rule for Replacements. Neither is needed if the device checks the tree after its own commit
+  too: a forged KeyPackage then gets the Welcome of an epoch that the device never enters.
+- I first indexed the record by signing key alone. A thief can request a credential for any public key, which would have overwritten the record, and made the owner's leaves look forged.
+- I took the sender key for harmless, since the service accepts only its own proposals. But receipts were authenticated with it, and a forged receipt fences the cluster. A distrust now replaces
+  that secret. The key itself stays: replacing it takes a commit in every group, and gains only against a gateway that already splits a device from its group.
+- The store of an upgraded device kept the *next* issuer key of 0.3.0, which the gateways had held too, for as long as its first process ran. A list now replaces the stored keys.
+- An old copy of the operator's directory could rotate twice, and so sign a higher version that trusts the leaked key again. A list must not have fewer distrusted keys than the one that it replaces.
