@@ -23,9 +23,9 @@ import (
 const recoverDescription = `Return a cluster to service after it has lost a quorum or all its machines, or was started on old volumes.
 
 First start every node that still has a disk, or all of cluster.initial_members on empty ones. Empty nodes
-load the archive. A shard that cannot elect a leader continues from its most current replica. The command
-then repeats the lost revocations and removals, and stops any other cluster that uses the same archive.
-After a failure, run it again.
+load the archive. A shard that cannot elect a leader continues from the archive or from its most current
+replica. The command then repeats the lost revocations and removals, and stops any other cluster that uses
+the same archive. After a failure, run it again.
 
 With --backup, it only loads one stopped node. Do that for each of cluster.initial_members, start them,
 and run it once more without.`

@@ -47,6 +47,8 @@ type clusterOptions struct {
 	zoneCount int
 	// extraConfig is appended to each node.toml.
 	extraConfig string
+	// archiveURL replaces the directory.
+	archiveURL string
 	// binary replaces KORVEL_BINARY.
 	binary string
 }
@@ -83,6 +85,9 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	if c.binary == os.Getenv("KORVEL_BINARY") { // Earlier releases have no such value.
 		arguments = append([]string{"--required-acr", "any"}, arguments...)
+	}
+	if options.archiveURL != "" {
+		arguments = append([]string{"--archive", options.archiveURL}, arguments...)
 	}
 	c.requireCommand(append([]string{"cluster", "create", c.buildPath("config"), "--issuer-url", c.provider.URL, "--client-id", harness.ClientID,
 		"--administrator-group", harness.AdministratorGroup, "--account-shards", shardCount, "--group-shards", shardCount,

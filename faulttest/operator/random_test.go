@@ -113,6 +113,7 @@ func (m *model) restoreBackup(backup *modelBackup) {
 			harness.RequireSuccess(m.t, "empty a data directory", os.RemoveAll(m.getDataDirectory(id)))
 		}
 		harness.RequireSuccess(m.t, "copy a data directory", os.CopyFS(m.getDataDirectory(3), os.DirFS(backup.directory)))
+		harness.RequireSuccess(m.t, "delete the continuous backup", os.RemoveAll(m.buildPath("config/archive/objects/backup")))
 		m.startNodes(1, 2, 3)
 		time.Sleep(4 * time.Second)
 		recoveryOutput = m.requireOperator("recover", "--dry-run")

@@ -5,9 +5,11 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,11 +19,14 @@ import (
 	"korvel.example/korvel/faulttest/internal/harness"
 )
 
-// waitForBackup returns once the archive has everything that was acknowledged before the call.
-func (c *cluster) waitForBackup() {
+// waitForBackup returns once the archive has everything that was acknowledged before the call, by the nodes ids or by all.
+func (c *cluster) waitForBackup(ids ...int) {
 	c.t.Helper()
 	start := time.Now()
-	for id := range c.processes {
+	if ids == nil {
+		ids = slices.Collect(maps.Keys(c.processes))
+	}
+	for _, id := range ids {
 		harness.RequireSuccess(c.t, "wait for the backup", retryCall(callTimeout, func() error {
 			elapsed := time.Since(start).Seconds()
 			if lag := c.readMetric(id, "korvel_backup_lag_seconds"); lag >= elapsed {
@@ -147,4 +152,75 @@ func (c *cluster) startEmptyNodeAlone(id int) {
 	c.replaceConfigText(id, `(?s)\[\[cluster.initial_members.*`,
 		fmt.Sprintf("replication_factor = 1\ninitial_members = [{ id = %d, address = %q }]\n", id, c.computePeerAddress(id)))
 	c.startNodes(id)
+}
+
+// P1, P7. The archive has messages that no remaining disk has. A member who has not read them must get them.
+func TestFaultRecoveryContinuesTheArchiveBeyondTheDisks(t *testing.T) {
+	for name, loseDisks := range map[string]func(*cluster){
+		"old volumes": func(c *cluster) { c.bootSnapshot("snapshot") },
+		"one old volume": func(c *cluster) {
+			c.signalNodes(syscall.SIGKILL, c.listNodes()...)
+			copyDirectory(c.t, c.buildPath("snapshot"), c.buildPath("primary"))
+			c.startNodes(3)
+		},
+		"no replica": func(c *cluster) {
+			shards := c.listShards()
+			lost := shards[slices.IndexFunc(shards, func(s shardStatus) bool { return s.Name == "group-0" })].Replicas
+			c.signalNodes(syscall.SIGKILL, lost...)
+			for _, id := range lost {
+				harness.RequireSuccess(c.t, "empty a data directory", os.RemoveAll(c.getDataDirectory(id)))
+			}
+			c.startNodes(lost...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{shardCount: 1, nodeCount: map[bool]int{true: 4}[name == "no replica"]})
+			s := c.prepareTheft("kofi")
+			s.phone.closeDevice()
+			c.snapshotVolumes("snapshot")
+			texts := append([]string{"first"}, s.colleague.sendMessages(s.group, "second", "third")...)
+			c.waitForBackup()
+			s.colleague.closeDevice()
+			c.requireAdmin("revoke", "kofi", "laptop")
+			loseDisks(c)
+			t.Log(c.recoverShards())
+			s.phone.openDevice().expectMessages(s.group, texts...)
+			s.laptop.expectLockout(s.colleague.openDevice(), s.group)
+		})
+	}
+}
+
+// P7, P9. Standby machines have replaced the primary ones, and the operator returns to those without emptying them.
+func TestFaultReturnToReplacedMachinesContinuesTheArchive(t *testing.T) {
+	for name, keepsRunning := range map[string]bool{"restarted": false, "still running": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clusterOptions{shardCount: 1})
+			s := c.prepareTheft("kofi")
+			s.phone.closeDevice()
+			s.colleague.closeDevice()
+			standby := c.addNode()
+			c.addNode() // Its configuration serves the operator's commands.
+			c.retireNodes(nil, []int{1, 2, 3})
+			c.waitForBackup()
+			if !keepsRunning {
+				c.stopAllNodes()
+			}
+			c.startEmptyNodeAlone(standby)
+			c.requireCommand("recover", "--config", c.getConfigPath(standby))
+			s.colleague.transport.Addresses = c.addresses[standby-1 : standby]
+			texts := append([]string{"first"}, s.colleague.openDevice().sendMessages(s.group, "on standby")...)
+			s.colleague.closeDevice()
+			c.waitForBackup(standby)
+			c.signalNodes(syscall.SIGKILL, standby)
+			if !keepsRunning {
+				c.startNodes(1, 2, 3)
+			}
+			c.waitForStatusText("fenced (the archive belongs to another cluster")
+			t.Log(c.recoverShards())
+			c.waitUntilHealthy()
+			s.phone.openDevice().expectMessages(s.group, texts...)
+		})
+	}
 }

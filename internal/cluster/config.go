@@ -58,6 +58,8 @@ type Config struct {
 	RuntimeDirectory string
 	// LedgerDirectory, if set, exists on Environment.FS. It is never restored either, but survives a reboot.
 	LedgerDirectory string
+	// NewMachine returns the state machine with which a recovery replays a shard's entries from the archive.
+	NewMachine func(id shard.ID) shard.StateMachine
 	// LoadFailure is the result of the LoadRequest with which the node has last stopped. It may be nil.
 	LoadFailure *LoadFailure
 	// Archive is required on a data node.

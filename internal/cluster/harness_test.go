@@ -122,6 +122,7 @@ func (c *testCluster) getProxy(from, to shard.NodeID) *peertest.Proxy {
 func (c *testCluster) buildConfig(id shard.NodeID) Config {
 	m, config := c.machines[id], c.template
 	config.NodeID, config.Zone, config.GatewayOnly, config.AddressOverrides = id, m.zone, id == gatewayID, map[shard.NodeID]string{}
+	config.NewMachine = func(shard.ID) shard.StateMachine { return &ledgerService{} }
 	config.LedgerDirectory, config.Archive = m.ledgerDirectory, cmp.Or(m.archive, c.archive).Open()
 	if config.DataFS, config.RuntimeDirectory = m.disk, m.runtimeDirectory; m.wrapDisk != nil {
 		config.DataFS = m.wrapDisk(m.disk)

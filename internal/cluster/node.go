@@ -36,6 +36,7 @@ const (
 	methodClaimChain
 	methodFindRecoveryPoint
 	methodLoadArchive
+	methodFindShardPoint
 )
 
 const (
@@ -160,6 +161,7 @@ func (n *Node) registerHandlers() {
 		n.transport.RegisterHandler(methodReadChunk, buildRecoveryHandler(n, n.serveReadChunk))
 		n.transport.RegisterHandler(methodFindRecoveryPoint, n.handleFindRecoveryPoint)
 		n.transport.RegisterHandler(methodLoadArchive, n.handleLoadArchive)
+		n.transport.RegisterHandler(methodFindShardPoint, buildRecoveryHandler(n, n.serveFindShardPoint))
 		n.transport.RegisterHandler(methodClaimChain, buildRecoveryHandler(n, n.serveClaimChain))
 		n.transport.RegisterHandler(methodRestartShard, buildRecoveryHandler(n, n.serveRestartShard))
 	}

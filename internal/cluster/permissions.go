@@ -33,7 +33,7 @@ func (n *Node) isPermitted(message peer.Message) bool {
 		return method == placementReport || method == placementGetStatus
 	case methodFindLeader, methodDiscover, methodGetSpeeds, methodGetWallClock:
 		return true
-	case methodRestartShard, methodReadChunk, methodClaimChain, methodFindRecoveryPoint, methodLoadArchive:
+	case methodRestartShard, methodReadChunk, methodClaimChain, methodFindRecoveryPoint, methodLoadArchive, methodFindShardPoint:
 		return role == pki.RoleOperator
 	}
 	return rafthost.IsPermitted(message) || slices.Contains(n.config.Permissions[role].NodeMethods, shard.Method(message.Method))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"korvel.example/korvel/internal/cluster/archive"
+	"korvel.example/korvel/internal/cluster/archive/continuous"
 	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/rafthost"
 	"korvel.example/korvel/internal/cluster/shard"
@@ -26,23 +27,28 @@ const (
 	verificationTimeout = 30 * time.Second
 	// rebuildTimeout bounds the wait for a restarted shard's other replicas.
 	rebuildTimeout = 10 * time.Minute
+	// shardLoadTimeout bounds the calls that read a shard's backup, including their wait for other shards.
+	shardLoadTimeout = 6 * time.Hour
 )
 
-// ShardRestart is the forced recovery of a shard that cannot elect a leader.
+// ShardRestart is the forced recovery of one shard.
 type ShardRestart struct {
 	rafthost.Restart
 	ID shard.ID
 	// Reason is what the shard waits for.
 	Reason string
-	// Tail is the last entry of the source.
+	// Node gets the only voter. Tail is the last entry of its replica.
+	Node shard.NodeID
 	Tail rafthost.EntryID
 	// Head is that of the shard's chain.
-	Head archive.Chunk
-	// targetCount is the number of the shard's target nodes that have a replica.
-	targetCount int
+	Head archive.Chunk `json:"-"`
+	// Point is set if the archive has a later state than that replica.
+	Point *continuous.RecoveryPoint
+	// FallsBackToDisk continues the replica if Point cannot be loaded.
+	FallsBackToDisk bool
 }
 
-// PlanRestarts returns the shards that have no leader and elect none. It changes nothing.
+// PlanRestarts returns the shards that elect no leader, and those that another cluster or quorum has continued. It changes nothing.
 func (n *Node) PlanRestarts(ctx context.Context) ([]*ShardRestart, error) {
 	ids := listAllShards(n.topology.Load().Layout)
 	restarts, failures := make([]*ShardRestart, len(ids)), make([]error, len(ids))
@@ -58,12 +64,14 @@ func (n *Node) PlanRestarts(ctx context.Context) ([]*ShardRestart, error) {
 	return slices.DeleteFunc(restarts, func(restart *ShardRestart) bool { return restart == nil }), errors.Join(failures...)
 }
 
-// planRestart returns nil once the shard has a leader.
+// planRestart returns nil once the shard has a leader, unless that is fenced and the archive has a later state.
 func (n *Node) planRestart(ctx context.Context, id shard.ID) (*ShardRestart, error) {
-	for start := time.Now(); n.inspectShard(ctx, n.topology.Load(), id).Leader == 0; {
-		targets := n.topology.Load().Targets[id]
+	if status := n.inspectShard(ctx, n.topology.Load(), id); status.Leader != 0 && !status.IsFenced {
+		return nil, nil
+	}
+	for start := time.Now(); ; {
 		replicas := rafthost.InspectReplicas(ctx, n.transport, id, n.ListDataNodes(), recoveryInspectionTimeout)
-		status := describeShard(id, targets, replicas)
+		status := describeShard(id, n.topology.Load().Targets[id], replicas)
 		replicas = slices.DeleteFunc(replicas, func(replica rafthost.ReplicaStatus) bool { return replica.Membership.Version == 0 })
 		voters := rafthost.FindNewestMembership(replicas).Voters
 		timeout := verificationTimeout
@@ -71,12 +79,16 @@ func (n *Node) planRestart(ctx context.Context, id shard.ID) (*ShardRestart, err
 			timeout = absentVoterTimeout
 		}
 		switch {
-		case status.Leader != 0:
+		case status.Leader != 0 && !status.IsFenced:
 			return nil, nil
+		case status.Leader != 0:
+			restart, err := n.buildRestart(ctx, status, replicas)
+			if err != nil || restart.Point == nil {
+				return nil, err
+			}
+			return restart, nil
 		case !status.IsFenced && time.Since(start) < timeout:
-		case len(replicas) == 0:
-			return nil, fmt.Errorf("%s: no reachable node has a replica; start one, or restore the whole cluster", id)
-		case !hasQuorum(replicas):
+		case len(replicas) == 0 || !hasQuorum(replicas):
 			return n.buildRestart(ctx, status, replicas)
 		case time.Since(start) > verificationTimeout:
 			return nil, fmt.Errorf("%s has a quorum but no leader: %s", id, status.WaitReason)
@@ -85,7 +97,6 @@ func (n *Node) planRestart(ctx context.Context, id shard.ID) (*ShardRestart, err
 			return nil, ctx.Err()
 		}
 	}
-	return nil, nil
 }
 
 func hasUsableDisk(replicas []rafthost.ReplicaStatus, voter rafthost.ReplicaID) bool {
@@ -110,31 +121,35 @@ func hasQuorum(replicas []rafthost.ReplicaStatus) bool {
 
 // buildRestart selects the most current log. Of equal ones it takes the preferred leader's, which spreads the rebuilds.
 func (n *Node) buildRestart(ctx context.Context, status ShardStatus, replicas []rafthost.ReplicaStatus) (*ShardRestart, error) {
-	rankNode := func(replica rafthost.ReplicaStatus) uint {
-		return uint(slices.Index(status.Targets, replica.ID.NodeID()))
-	}
-	source := slices.MaxFunc(replicas, func(a, b rafthost.ReplicaStatus) int {
-		return cmp.Or(compareTails(a, b), cmp.Compare(rankNode(b), rankNode(a)))
-	})
-	restart := &ShardRestart{ID: status.ID, Reason: cmp.Or(source.WaitReason, status.WaitReason), Tail: source.Tail}
-	restart.Source, restart.Cause = source.ID, shard.CauseUnsafeRecovery
-	if status.IsFenced {
+	restart, nodes := &ShardRestart{ID: status.ID, Reason: status.WaitReason}, status.Targets
+	if restart.Cause = shard.CauseUnsafeRecovery; status.IsFenced {
 		restart.Cause = shard.CauseBehindLedger
+	}
+	if len(replicas) > 0 {
+		rankNode := func(replica rafthost.ReplicaStatus) uint {
+			return uint(slices.Index(status.Targets, replica.ID.NodeID()))
+		}
+		source := slices.MaxFunc(replicas, func(a, b rafthost.ReplicaStatus) int {
+			return cmp.Or(compareTails(a, b), cmp.Compare(rankNode(b), rankNode(a)))
+		})
+		restart.Source, restart.Tail, restart.Reason = source.ID, source.Tail, cmp.Or(source.WaitReason, status.WaitReason)
+		restart.LastIndex, nodes = source.Tail.Index, []shard.NodeID{source.ID.NodeID()}
 	}
 	var archivedTerm uint64
 	for _, replica := range replicas {
 		archivedTerm, restart.MaxTerm = max(archivedTerm, replica.ArchivedTerm), max(restart.MaxTerm, replica.Term, replica.ArchivedTerm)
 		restart.RecoveryCount = max(restart.RecoveryCount, replica.Membership.CountRecoveries())
-		if slices.Contains(status.Targets, replica.ID.NodeID()) {
-			restart.targetCount++
+	}
+	var err error
+	for _, restart.Node = range nodes {
+		if err = n.readArchiveForRestart(ctx, restart); err == nil {
+			break
 		}
 	}
-	encoding, err := n.callForRecovery(ctx, source.ID.NodeID(), methodReadChunk, status.ID, chainRequest{})
-	if err == nil && len(encoding) > 0 {
-		restart.Head, err = archive.DecodeChunk(encoding)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: repair the archive, or configure an empty one: %w", status.ID, err)
+		return nil, fmt.Errorf("%s: none of nodes %v can read the archive; start them, or repair it: %w", status.ID, nodes, err)
+	} else if restart.Source == 0 && restart.Point == nil && status.ID != placementShard {
+		return nil, fmt.Errorf("%s: no reachable node has a replica, and the archive has no snapshot; start a node that has one", status.ID)
 	}
 	// The terms of another cluster are unrelated.
 	isComparable := restart.Head.GetNumber() == 0 || restart.Head.ClusterId == n.topology.Load().ClusterID
@@ -142,25 +157,61 @@ func (n *Node) buildRestart(ctx context.Context, status ShardStatus, replicas []
 	return restart, nil
 }
 
+// readArchiveForRestart sets Head and Point.
+func (n *Node) readArchiveForRestart(ctx context.Context, restart *ShardRestart) error {
+	encoding, err := n.callForRecovery(ctx, restart.Node, methodReadChunk, restart.ID, chainRequest{})
+	if err != nil || len(encoding) == 0 {
+		return err
+	} else if restart.Head, err = archive.DecodeChunk(encoding); err != nil || restart.ID == placementShard {
+		return err
+	}
+	owners := restart.Head.ListOwners()
+	encoding, err = n.callForRecovery(ctx, restart.Node, methodFindShardPoint, restart.ID, owners)
+	if err != nil || len(encoding) == 0 {
+		return err
+	}
+	point := &continuous.RecoveryPoint{}
+	if err := json.Unmarshal(encoding, point); err != nil {
+		return err
+	}
+	// Start numbers order the terms of one cluster. A cluster that has yet to own the chain was just restored, and keeps that state.
+	found, ownID := point.Shards[restart.ID], n.topology.Load().ClusterID
+	last := rafthost.EntryID{Term: found.Head.LastTerm, Index: found.Head.LastIndex}
+	if restart.Source == 0 || found.ClusterID == ownID && last.Compare(restart.Tail) > 0 ||
+		slices.Index(owners, found.ClusterID) < slices.Index(owners, ownID) {
+		restart.Point, restart.LastIndex, restart.MaxTerm = point, max(restart.LastIndex, last.Index), max(restart.MaxTerm, last.Term)
+	}
+	return nil
+}
+
 // RestartShard performs a result of PlanRestarts. Acknowledged writes that its source lacks are lost, so the shard stays
 // fenced until package restore resumes it.
 func (n *Node) RestartShard(ctx context.Context, restart *ShardRestart) error {
-	_, err := n.callForRecovery(ctx, restart.Source.NodeID(), methodRestartShard, restart.ID, restart.Restart)
+	_, err := n.callForRecovery(ctx, restart.Node, methodRestartShard, restart.ID, restart)
 	return err
 }
 
-// WaitForRebuild follows RestartShard. It reports whether the nodes that had a replica have become voters again.
+// WaitForRebuild follows RestartShard. It reports whether the shard's reachable target nodes have become its voters.
 func (n *Node) WaitForRebuild(ctx context.Context, restart *ShardRestart) bool {
 	for deadline := time.Now().Add(rebuildTimeout); time.Now().Before(deadline) && shard.SleepContext(ctx, recoveryPollInterval); {
-		replicas := rafthost.InspectReplicas(ctx, n.transport, restart.ID, n.topology.Load().Targets[restart.ID], statusInspectionTimeout)
+		targets := n.topology.Load().Targets[restart.ID]
+		replicas := rafthost.InspectReplicas(ctx, n.transport, restart.ID, append([]shard.NodeID{restart.Node}, targets...), statusInspectionTimeout)
 		membership := rafthost.FindNewestMembership(replicas)
-		// A node that has failed since the plan is not awaited.
-		if membership.CountRecoveries() > restart.RecoveryCount && len(membership.Voters) >= min(restart.targetCount, len(replicas)) ||
-			restart.targetCount == 0 {
+		pending := rafthost.SubtractNodes(targets, rafthost.ListNodes(membership.Voters))
+		if membership.CountRecoveries() > restart.RecoveryCount && !slices.ContainsFunc(pending, func(node shard.NodeID) bool {
+			return n.isReachable(ctx, node)
+		}) {
 			return true
 		}
 	}
 	return false
+}
+
+func (n *Node) isReachable(ctx context.Context, node shard.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, statusInspectionTimeout)
+	defer cancel()
+	_, err := rafthost.CallPeer(ctx, n.transport, node, peer.LaneControl, peer.Message{Method: methodGetWallClock})
+	return err == nil
 }
 
 // ClaimChain makes a fenced shard the owner of its chain. That deposes any other cluster which still uses the archive.
@@ -176,12 +227,65 @@ func (n *Node) ClaimChain(ctx context.Context, id shard.ID) error {
 	return err
 }
 
-func (n *Node) serveRestartShard(ctx context.Context, id shard.ID, restart rafthost.Restart) ([]byte, error) {
-	return nil, n.host.RestartShard(ctx, id, restart)
+func (n *Node) serveRestartShard(ctx context.Context, id shard.ID, restart ShardRestart) ([]byte, error) {
+	if restart.Point == nil {
+		return nil, n.host.RestartShard(ctx, id, restart.Restart, nil)
+	}
+	staged, err := n.stageArchivedShard(ctx, id, restart)
+	if err == nil {
+		defer staged.Discard()
+	} else if !restart.FallsBackToDisk || restart.Source == 0 {
+		return nil, err
+	} else {
+		n.config.Logger.Error("continuing the replica, because the archive's later state cannot be loaded", "shard", id.String(), "error", err)
+	}
+	return nil, n.host.RestartShard(ctx, id, restart.Restart, staged)
+}
+
+func (n *Node) stageArchivedShard(ctx context.Context, id shard.ID, restart ShardRestart) (*rafthost.StagedShard, error) {
+	found, ownID := restart.Point.Shards[id], n.topology.Load().ClusterID
+	if found == nil || len(found.Head.GetSnapshots()) == 0 {
+		return nil, fmt.Errorf("node %d cannot load this recovery point of shard %s", n.config.NodeID, id)
+	}
+	reader := restart.Point.OpenShard(n.config.Archive.GetBulkStore(), id)
+	source := rafthost.Import{
+		Shards: []shard.ID{id}, NewMachine: n.config.NewMachine,
+		ReadRows:    func(_ shard.ID, visit shard.RowFunc) error { return reader.ReadRows(ctx, visit) },
+		ReadEntries: func(_ shard.ID, visit rafthost.EntryFunc) error { return reader.ReadEntries(ctx, visit) },
+		FinishShard: func(_ shard.ID, store shard.Store) {
+			if found.ClusterID != ownID {
+				shard.ReassignSegments(store, func(clusterID uint64) uint64 { return cmp.Or(clusterID, found.ClusterID) })
+			}
+			shard.MarkRolledBack(store, restart.Cause)
+		},
+	}
+	for {
+		if staged, err := n.host.StageShard(ctx, source); !errors.Is(err, continuous.ErrRetryWithOlderSnapshot) {
+			return staged, err
+		}
+	}
+}
+
+// serveFindShardPoint returns nothing if none of clusterIDs has a snapshot.
+func (n *Node) serveFindShardPoint(ctx context.Context, id shard.ID, clusterIDs []uint64) ([]byte, error) {
+	point, err := continuous.FindShardPoint(ctx, n.config.Archive.GetBulkStore(), id, clusterIDs...)
+	if errors.Is(err, continuous.ErrNoSnapshot) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return json.Marshal(point)
 }
 
 func (n *Node) serveClaimChain(ctx context.Context, id shard.ID, _ any) ([]byte, error) {
 	return nil, n.host.ClaimChain(ctx, id)
+}
+
+func getRecoveryTimeout(method peer.Method) time.Duration {
+	if method == methodRestartShard || method == methodFindShardPoint {
+		return shardLoadTimeout
+	}
+	return chainCallTimeout
 }
 
 // callForRecovery fails with an error that permits a retry, because each call is idempotent.
@@ -190,7 +294,7 @@ func (n *Node) callForRecovery(ctx context.Context, node shard.NodeID, method pe
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*chainCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*getRecoveryTimeout(method))
 	defer cancel()
 	reply, err := rafthost.CallPeer(ctx, n.transport, node, peer.LaneRequest, peer.Message{Method: method, Tag: uint64(id), Payload: payload})
 	if err != nil {
@@ -210,7 +314,7 @@ func buildRecoveryHandler[T any](
 			return
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(n.ctx, chainCallTimeout)
+			ctx, cancel := context.WithTimeout(n.ctx, getRecoveryTimeout(message.Method))
 			defer cancel()
 			reply(serve(ctx, shard.ID(message.Tag), request))
 		}()

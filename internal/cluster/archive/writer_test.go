@@ -3,6 +3,7 @@ package archive_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"korvel.example/korvel/internal/cluster/archive"
@@ -165,5 +166,44 @@ func TestStoreWithoutConditionalWritesGetsNoChunk(t *testing.T) {
 	requireNoError(t, err)
 	if err := appendEntry(t, archive.New(store, 0).OpenChain(1, testShard).NewWriter(), 1); !errors.Is(err, objectstore.ErrUnconditional) {
 		t.Errorf("the write returned %v, expected ErrUnconditional", err)
+	}
+}
+
+func TestRecoveryChunkChangesTheOwner(t *testing.T) {
+	store := archivetest.NewStore()
+	writer := startWriter(t, store)
+	requireNoError(t, appendEntry(t, writer, 1))
+	head := writer.GetHead()
+	for _, clusterID := range []uint64{2, 3, 1} {
+		chain := store.Open().OpenChain(clusterID, testShard)
+		if !chain.HasOtherOwner(head, 0) {
+			t.Fatalf("cluster %d owns the chunk %v", clusterID, head.Chunk)
+		}
+		var err error
+		head, err = chain.AppendChunk(t.Context(), chain.NewRecoveryChunk(head, 0, 0))
+		if requireNoError(t, err); chain.HasOtherOwner(head, 0) || !chain.HasOtherOwner(head, 1) {
+			t.Fatalf("the chunk is %v, expected only recovery 0 of cluster %d to own it", head.Chunk, clusterID)
+		}
+	}
+	if owners := head.ListOwners(); !slices.Equal(owners, []uint64{1, 3, 2}) || head.Ledger.LastIndex != 1 {
+		t.Errorf("the head is %v, expected the owners 1, 3 and 2, and the ledger", head.Chunk)
+	}
+}
+
+func TestRecoveryReadsPastADamagedHead(t *testing.T) {
+	store := archivetest.NewStore()
+	writer, chain := startWriter(t, store), store.Open().OpenChain(1, testShard)
+	requireNoError(t, appendEntry(t, writer, 1), appendEntry(t, writer, 2))
+	start, err := chain.AppendChunk(t.Context(), writer.GetHead().NewStartChunk(0, nil))
+	requireNoError(t, err)
+	for damagedCount, expectedIndex := range []uint64{2, 2, 1, 0} {
+		if damagedCount > 0 {
+			corruptObject(t, store, listChunkKeys(t, store)[damagedCount-1])
+		}
+		head, err := chain.ReadHeadForRecovery(t.Context())
+		requireNoError(t, err)
+		if head.Number != 3 || head.FollowsLoss != (damagedCount > 0) || head.Ledger.GetLastIndex() != expectedIndex || head.Term < start.Term {
+			t.Errorf("with %d damaged chunks the head is %v, expected entry %d", damagedCount, head.Chunk, expectedIndex)
+		}
 	}
 }

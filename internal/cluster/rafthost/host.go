@@ -131,6 +131,7 @@ type Host struct {
 	snapshotSlots         sync.Map // shard.NodeID to chan struct{}
 	snapshotLimiter       *rate.Limiter
 	incomingSnapshotCount atomic.Int32
+	stagingSlots          chan struct{}
 	logReads              chan func()
 
 	loop eventLoop
@@ -153,6 +154,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		config: config, nodeID: config.Transport.NodeID(), pacer: config.Transport.Pacer(),
 		failure: make(chan error, 1), events: newQueue[func()](),
 		snapshotLimiter: rate.NewLimiter(rate.Limit(config.SnapshotBytesPerSecond), snapshotChunkBytes),
+		stagingSlots:    make(chan struct{}, maxStagingShards),
 		logReads:        make(chan func(), 1024),
 		commitMarks:     commitMarkFile{writes: newQueue[*markWrite](), latest: map[shard.ID]commitMark{}},
 	}

@@ -91,7 +91,7 @@ func TestProposalsKeepOrderAndStayInTheirTerm(t *testing.T) {
 		}
 	}
 	<-done
-	if err := host.RestartShard(t.Context(), soleVoterShard, Restart{Source: host.getReplicas()[soleVoterShard].getAppliedState().ReplicaID}); err != nil { // starts a new term
+	if err := host.RestartShard(t.Context(), soleVoterShard, Restart{Source: host.getReplicas()[soleVoterShard].getAppliedState().ReplicaID}, nil); err != nil { // starts a new term
 		t.Fatal(err)
 	}
 	if _, err := (<-service.leaders).Propose(term, nil); !errors.Is(err, shard.ErrNotLeader) {

@@ -59,7 +59,7 @@ func ImportShards(ctx context.Context, config HostConfig, source Import) (replac
 	if err := disk.RemoveAll(nested.DataDirectory); err != nil {
 		return "", err
 	}
-	if err := buildImport(ctx, nested, source); err != nil {
+	if err := buildImport(ctx, nested, source, func(s *storage) error { return s.db.Flush() }); err != nil {
 		return "", err
 	}
 	if err := durable.WriteJSON(disk, config.getPath(originFileName), source.Origin); err != nil {
@@ -76,7 +76,8 @@ func ImportShards(ctx context.Context, config HostConfig, source Import) (replac
 	return replacedDirectory, nil
 }
 
-func buildImport(ctx context.Context, config HostConfig, source Import) (err error) {
+// buildImport calls finish once every shard is loaded.
+func buildImport(ctx context.Context, config HostConfig, source Import, finish func(*storage) error) (err error) {
 	for _, name := range []string{stagingDirectoryName, segmentDirectoryName} {
 		if err := durable.CreateDirectory(config.DataFS, config.getPath(name)); err != nil {
 			return err
@@ -97,7 +98,7 @@ func buildImport(ctx context.Context, config HostConfig, source Import) (err err
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return errors.Join(s.db.Flush(), context.Cause(ctx))
+	return errors.Join(finish(s), context.Cause(ctx))
 }
 
 func (s *storage) importShard(ctx context.Context, id shard.ID, source Import) error {

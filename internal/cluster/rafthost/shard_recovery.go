@@ -21,10 +21,11 @@ func (m Membership) CountRecoveries() uint64 { return m.Version >> recoveryCount
 
 // Restart describes the forced recovery of a shard.
 type Restart struct {
-	// Source is the replica whose log is continued. A repeated request finds another one, and fails.
+	// Source is the node's replica, or zero if that is empty or absent. A repeated request finds another one, and fails.
 	Source ReplicaID           `json:"source"`
 	Cause  shard.RollbackCause `json:"cause"`
-	// MaxTerm and RecoveryCount are the highest of any replica.
+	// LastIndex, MaxTerm and RecoveryCount are the highest of any replica, and of the archive's log.
+	LastIndex     uint64 `json:"last_index"`
 	MaxTerm       uint64 `json:"max_term"`
 	RecoveryCount uint64 `json:"recovery_count"`
 	// FollowsLoss means that the archive lacks a chunk which a replica knows.
@@ -50,18 +51,11 @@ func (h *Host) ClaimChain(ctx context.Context, id shard.ID) error {
 	return err
 }
 
-// RestartShard makes this node's replica of a shard its only voter, under a new ID, after applying every entry of its
-// log. It bypasses I8: acknowledged commands that this replica lacks are lost, so the shard is fenced. A start chunk
-// first supersedes the other replicas.
-func (h *Host) RestartShard(ctx context.Context, id shard.ID, restart Restart) error {
-	findSource := func() (*replica, error) {
-		r, err := h.findReplica(id)
-		if err == nil && (r.record.ID != restart.Source || r.membership.Version == 0) {
-			return nil, fmt.Errorf("the replica of shard %s on node %d is empty or has been replaced", id, h.nodeID)
-		}
-		return r, err
-	}
-	err := h.runOnLoop(func() error { _, err := findSource(); return err })
+// RestartShard makes this node's replica of a shard its only voter, under a new ID. It applies every entry of its log, or
+// replaces its rows by those of archived, unless that is nil. It bypasses I8: acknowledged commands that the result
+// lacks are lost, so the shard is fenced. A start chunk first supersedes the other replicas.
+func (h *Host) RestartShard(ctx context.Context, id shard.ID, restart Restart, archived *StagedShard) error {
+	err := h.runOnLoop(func() error { _, err := h.findRestartSource(id, restart.Source); return err })
 	if err != nil {
 		return err
 	}
@@ -69,18 +63,32 @@ func (h *Host) RestartShard(ctx context.Context, id shard.ID, restart Restart) e
 	if err != nil {
 		return err
 	}
+	record := replicaRecord{ID: NewReplicaID(h.nodeID), Term: start.Term, ArchivedTerm: start.Term, Trust: TrustVerified}
+	state := appliedState{
+		ReplicaID: record.ID, Applied: EntryID{start.Term, restart.LastIndex + 1}, IsCompared: true,
+		Membership: Membership{Version: start.RecoveryCount<<recoveryCountShift + 1, Voters: []ReplicaID{record.ID}},
+	}
+	if archived != nil {
+		if err := archived.tables.finishTables(state); err != nil {
+			return err
+		}
+	}
 	return h.awaitLoop(func(done func(error)) {
-		r, err := findSource()
+		r, err := h.findRestartSource(id, restart.Source)
 		if err != nil {
 			done(err)
 			return
 		}
-		r.logger.Warn("restarting the shard from this replica; acknowledged commands may be lost", "last_index", r.log.getLastIndex())
+		r.logger.Warn("restarting the shard; acknowledged commands may be lost",
+			"last_index", r.log.getLastIndex(), "is_from_archive", archived != nil)
 		r.stopRaft()
 		entries := slices.Clone(r.log.listCachedAfter(r.applied.Index))
-		record := replicaRecord{ID: NewReplicaID(h.nodeID), Term: start.Term, ArchivedTerm: start.Term, Trust: TrustVerified}
-		membership := Membership{Version: start.RecoveryCount<<recoveryCountShift + 1, Voters: []ReplicaID{record.ID}}
-		r.replaceState(func() (appliedState, error) { return r.forceSoleVoter(record.Term, membership, restart.Cause, entries) }, func() {
+		r.replaceState(func() (appliedState, error) {
+			if archived != nil {
+				return state, r.ingestSnapshot(&stagedSnapshot{tableWriter: archived.tables})
+			}
+			return r.forceSoleVoter(state, restart.Cause, entries)
+		}, func() {
 			r.record, r.archiveFailure, r.witnessSearch, r.absentVoters = record, nil, nil, nil
 			r.saveRecord()
 			r.startRaft()
@@ -88,6 +96,20 @@ func (h *Host) RestartShard(ctx context.Context, id shard.ID, restart Restart) e
 			h.loop.runAfterSync(func() { done(nil) })
 		})
 	})
+}
+
+// findRestartSource creates an empty replica if source is zero and the node has none.
+func (h *Host) findRestartSource(id shard.ID, source ReplicaID) (*replica, error) {
+	if source == 0 && h.getReplicas()[id] == nil {
+		if _, err := h.createEmptyReplica(id, Membership{}); err != nil {
+			return nil, err
+		}
+	}
+	r, err := h.findReplica(id)
+	if err == nil && r.record.ID != source && (source != 0 || r.membership.Version != 0) {
+		return nil, fmt.Errorf("the replica of shard %s on node %d has been replaced", id, h.nodeID)
+	}
+	return r, err
 }
 
 func appendRestartChunk(ctx context.Context, chain archive.Chain, restart Restart) (archive.Chunk, error) {
@@ -105,9 +127,8 @@ func appendRestartChunk(ctx context.Context, chain archive.Chain, restart Restar
 	}
 }
 
-func (r *replica) forceSoleVoter(
-	term uint64, membership Membership, cause shard.RollbackCause, entries []*raftpb.Entry,
-) (appliedState, error) {
+// forceSoleVoter applies entries, and returns state with an index after theirs.
+func (r *replica) forceSoleVoter(state appliedState, cause shard.RollbackCause, entries []*raftpb.Entry) (appliedState, error) {
 	current := &r.applier.state
 	entries = slices.DeleteFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= current.Applied.Index })
 	if err := r.executeBatch(&applyBatch{entries: entries}); err != nil {
@@ -120,8 +141,6 @@ func (r *replica) forceSoleVoter(
 			return appliedState{}, err
 		}
 	}
-	state := appliedState{
-		ReplicaID: membership.Voters[0], Applied: EntryID{term, current.Applied.Index + 1}, Membership: membership, IsCompared: true,
-	}
+	state.Applied.Index = max(state.Applied.Index, current.Applied.Index+1)
 	return state, r.host.storage.persistAppliedStates(map[shard.ID]appliedState{r.id: state})
 }

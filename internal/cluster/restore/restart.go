@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/cluster/shard"
@@ -13,8 +15,8 @@ import (
 
 var errOldArchive = errors.New("the archive is empty, damaged, or older than the data")
 
-// restartShards continues each shard that cannot elect a leader from its most current replica. That deletes the others,
-// so it first checks the archive for all shards.
+// restartShards continues each shard that cannot elect a leader from the archive or its most current replica. That
+// deletes the others, so it first checks the archive for all shards.
 func (r *resumption) restartShards(ctx context.Context) (restartCount int, _ error) {
 	planned, err := r.cluster.PlanRestarts(ctx)
 	if err != nil {
@@ -22,9 +24,8 @@ func (r *resumption) restartShards(ctx context.Context) (restartCount int, _ err
 	}
 	restarts := map[shard.ID]*cluster.ShardRestart{}
 	for _, restart := range planned {
-		restarts[restart.ID] = restart
-		r.printProgress("%s: restarting from entry %d on node %d, because it has no leader: %s",
-			restart.ID, restart.Tail.Index, restart.Source.NodeID(), restart.Reason)
+		restarts[restart.ID], restart.FallsBackToDisk = restart, r.Policy != RequireArchive
+		r.printRestart(restart)
 	}
 	ids := slices.Sorted(maps.Keys(restarts))
 	err = visitShards(ids, func(id shard.ID) error {
@@ -48,4 +49,13 @@ func (r *resumption) restartShards(ctx context.Context) (restartCount int, _ err
 		}
 		return ctx.Err()
 	})
+}
+
+func (r *resumption) printRestart(restart *cluster.ShardRestart) {
+	source := fmt.Sprintf("entry %d on node %d", restart.Tail.Index, restart.Node)
+	if restart.Point != nil {
+		moment := time.UnixMilli(restart.Point.Shards[restart.ID].Head.UnixMs)
+		source = strings.Join(append([]string{"the archive's state of " + moment.Format(time.RFC3339)}, restart.Point.Warnings...), "; ")
+	}
+	r.printProgress("%s: restarting from %s. Its status: %s", restart.ID, source, restart.Reason)
 }

@@ -232,7 +232,7 @@ func (n *node) buildClusterConfig() cluster.Config {
 	config.TLS, config.Services, config.Logger = n.secrets.newPeerTLSConfig(), n.buildServices(), n.logger
 	config.Environment, config.LedgerDirectory = n.environment, n.config.GetLedgerDirectory()
 	config.Permissions = rolePermissions
-	config.Archive = n.archive
+	config.Archive, config.NewMachine = n.archive, NewStateMachine
 	return config
 }
 

@@ -114,3 +114,8 @@ func (c *Cluster) loadBackup(ctx context.Context, directory string, isClone bool
 		return err
 	})...)
 }
+
+// EraseContinuousBackup leaves the archive's ledgers, so a recovery continues from the disks.
+func (n *Node) EraseContinuousBackup() error {
+	return os.RemoveAll(filepath.Join(n.cluster.GetArchiveDirectory(), "objects", "backup"))
+}

@@ -67,7 +67,9 @@ func (s *restoreScenario) copyDirectories() func(...func(*localcluster.Node) err
 		}
 	}
 	s.requireNoError(s.Cluster.WaitHealthy(s.ctx))
-	return func(edits ...func(*localcluster.Node) error) { s.requireNoError(s.Cluster.RollBackDisks(edits...)) }
+	return func(edits ...func(*localcluster.Node) error) {
+		s.requireNoError(s.Cluster.RollBackDisks(append(edits, (*localcluster.Node).EraseContinuousBackup)...))
+	}
 }
 
 // stopSurvivor stops one node. The rollback destroys the data of the other two, and recovers from that one.
@@ -77,7 +79,9 @@ func (s *restoreScenario) stopSurvivor() func(...func(*localcluster.Node) error)
 	s.requireNoError(nodes[1].Kill())
 	s.requireSuccess(s.Cluster.ResumeShards(s.ctx, restore.Options{}))
 	s.requireNoError(errors.Join(nodes[0].Stop(), nodes[1].Restart()))
-	return func(edits ...func(*localcluster.Node) error) { s.recoverUnsafely(nodes[0], nodes[1:], edits...) }
+	return func(edits ...func(*localcluster.Node) error) {
+		s.recoverUnsafely(nodes[0], nodes[1:], append(edits, (*localcluster.Node).EraseContinuousBackup)...)
+	}
 }
 
 // recoverUnsafely empties lostNodes, starts survivor, and recovers the shards that have lost their quorum.

@@ -99,6 +99,16 @@ func FindRecoveryPoint(ctx context.Context, store *objectstore.Store, clusterIDs
 	return point, nil
 }
 
+// FindShardPoint is FindRecoveryPoint for one shard. The result has only Shards and Warnings.
+func FindShardPoint(ctx context.Context, store *objectstore.Store, id shard.ID, clusterIDs ...uint64) (*RecoveryPoint, error) {
+	found, warning, err := findShardPoint(ctx, store, clusterIDs, id)
+	point := &RecoveryPoint{Shards: map[shard.ID]*ShardPoint{id: found}}
+	if warning != "" {
+		point.Warnings = []string{warning}
+	}
+	return point, err
+}
+
 func findShardPoint(
 	ctx context.Context, store *objectstore.Store, clusterIDs []uint64, id shard.ID,
 ) (_ *ShardPoint, warning string, _ error) {

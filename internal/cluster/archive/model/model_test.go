@@ -53,6 +53,7 @@ const (
 	acknowledgeAfterPut rule = "acknowledge only after the write"
 	receiptNonce        rule = "a receipt covers the leader's nonce"
 	recoverFromHead     rule = "a recovery continues the head"
+	chainOwner          rule = "only the replicas of the last recovery write"
 )
 
 type bounds struct{ entries, changes, stops, rollbacks, copies, recoveries, archiveRollbacks uint8 }
@@ -118,6 +119,11 @@ var scenarios = []scenario{
 		name: "three old disks and a recovery", expected: keepsArchived, initialVoters: threeVoters,
 		bounds: bounds{entries: 2, rollbacks: 3, recoveries: 1}, prefix: "append(A) commit(A,B) archive(A)",
 		neededRules: []rule{recoverFromHead},
+	},
+	{
+		name: "a recovery beside a running majority", expected: hasOneChain, initialVoters: threeVoters,
+		bounds: bounds{entries: 3, copies: 2, recoveries: 1}, prefix: "copy(A) copy(B) recover(A',B')",
+		copiesRunningNodes: true, neededRules: []rule{chainOwner},
 	},
 	{
 		name: "two running copies", expected: keepsArchived &^ keepsAcknowledged, initialVoters: threeVoters,

@@ -31,7 +31,7 @@ type epochs [replicaCount]uint8
 // is a bit set.
 type machine struct {
 	mode                                  mode
-	isLeader                              bool
+	isLeader, isRecovered                 bool
 	tip, floor, term, formerTips, applied uint8
 	epochs                                epochs
 }
@@ -47,6 +47,7 @@ type state struct {
 	lastEntry               uint8
 	head, archivedTerm      uint8 // the archive's last entry, and the term of its last start chunk
 	archivedEpochs          epochs
+	isRecovered             bool  // the chain belongs to the machines with that field
 	confirmed, acknowledged uint8 // bit sets of entry IDs
 	remaining               bounds
 }

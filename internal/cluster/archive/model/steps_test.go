@@ -194,10 +194,18 @@ func (t *transitions) runRaft(s state, i int, peers []int) {
 
 // uploadChunks also covers a deposed leader, which may still upload and acknowledge what it has committed.
 func (t *transitions) uploadChunks(s *state, i int) {
+	// A leader can compare only terms and ledger entries with the head, so any later term of a former quorum would pass.
+	isFormer := s.isRecovered && !s.machines[i].isRecovered
+	if isFormer && t.hasRule(chainOwner) {
+		return
+	}
 	if s.machines[i].term < s.archivedTerm && t.hasRule(startChunkDeposes) {
 		next := *s
 		m := &next.machines[i]
-		if m.isLeader, m.term = false, s.archivedTerm; s.isSuperseded(i, s.archivedEpochs) {
+		if m.isLeader, m.term = false, s.archivedTerm; isFormer {
+			t.visit(next, step{"read-start-chunk", i, nil}, 0)
+			return
+		} else if s.isSuperseded(i, s.archivedEpochs) {
 			m.mode = unmarked
 		} else {
 			m.epochs = mergeEpochs(m.epochs, s.archivedEpochs)
@@ -208,7 +216,7 @@ func (t *transitions) uploadChunks(s *state, i int) {
 	for id := range s.lastEntry + 1 {
 		isNew := s.containsEntry(s.machines[i].tip, id) && s.confirmed>>id&1 == 1 && id != s.head
 		isCurrent := s.entries[id].term == s.machines[i].term // Raft commits only through an entry of the leader's term.
-		if isNew && isCurrent && (s.containsEntry(id, s.head) || !t.hasRule(conditionalPut)) {
+		if isNew && isCurrent && (s.containsEntry(id, s.head) || isFormer || !t.hasRule(conditionalPut)) {
 			next := *s
 			next.head, next.acknowledged = id, s.acknowledged|s.entries[id].log
 			t.visit(next, step{"archive", i, nil}, 0)
@@ -226,6 +234,7 @@ func (t *transitions) replaceReplica(s state, i int, peers []int) {
 		leader, follower = follower, leader
 	}
 	if leader.isLeader && t.canExchange(&s, peers[0], peers[1]) && follower.term == leader.term && follower.tip == leader.tip {
+		m.isRecovered = leader.isRecovered
 		m.mode, m.term, m.epochs = running, leader.term, raiseEpoch(mergeEpochs(leader.epochs, follower.epochs), i)
 		leader.epochs[i%replicaCount], follower.epochs[i%replicaCount] = m.epochs[i%replicaCount], m.epochs[i%replicaCount]
 		s.setTip(m, leader.tip)
@@ -244,5 +253,6 @@ func (t *transitions) recoverShard(s state, i int, peers []int) {
 	s.appendEntry(m, s.lastEntry+1)
 	*peer = machine{mode: running, tip: m.tip, term: m.term, formerTips: peer.formerTips | 1<<m.tip, epochs: known}
 	s.head, s.remaining.recoveries = m.tip, s.remaining.recoveries-1
+	s.isRecovered, m.isRecovered, peer.isRecovered = true, true, true
 	t.visit(s, step{"recover", i, peers}, 0)
 }
