@@ -41,6 +41,9 @@ func (s *Server) gatherMetrics(context.Context, *korvelv1.GetNodeMetricsRequest)
 			if metric.Counter != nil || metric.Gauge != nil {
 				metrics.Values[family.GetName()] += metric.Counter.GetValue() + metric.Gauge.GetValue()
 			}
+			if len(metric.Label) == 1 && metric.Label[0].GetName() == "cause" && metric.Counter != nil {
+				metrics.Values[family.GetName()+":"+metric.Label[0].GetValue()] = metric.Counter.GetValue()
+			}
 		}
 	}
 	return metrics, nil

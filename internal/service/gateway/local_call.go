@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/service/gateway/flowcontrol"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -38,6 +39,7 @@ func (c *localCall) refuse(refusal *korvelv1.Error) {
 }
 
 func (c *localCall) respond(response []byte) {
+	c.session.connection.gateway.hub.CountBytes(traffic.CauseCatchUp, len(response))
 	c.session.connection.outbox.sendResponse(c.id, response)
 	c.releaseTicket(true, len(response))
 }

@@ -102,6 +102,23 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "get_escrow", destination: destinationGroup, flowKind: traffic.KindRead},
 })
 
+// selectCause returns that of the response to a request of k that was served in class.
+func (k *requestKind) selectCause(class traffic.Class) traffic.Cause {
+	switch {
+	case k.destination != destinationGroup:
+		return traffic.CauseOther
+	case class == traffic.Revocation || k.name == "await_unseal":
+		return traffic.CauseRefresh
+	case k.name == "lease_repair" || k.name == "get_recovery" || k.name == "get_commit_history":
+		return traffic.CauseRepair
+	case k.flowKind == traffic.KindMessage:
+		return traffic.CauseMessage
+	case k.flowKind == traffic.KindRead:
+		return traffic.CauseCatchUp
+	}
+	return traffic.CauseCommit
+}
+
 func indexRequestKinds(kinds []requestKind) (byNumber [64]*requestKind) {
 	for _, kind := range kinds {
 		kind.maxBytes = cmp.Or(kind.maxBytes, smallRequestBytes)

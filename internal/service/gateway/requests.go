@@ -313,6 +313,7 @@ func (c *forwardedCall) respond(response []byte) {
 	connection := c.session.connection
 	connection.gateway.metrics.requestDurations[c.kind].Observe(c.ticket.GetAge().Seconds())
 	connection.gateway.metrics.responseBytes[c.kind].Add(float64(len(response)))
+	connection.gateway.hub.CountBytes(c.kind.selectCause(c.class), len(response))
 	isPaced := findEncodedField(response, fieldResponseError).isBytes && !c.session.IsRefreshing()
 	if !isPaced || !connection.gateway.refusals.holdRefusal(connection, heldRefusal{c.id, response, c.requestBytes}) {
 		connection.outbox.sendResponseInClass(c.class, c.id, response)

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"korvel.example/korvel/internal/sim/check"
@@ -88,7 +89,14 @@ func (r *Report) addTotals(summaries []*history.Summary) {
 	r.Traffic.InterruptedCount = int(counters[CounterInterrupted])
 	r.Probe.FailureCount = int(counters[CounterProbeFailures])
 	r.Probe.GapCount = int(counters[CounterProbeGaps])
-	r.Server = Server{buildUsage(counters, ""), buildUsage(counters, DataNodePrefix), buildUsage(counters, GatewayPrefix)}
+	r.Server = Server{
+		buildUsage(counters, ""), buildUsage(counters, DataNodePrefix), buildUsage(counters, GatewayPrefix), map[string]int64{},
+	}
+	for name, value := range counters {
+		if cause, isCause := strings.CutPrefix(name, CausedBytesPrefix); isCause {
+			r.Server.CausedBytes[cause] = int64(value)
+		}
+	}
 	r.LoadGenerator = LoadGenerator{
 		WorkerCount: len(summaries), CPUCores: counters[CounterWorkerCores], Sharing: sharingDescription,
 		SkippedCount: int(counters[CounterSkipped]), SaturatedWorkers: []SaturatedWorker{},

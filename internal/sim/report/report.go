@@ -25,6 +25,8 @@ const (
 	CounterServerRSS      = "server_peak_rss_bytes"
 	CounterServerDisk     = "server_disk_bytes"
 	CounterServerSendRate = "server_sent_bytes_per_second"
+	// CausedBytesPrefix is followed by a traffic.Cause.
+	CausedBytesPrefix = "caused_bytes_"
 	// With these prefixes, a CounterServer counter covers the nodes of one role.
 	DataNodePrefix = "data_"
 	GatewayPrefix  = "gateway_"
@@ -148,6 +150,8 @@ type Server struct {
 	Usage
 	DataNodes Usage `json:"data_nodes"`
 	Gateways  Usage `json:"gateways"`
+	// CausedBytes is what devices were sent in the measured phase, by traffic.Cause.
+	CausedBytes map[string]int64 `json:"caused_bytes"`
 }
 
 // Usage holds sums over nodes.

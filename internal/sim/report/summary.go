@@ -35,6 +35,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.Server.DataNodes.writeLine(output, "data nodes")
 		r.Server.Gateways.writeLine(output, "gateways")
 	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Server.CausedBytes)) {
+		fmt.Fprintf(output, "sent to devices for %s: %.1f MB\n", cause, float64(r.Server.CausedBytes[cause])/1e6)
+	}
 	fmt.Fprintf(output, "load generator: %.2f cores, machine %.0f%% busy, start lag p99 %.1f ms, %d skipped, saturated: %t\n",
 		g.CPUCores, 100*g.MachineCPUFraction, g.ScheduleLagMs.P99, g.SkippedCount, g.IsSaturated)
 	for _, worker := range g.SaturatedWorkers[:min(len(g.SaturatedWorkers), maxListedWorkers)] {

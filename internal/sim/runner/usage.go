@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/platform/resourceusage"
 	"korvel.example/korvel/internal/sim/report"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -57,6 +58,7 @@ func (w *worker) measureUsage(ctx context.Context, start time.Time, nodes []*kor
 type nodeUsage struct {
 	latest                                         map[string]float64
 	cpuSeconds, sentBytes, peakRSSBytes, diskBytes float64
+	causedBytes                                    [traffic.CauseCount]float64
 }
 
 func (u *nodeUsage) addSample(sample map[string]float64) {
@@ -69,6 +71,9 @@ func (u *nodeUsage) addSample(sample map[string]float64) {
 	computeIncrease := func(name string) float64 { return sample[name] - previous[name] }
 	u.cpuSeconds += computeIncrease("process_cpu_seconds_total")
 	u.sentBytes += computeIncrease("korvel_peer_sent_bytes_total") + computeIncrease("korvel_gateway_sent_bytes_total")
+	for cause := range traffic.CauseCount {
+		u.causedBytes[cause] += computeIncrease("korvel_gateway_caused_bytes_total:" + cause.String())
+	}
 	u.peakRSSBytes = max(u.peakRSSBytes, sample["process_resident_memory_bytes"])
 	u.latest, u.diskBytes = sample, sample["korvel_store_bytes"]
 }
@@ -109,6 +114,9 @@ func (w *worker) measureNode(ctx context.Context, node *korvelv1.ClusterHealth_N
 	if usage.latest == nil {
 		w.printProgress("node %d answered no request for its metrics, and is not counted", node.Id)
 		return
+	}
+	for cause := range traffic.CauseCount {
+		w.metrics.addToCounter(report.CausedBytesPrefix+cause.String(), usage.causedBytes[cause])
 	}
 	rolePrefix := report.DataNodePrefix
 	if node.GatewayOnly {

@@ -281,7 +281,7 @@ func (q *Queue) appendMissedUpdate(b *groupBacklog, next *update, now time.Durat
 		kept = append(kept, r)
 	}
 	b.ranges = kept
-	q.appendUpdate(next)
+	q.appendUpdate(next, traffic.CauseCatchUp)
 }
 
 // finishRead makes b ready again after the record cache has read the records that follow after.

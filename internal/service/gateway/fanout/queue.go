@@ -264,7 +264,7 @@ func (q *Queue) appendLiveUpdate(pushes []livePush, now time.Duration) {
 			q.addRecipient(s, pushed)
 		}
 	}
-	q.appendUpdate(pushed)
+	q.appendUpdate(pushed, pushed.cause)
 }
 
 // addRecipient makes s a recipient of the next appendUpdate.
@@ -282,10 +282,11 @@ func (q *Queue) addRecipient(s *Subscriber, pushed *update) {
 }
 
 // appendUpdate appends pushed once in each form that has a recipient.
-func (q *Queue) appendUpdate(pushed *update) {
+func (q *Queue) appendUpdate(pushed *update, cause traffic.Cause) {
 	if q.recipientCount == 0 {
 		return
 	}
+	previousBytes := q.drainedBytes
 	if len(q.sessionIDs) > 0 {
 		q.sessionIDs = q.appendGroupReceipt(q.sessionIDs, pushed)
 		q.appendGroupUpdate(pushed.encoded, q.sessionIDs)
@@ -295,6 +296,7 @@ func (q *Queue) appendUpdate(pushed *update) {
 		q.appendGroupUpdate(p.encodeUpdate(pushed), p.sessionIDs)
 		p.releaseBuffers()
 	}
+	q.hub.CountBytes(cause, q.drainedBytes-previousBytes)
 	q.hub.metrics.writtenCount.Add(q.recipientCount)
 	q.unwrittenCount -= q.recipientCount
 	pushed.span.End(false)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/platform/wirefield"
 	"korvel.example/korvel/internal/service/servicepb"
 )
@@ -62,6 +63,7 @@ func (h *Hub) routeRecord(g *group, event *servicepb.StreamEvent, index int, now
 	if index < len(event.Records) {
 		next = newRecordUpdate(g.id, g.head+1, event.Records[index])
 		next.isMessage, next.refreshedUsers = event.IsMessage, event.RefreshedUsers
+		next.cause = classifyRecord(event, event.Records[index])
 		if index == 0 {
 			next.abridged = abridgeCommit(event.Records[0], event.AbridgementPlan, event.RemovedUsers)
 		}
@@ -169,6 +171,7 @@ func (h *Hub) pushToAvailableMember(g *group, request *servicepb.MemberPushReque
 		s.preferenceTime = now + maxLiveAge
 		selected := &update{
 			id: g.id, after: g.head, head: g.head, isImmediate: true, encoded: wirefield.EncodeMessage(request.Update),
+			cause: traffic.CauseRefresh,
 		}
 		s.queue.pushUpdates([]*Subscriber{s}, []*update{selected}, now, 0)
 		return u.name

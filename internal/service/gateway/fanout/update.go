@@ -1,8 +1,12 @@
 package fanout
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/platform/tracing"
 	"korvel.example/korvel/internal/platform/wirefield"
+	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -23,6 +27,8 @@ type update struct {
 	after, head uint64
 	// isMessage permits batching. A device that lacks a commit loses its next epoch race.
 	isMessage bool
+	// cause applies unless the update is pushed from a backlog.
+	cause traffic.Cause
 	// isImmediate marks an update that a revocation waits for.
 	isImmediate bool
 	// refreshedUsers is GroupEvent.refreshed_users.
@@ -61,6 +67,21 @@ func newRecordUpdate(id GroupID, sequence uint64, record []byte) *update {
 	encoded := appendNotification(make([]byte, 0, maxOverheadBytes+len(record)), id, sequence)
 	encoded = wirefield.AppendMessage(encoded, fieldRecords, record, nil)
 	return &update{id: id, after: sequence - 1, head: sequence, encoded: encoded, record: encoded[len(encoded)-len(record):]}
+}
+
+// classifyRecord returns the cause of an encoded record of event.
+func classifyRecord(event *servicepb.StreamEvent, record []byte) traffic.Cause {
+	var header korvelv1.Record
+	skipField := func(protowire.Number, []byte) error { return nil }
+	switch {
+	case event.IsMessage:
+		return traffic.CauseMessage
+	case len(event.RefreshedUsers) > 0:
+		return traffic.CauseRefresh
+	case wirefield.DecodeExcept(&header, record, skipField, fieldBody) == nil && header.HasKeyTable:
+		return traffic.CauseRepair
+	}
+	return traffic.CauseCommit
 }
 
 func appendNotification(output []byte, id GroupID, head uint64) []byte {
