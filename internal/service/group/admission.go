@@ -26,7 +26,7 @@ const (
 	maxAuthenticatedDataBytes  = 1 << 10
 	maxCarriedBytesPerProposal = 2*korvelv1.MaxNameBytes + 256
 	maxPathCiphertextBytes     = 128
-	maxCommitBytes             = 8 << 20
+	maxCommitBytes             = 10 << 20
 	maxCreationTreeBytes       = 4 << 10
 	maxWelcomeBytes            = 8 << 20
 )

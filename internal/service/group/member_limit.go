@@ -9,7 +9,7 @@ import (
 
 // maxLeavesAfterRejoin serves a group in which release 0.3.0 has given evicted users' leaves to others (P7). Such a tree
 // still fits in a frame, and CheckMemberLimit keeps the sum of the members and the evicted users from rising.
-const maxLeavesAfterRejoin = 2 * korvelv1.MaxGroupMembers
+const maxLeavesAfterRejoin = 16384
 
 // checkLeafCount takes the number of leaves before and after a commit. Only an evicted user adds one by external commit.
 func checkLeafCount(previousCount, count int, isExternal bool) error {

@@ -20,7 +20,7 @@ const (
 	// MaxKeyPackageLifetime bounds the time from a KeyPackage's not_before to its not_after.
 	MaxKeyPackageLifetime = 367 * 24 * time.Hour
 	// MaxGroupMembers bounds the leaves and the evicted users of an outer group.
-	MaxGroupMembers = 8192
+	MaxGroupMembers = 10_000
 	// MaxDevices bounds the active and linking devices of an account.
 	MaxDevices = 32
 	// MaxHistoryReceipts bounds AuthenticateRequest.history_receipts.

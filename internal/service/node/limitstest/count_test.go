@@ -131,7 +131,7 @@ func TestMembersOfGroup(t *testing.T) {
 	})
 	requireValue(l.device.AddMembers(l.ctx, l.group, users[1:]...))
 	_, err := l.device.AddMembers(l.ctx, l.group, users[0])
-	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "8192")
+	l.checkRefusal(err, korvelv1.Error_TOO_LARGE, "10000")
 	// The repair of a full group is the largest valid commit.
 	requireValue(l.device.ReplaceMembers(l.ctx, l.group, users[1:]...))
 }
