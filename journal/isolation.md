@@ -70,3 +70,7 @@ The test's limit on handshakes alone needs until 16 s after the kill.
 | That, and a larger burst of handshakes | 26.1, 29.1 |
 | That, and instead the rate of new records follows the processors | 20.4 to 22.0 |
 | That, and instead pushes wait 0.9 s on saturated processors | 20.2, 20.9 |
+| The index at the authentication, and both of those | 20.1, 20.5 |
+
+None met the test's 20 s, so only the changes that remove waste were kept. The gateways' processors are saturated from the first handshake to the last, half of the time by handshakes.
+The last device is admitted 17 to 18 s after the kill, and then needs about ten round trips through queues of 0.25 s.

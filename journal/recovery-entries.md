@@ -69,3 +69,12 @@ Each gateway's push of an abridged external commit and the abridged fetch were n
 
 `internal/group/key_table.go` stores entries by record and recipient, and knows nothing of recovery. A message that is wrapped during a seal could store its table there. It would need a flag of its own in the
 stored record, because a commit's `hasKeyTableFlag` is a message's `needsDepositFlag`, and `Group.last_key_table_sequence` would then need to tell the kinds apart.
+
+## Where the bytes go
+
+A later build counts bytes by cause ([figures](../docs/performance.md#repairs)). In `repair-storm.toml`, 95 of the 132 MB that devices receive beyond the control are the stolen devices' commits, and 15 are repairs.
+With 5,000 members, a blank tree and 7,767 connections, repairs and refreshes sent 11 MB. The other 3,175 MB were 7,767 copies of 409 KB: one commit of the thief, which had no abridged form. The earlier 24 GB
+were not reproduced. They equal seven or eight such commits, or repetitions of them.
+
+**Not fixed.** The leader could require the abridged signature, except in the external commits of 0.3.0, which lack it. But a member whose abridged commit fails downloads the complete one, to tell a malformed commit from a
+gateway's error, so a thief would send that kind instead. A fix needs evidence for one ciphertext, such as a Merkle path under the committer's signature.

@@ -67,3 +67,30 @@ func TestFaultCommitsExceedThePhonesUplink(t *testing.T) {
 func TestFaultCommitsExceedTheNodesLinks(t *testing.T) {
 	checkRefreshBound(t, runLoneRefresh(t, 8, ScheduledFault{1, 71, []uint32{1, 2, 3}, LimitBandwidth(0.6, 0)}))
 }
+
+// TestFaultThiefsCommitIsSentUnabridged covers the goal of 50 MB for a theft among 8,000 devices. The thief omits the
+// signature of the abridged form. In the control it does not commit.
+func TestFaultThiefsCommitIsSentUnabridged(t *testing.T) {
+	const memberCount, maxAddedBytesPerDevice = 400, 50_000_000 / 8000
+	bytesPerDevice := map[string]int64{}
+	for _, name := range []string{"control", "fault"} {
+		t.Run(name, func(t *testing.T) {
+			w := loadWorkload(t, "../../../workloads/large-group.toml", memberCount/10_000.0, 1)
+			w.Duration, w.Population.TreeFill, w.Revocations = convertSeconds(12), 0, w.Revocations[:1]
+			w.HotGroups[0].Size, w.HotGroups[0].CommitsPerSecond = memberCount, 0
+			if name == "control" {
+				w.Revocations[0].StolenDeviceActions = nil
+			}
+			result := runScenario(t, Scenario{Workload: w})
+			if len(result.Violations)+len(result.Errors) > 0 {
+				t.Fatalf("violations %v and failed steps %q, expected none", result.ViolationCounts, result.Errors)
+			}
+			for _, node := range result.Nodes {
+				bytesPerDevice[name] += node.SentBytes / int64(result.Population.ConnectionCount)
+			}
+			if addedBytes := bytesPerDevice[name] - bytesPerDevice["control"]; addedBytes > maxAddedBytesPerDevice {
+				t.Errorf("the commit added %d bytes for each device, expected at most %d", addedBytes, maxAddedBytesPerDevice)
+			}
+		})
+	}
+}
