@@ -41,3 +41,12 @@ The marks had a hole of their own: with all ledger volumes failed or slow, a lea
 | A recovery's clock is behind an earlier one whose archive is lost | The clock is then the only source of a higher incarnation | A random incarnation would not rise, and cursors must |
 
 Each of the first three has an expected-failure test.
+
+## Found by an independent model tester in the first version
+
+- **One node with another archive** started a new chain there when it led, as after an emptied bucket. The other nodes then lacked its term, counted as impaired, and handed it every leadership. It acknowledged
+  a revocation that no recovery would read. Refusing only a chain that lacks a known term would miss a copy of the bucket. So a majority of the voters must now read each leader's first chunk.
+- **The disk was preferred to a later archive**, so a surviving old volume made the result worse than none.
+- **A clone announced its time of creation** like any restore, so production's nodes exited when they met one of its volumes.
+- **A predecessor looked like a successor** after a rollback of the archive, and the advice was to empty the only current volumes. Both still fence, since a successor on a new archive names no predecessor. The status now tells them apart.
+- **The first shard to archive a new incarnation made the others look rolled back.** Shards now record an incarnation for that check only after the archive has it for all.

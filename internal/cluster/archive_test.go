@@ -38,7 +38,7 @@ func (s *archivingService) FillChunk(_ context.Context, next *archivepb.Chunk, _
 
 func (s *archivingService) GetArchiveRequests() <-chan struct{} { return nil }
 
-func (s *archivingService) ReportSuccessor(context.Context) {}
+func (s *archivingService) ReportOtherOwner(context.Context, shard.RollbackCause) {}
 
 func startArchivingCluster(t *testing.T) *testCluster {
 	t.Parallel()

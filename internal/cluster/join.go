@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -136,7 +137,7 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 			shard.SleepContext(ctx, time.Second)
 		} else if hasAllOffers {
 			topology = createTopology(&n.config, offers)
-			if topology.Origin = n.getOrigin(); topology.Origin != "" {
+			if topology.Origin = n.getOrigin(); topology.Origin != "" && !strings.HasPrefix(topology.Origin, cloneOriginPrefix) {
 				topology.RestoreUnixMs = time.Now().UnixMilli()
 			}
 			return topology, nil

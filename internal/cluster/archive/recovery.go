@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/cluster/archive/archivepb"
 	"korvel.example/korvel/internal/cluster/archive/objectstore"
+	"korvel.example/korvel/internal/cluster/shard"
 )
 
 const (
@@ -19,6 +20,14 @@ const (
 // HasOtherOwner reports whether head supersedes the writer's shard, which has had recoveryCount forced recoveries.
 func (c Chain) HasOtherOwner(head Chunk, recoveryCount uint64) bool {
 	return head.GetNumber() != 0 && (head.ClusterId != c.clusterID || head.RecoveryCount != recoveryCount)
+}
+
+// ExplainOwner takes a head that has another owner. Only a successor's lists the writer's cluster or has had more recoveries.
+func (c Chain) ExplainOwner(head Chunk, recoveryCount uint64) shard.RollbackCause {
+	if slices.Contains(head.EarlierClusterIds, c.clusterID) || head.ClusterId == c.clusterID && head.RecoveryCount > recoveryCount {
+		return shard.CauseSuperseded
+	}
+	return shard.CauseOtherArchive
 }
 
 // NewRecoveryChunk returns a start chunk that makes the writer's shard the owner. The caller sets the committed entry.

@@ -50,10 +50,10 @@ func (g *guard) FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissing
 	return isExtended, nil
 }
 
-// ReportSuccessor fences a shard whose chain belongs to another cluster, or to another recovery of this one.
-func (g *guard) ReportSuccessor(ctx context.Context) {
+// ReportOtherOwner fences a shard whose chain belongs to another cluster, or to another recovery of this one.
+func (g *guard) ReportOtherOwner(ctx context.Context, cause shard.RollbackCause) {
 	if g.ExplainFence() == "" {
-		g.fenceShard(ctx, shard.CauseSuperseded)
+		g.fenceShard(ctx, cause)
 	}
 }
 

@@ -44,7 +44,7 @@ func hasSameOrigin(a, b *ledgerpb.Head) bool {
 func buildHead(state *ledgerpb.State) *ledgerpb.Head {
 	return &ledgerpb.Head{
 		Position: state.Position, LastIndex: state.LastIndex, OriginUnixMs: state.OriginUnixMs,
-		HistoryHash: state.HistoryHash, CoveredPositions: state.CoveredPositions, CommonIncarnation: state.CommonIncarnation,
+		HistoryHash: state.HistoryHash, CoveredPositions: state.CoveredPositions, ArchivedIncarnation: state.ArchivedIncarnation,
 	}
 }
 

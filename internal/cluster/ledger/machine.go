@@ -159,6 +159,7 @@ func applyTick(store shard.Store, tick *ledgerpb.Tick) {
 	}
 	state.IsReplicated = state.IsReplicated || tick.IsReplicated
 	state.UsesArchive = state.UsesArchive || tick.UsesArchive
+	state.ArchivedIncarnation = max(state.ArchivedIncarnation, tick.ArchivedIncarnation)
 	state.ReplicatedPosition = max(state.ReplicatedPosition, tick.ReplicatedPosition)
 	saveRow(store, buildStateKey(), state)
 	if state.TickCount <= retentionTicks {

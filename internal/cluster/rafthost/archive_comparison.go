@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"korvel.example/korvel/internal/cluster/archive"
-	"korvel.example/korvel/internal/cluster/shard"
 )
 
 // Where too few voters are intact to vouch for a disk, the archive does: the best log must contain its head.
@@ -58,7 +57,7 @@ func compareWithArchive(head archive.Chunk, bestTail EntryID, archivedTerm uint6
 // compareDisks is compareWithArchive, and also checks the chain's owner and the commit marks.
 func (r *replica) compareDisks(head archive.Chunk, poll peerPoll, archivedTerm uint64) error {
 	if r.isSupersededBy(head, poll.membership) {
-		return fmt.Errorf("fenced (%s) %w", shard.CauseSuperseded, errOldDisk)
+		return fmt.Errorf("fenced (%s) %w", r.openChain().ExplainOwner(head, poll.membership.CountRecoveries()), errOldDisk)
 	} else if err := compareWithArchive(head, poll.bestTail, archivedTerm); err != nil {
 		return err
 	} else if mark := poll.commitMark; mark.Compare(poll.bestTail) > 0 {
@@ -131,6 +130,9 @@ func (r *replica) readArchiveHead(done func(head *archive.Chunk)) {
 			err = fmt.Errorf("the archive lacks term %d, which a leader has written; all data nodes need the same archive", archivedTerm)
 		}
 		h.events.push(func() {
+			if r.leadership.Load() == nil {
+				r.hasSharedArchive.Store(err == nil && archivedTerm != 0 && !r.isSupersededBy(head, membership))
+			}
 			if r.archiveFailure = err; err != nil {
 				done(nil)
 				return

@@ -26,7 +26,7 @@ const (
 
 var (
 	errLaterTerm  = errors.New("the archive has a later term")
-	errSuperseded = errors.New(string(shard.CauseSuperseded))
+	errSuperseded = errors.New("the chain has another owner")
 )
 
 // archivedService is a service that has a ledger. The placement shard's chain has one chunk for each term.
@@ -36,8 +36,8 @@ type archivedService interface {
 	FillChunk(ctx context.Context, next *archivepb.Chunk, hasMissingChunks bool) (isExtended bool, err error)
 	// GetArchiveRequests delivers a value when FillChunk has work.
 	GetArchiveRequests() <-chan struct{}
-	// ReportSuccessor stops the shard from serving, also under later leaders.
-	ReportSuccessor(ctx context.Context)
+	// ReportOtherOwner stops the shard from serving, also under later leaders.
+	ReportOtherOwner(ctx context.Context, cause shard.RollbackCause)
 }
 
 // archiveProgress describes one leadership's writer.
@@ -89,6 +89,8 @@ type archiveWriter struct {
 	refreshTime time.Time       // of the next Refresh
 	// reportedTerm is that of the last head that the event loop has received.
 	reportedTerm uint64
+	// isConfirmed means that a majority of the voters have read a chunk of this term.
+	isConfirmed bool
 	// mark is the request that the next call of extendChain answers. It may be zero.
 	mark markRequest
 }
@@ -106,7 +108,8 @@ func (r *replica) runArchiveWriter(l *leadership) {
 		default:
 		}
 		hasWritten, err := w.extendChain(l.ctx)
-		if w.mark.result != nil && !errors.Is(err, archive.ErrConflict) {
+		isUnconfirmed := hasWritten && !w.isConfirmed
+		if w.mark.result != nil && !isUnconfirmed && !errors.Is(err, archive.ErrConflict) {
 			w.mark.result <- err
 			w.mark = markRequest{}
 		}
@@ -156,20 +159,32 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 	head, next := w.GetHead(), w.GetHead().NewSuccessor()
 	membership := r.getAppliedState().Membership
 	if next.RecoveryCount = membership.CountRecoveries(); r.isSupersededBy(head, membership) {
-		if w.service != nil {
-			w.service.ReportSuccessor(ctx)
+		cause := r.openChain().ExplainOwner(head, next.RecoveryCount)
+		if r.hasSharedArchive.Store(false); w.service != nil {
+			w.service.ReportOtherOwner(ctx, cause)
 		}
-		return false, errSuperseded
+		return false, fmt.Errorf("%w: %s", errSuperseded, cause)
 	}
-	if head.GetTerm() != w.reportedTerm {
+	// This leader's own term reaches the other replicas only once it is confirmed.
+	if head.GetTerm() < l.term {
+		w.isConfirmed = false
+	} else if head.GetTerm() == l.term && !w.isConfirmed {
+		err = r.confirmArchivedTerm(ctx, l.term, membership.Voters)
+		w.isConfirmed = err == nil
+	}
+	if r.hasSharedArchive.Store(w.isConfirmed); err != nil {
+		return false, err
+	}
+	if head.GetTerm() != w.reportedTerm && head.GetTerm() >= l.term {
 		w.reportedTerm = head.GetTerm()
 		r.host.events.push(func() { r.acceptArchiveHead(head) })
 	}
 	if head.GetTerm() > l.term {
 		return false, errLaterTerm
 	}
+	// FillChunk acknowledges the entries that head has.
 	isExtended := false
-	if w.service != nil {
+	if w.service != nil && (w.isConfirmed || head.GetNumber() == 0) {
 		if isExtended, err = w.service.FillChunk(ctx, next, w.HasMissingChunks()); err != nil {
 			return false, err
 		}
@@ -188,6 +203,9 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 		if err := w.Append(ctx, next); err != nil {
 			return false, err
 		}
+	}
+	if hasWritten && !w.isConfirmed {
+		return true, nil
 	}
 	l.archiveProgress.failure.Store(nil)
 	if !isExtended || next.Ledger.GetPosition() >= next.Ledger.GetLastIndex() {

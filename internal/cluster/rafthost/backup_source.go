@@ -94,5 +94,5 @@ func (s backupSource) IsFenced() bool {
 		isFenced = shard.GetRollbackCause(reader) != ""
 		return nil
 	})
-	return isFenced
+	return isFenced || !s.IsArchiveConfirmed()
 }

@@ -100,6 +100,7 @@ const (
 	methodSummarizeState
 	methodSyncCommitMark
 	methodQueryEpoch
+	methodConfirmArchivedTerm
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -213,6 +214,7 @@ func (h *Host) startWithTrust(initialVoters map[shard.ID][]ReplicaID, trust Trus
 	transport.RegisterHandler(methodRaft, h.handleRaftFrame)
 	transport.RegisterHandler(methodReportMissing, h.handleMissingReport)
 	transport.RegisterHandler(methodInspect, h.handleInspect)
+	transport.RegisterHandler(methodConfirmArchivedTerm, h.handleConfirmArchivedTerm)
 	transport.RegisterHandler(methodQueryEpoch, h.handleQueryEpoch)
 	transport.RegisterHandler(methodCreateReplica, h.handleCreateReplica)
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)

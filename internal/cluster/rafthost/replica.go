@@ -38,6 +38,8 @@ type replica struct {
 	isPreferredLeader atomic.Bool
 	// isCompared is appliedState.IsCompared of a state that has not diverged.
 	isCompared atomic.Bool
+	// hasSharedArchive is written by a leader's archive writer, and otherwise by the event loop.
+	hasSharedArchive atomic.Bool
 	// highestStamp is the highest shard.Version of an applied entry. It is current on a leader.
 	highestStamp atomic.Uint32
 

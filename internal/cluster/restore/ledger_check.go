@@ -88,13 +88,13 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 	defer r.mutex.Unlock()
 	*r.rolledBack[id], r.incarnation = target, max(r.incarnation, korvelv1.GetIncarnation(position))
 	if target.isArchived {
-		r.commonIncarnation = max(r.commonIncarnation, archived.Head.CommonIncarnation)
+		r.archivedIncarnation = max(r.archivedIncarnation, archived.Head.ArchivedIncarnation)
 	}
 	return nil
 }
 
 func (r *resumption) checkPlan(_ context.Context, id shard.ID) error {
-	if target := r.rolledBack[id]; target.plan.RollbackCause == string(shard.CauseSuperseded) && target.plan.State.Position == 0 {
+	if target := r.rolledBack[id]; target.plan.RollbackCause == string(shard.CauseOtherArchive) && target.plan.State.Position == 0 {
 		return errors.New("the nodes have formed an empty cluster while the archive was unavailable; " +
 			"stop them, and start them on the right volumes or on empty ones")
 	}
@@ -132,7 +132,7 @@ func (r *resumption) findDoubt(target *rolledBackShard) error {
 		return errors.New("a device has a receipt for a write that the data and the archive lack; " +
 			"if the right volumes and archive still exist, start the nodes on them instead")
 	case archived.GetPosition() == 0 || target.head.FollowsLoss || archived.Position < plan.State.ReplicatedPosition ||
-		position < korvelv1.ComputeIncarnationStart(r.commonIncarnation):
+		position < korvelv1.ComputeIncarnationStart(r.archivedIncarnation):
 		return errOldArchive
 	case !target.isArchived:
 		return errors.New("the archive has the ledger of another history")

@@ -88,8 +88,8 @@ type resumption struct {
 	rolledBack map[shard.ID]*rolledBackShard
 	// hasLostHistory means that a receipt has shown the archive to lack part of the history.
 	hasLostHistory bool
-	// commonIncarnation is the latest that, according to the archive, all shards have entered.
-	commonIncarnation uint64
+	// archivedIncarnation is the latest that, according to any shard's chain, all chains have had.
+	archivedIncarnation uint64
 }
 
 type rolledBackShard struct {
@@ -134,7 +134,7 @@ func (r *resumption) resumeShards(ctx context.Context) (incarnation uint64, err 
 	}
 	for _, step := range []func(context.Context) error{
 		r.claimChains, r.beginIncarnation, r.replayLedgers, r.repeatIndexedRemovals, r.restoreGroups,
-		r.rebuildIndexes, r.restoreAccounts, r.liftFences, r.waitForArchive,
+		r.rebuildIndexes, r.restoreAccounts, r.liftFences, r.waitForArchive, r.recordArchivedIncarnation,
 	} {
 		if err := step(ctx); err != nil {
 			return 0, err
@@ -284,6 +284,18 @@ func (r *resumption) waitForArchive(ctx context.Context) error {
 		})
 		return err
 	})
+	return err
+}
+
+// recordArchivedIncarnation lets a later run notice that only some of the chains were rolled back.
+func (r *resumption) recordArchivedIncarnation(ctx context.Context) (err error) {
+	if len(r.rolledBack) == r.layout.AccountShardCount+r.layout.GroupShardCount {
+		err = r.visitRolledBack(ctx, func(ctx context.Context, id shard.ID) error {
+			tick := &ledgerpb.Tick{IsCheckpoint: true, ArchivedIncarnation: r.incarnation}
+			_, err := r.controlLedger(ctx, id, &ledgerpb.Command{Body: &ledgerpb.Command_Tick{Tick: tick}})
+			return err
+		})
+	}
 	if err == nil {
 		r.printProgress("All shards are serving")
 	}

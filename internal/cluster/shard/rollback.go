@@ -14,6 +14,7 @@ const (
 	CauseMissingLedger  RollbackCause = "none of its nodes has its ledger"
 	CauseLostHistory    RollbackCause = "the volumes are older than a device's receipt or a copy of the ledgers, or empty"
 	CauseSuperseded     RollbackCause = "the archive belongs to another cluster, or to a later recovery of this one"
+	CauseOtherArchive   RollbackCause = "the archive is older than this cluster, or is not its own"
 	CauseOperator       RollbackCause = "included in a restore"
 )
 

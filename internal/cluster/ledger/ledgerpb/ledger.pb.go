@@ -143,6 +143,8 @@ type State struct {
 	CommonIncarnation uint64 `protobuf:"varint,22,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
 	// The highest Command.claim_incarnation since the shard was fenced.
 	ClaimedIncarnation uint64 `protobuf:"varint,23,opt,name=claimed_incarnation,json=claimedIncarnation,proto3" json:"claimed_incarnation,omitempty"`
+	// The latest incarnation that the archive is known to have for all shards.
+	ArchivedIncarnation uint64 `protobuf:"varint,38,opt,name=archived_incarnation,json=archivedIncarnation,proto3" json:"archived_incarnation,omitempty"`
 	// The ledger directories of releases before 0.4.0 no longer judge the shard.
 	UsesArchive   bool `protobuf:"varint,37,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -277,6 +279,13 @@ func (x *State) GetClaimedIncarnation() uint64 {
 	return 0
 }
 
+func (x *State) GetArchivedIncarnation() uint64 {
+	if x != nil {
+		return x.ArchivedIncarnation
+	}
+	return 0
+}
+
 func (x *State) GetUsesArchive() bool {
 	if x != nil {
 		return x.UsesArchive
@@ -360,8 +369,8 @@ type Head struct {
 	// Identifies the entry at last_index.
 	LastDigest uint64 `protobuf:"fixed64,8,opt,name=last_digest,json=lastDigest,proto3" json:"last_digest,omitempty"`
 	// Those of the State at position.
-	CoveredPositions  []uint64 `protobuf:"varint,9,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
-	CommonIncarnation uint64   `protobuf:"varint,13,opt,name=common_incarnation,json=commonIncarnation,proto3" json:"common_incarnation,omitempty"`
+	CoveredPositions    []uint64 `protobuf:"varint,9,rep,packed,name=covered_positions,json=coveredPositions,proto3" json:"covered_positions,omitempty"`
+	ArchivedIncarnation uint64   `protobuf:"varint,38,opt,name=archived_incarnation,json=archivedIncarnation,proto3" json:"archived_incarnation,omitempty"`
 	// Release 0.3.0 has found that the shard's replicas lost a committed command of position's incarnation.
 	IsAheadOfData bool `protobuf:"varint,16,opt,name=is_ahead_of_data,json=isAheadOfData,proto3" json:"is_ahead_of_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -447,9 +456,9 @@ func (x *Head) GetCoveredPositions() []uint64 {
 	return nil
 }
 
-func (x *Head) GetCommonIncarnation() uint64 {
+func (x *Head) GetArchivedIncarnation() uint64 {
 	if x != nil {
-		return x.CommonIncarnation
+		return x.ArchivedIncarnation
 	}
 	return 0
 }
@@ -829,10 +838,11 @@ type Tick struct {
 	// The tick may follow another at once, so it does not raise tick_count, which measures time.
 	IsCheckpoint bool `protobuf:"varint,10,opt,name=is_checkpoint,json=isCheckpoint,proto3" json:"is_checkpoint,omitempty"`
 	// A position that the archive has reached.
-	ReplicatedPosition uint64 `protobuf:"varint,20,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
-	UsesArchive        bool   `protobuf:"varint,37,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ReplicatedPosition  uint64 `protobuf:"varint,20,opt,name=replicated_position,json=replicatedPosition,proto3" json:"replicated_position,omitempty"`
+	UsesArchive         bool   `protobuf:"varint,37,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
+	ArchivedIncarnation uint64 `protobuf:"varint,38,opt,name=archived_incarnation,json=archivedIncarnation,proto3" json:"archived_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -905,6 +915,13 @@ func (x *Tick) GetUsesArchive() bool {
 		return x.UsesArchive
 	}
 	return false
+}
+
+func (x *Tick) GetArchivedIncarnation() uint64 {
+	if x != nil {
+		return x.ArchivedIncarnation
+	}
+	return 0
 }
 
 // Replay applies the entries that continue the shard's ledger, up to the first that does not.
@@ -1250,7 +1267,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"tick_count\x18\x03 \x01(\x04R\ttickCount\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12!\n" +
 	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\rR\aversion\"\xe4\x04\n" +
+	"\aversion\x18\x06 \x01(\rR\aversion\"\x97\x05\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -1267,12 +1284,13 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11covered_positions\x18\x14 \x03(\x04R\x10coveredPositions\x12/\n" +
 	"\x13replicated_position\x18\x15 \x01(\x04R\x12replicatedPosition\x12-\n" +
 	"\x12common_incarnation\x18\x16 \x01(\x04R\x11commonIncarnation\x12/\n" +
-	"\x13claimed_incarnation\x18\x17 \x01(\x04R\x12claimedIncarnation\x12!\n" +
+	"\x13claimed_incarnation\x18\x17 \x01(\x04R\x12claimedIncarnation\x121\n" +
+	"\x14archived_incarnation\x18& \x01(\x04R\x13archivedIncarnation\x12!\n" +
 	"\fuses_archive\x18% \x01(\bR\vusesArchive\"\x80\x01\n" +
 	"\x0eVerifiedResume\x12#\n" +
 	"\rdata_position\x18\x01 \x01(\x04R\fdataPosition\x12'\n" +
 	"\x0fledger_position\x18\x02 \x01(\x04R\x0eledgerPosition\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xf6\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xee\x02\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -1282,10 +1300,10 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fcurrent_unix_ms\x18\a \x01(\x03R\rcurrentUnixMs\x12\x1f\n" +
 	"\vlast_digest\x18\b \x01(\x06R\n" +
 	"lastDigest\x12+\n" +
-	"\x11covered_positions\x18\t \x03(\x04R\x10coveredPositions\x12-\n" +
-	"\x12common_incarnation\x18\r \x01(\x04R\x11commonIncarnation\x12'\n" +
+	"\x11covered_positions\x18\t \x03(\x04R\x10coveredPositions\x121\n" +
+	"\x14archived_incarnation\x18& \x01(\x04R\x13archivedIncarnation\x12'\n" +
 	"\x10is_ahead_of_data\x18\x10 \x01(\bR\risAheadOfDataJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04J\x04\b\n" +
-	"\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"I\n" +
+	"\x10\x10\"I\n" +
 	"\vReadRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -1309,7 +1327,7 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x10claimIncarnation\x122\n" +
 	"\x15fence_before_position\x18\a \x01(\x04R\x13fenceBeforePosition\x12.\n" +
 	"\x04read\x18\t \x01(\v2\x1a.korvel.ledger.ReadRequestR\x04readB\x06\n" +
-	"\x04body\"\xd3\x01\n" +
+	"\x04body\"\x86\x02\n" +
 	"\x04Tick\x12#\n" +
 	"\ris_replicated\x18\x01 \x01(\bR\fisReplicated\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x17\n" +
@@ -1317,7 +1335,8 @@ const file_internal_cluster_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\ris_checkpoint\x18\n" +
 	" \x01(\bR\fisCheckpoint\x12/\n" +
 	"\x13replicated_position\x18\x14 \x01(\x04R\x12replicatedPosition\x12!\n" +
-	"\fuses_archive\x18% \x01(\bR\vusesArchive\"8\n" +
+	"\fuses_archive\x18% \x01(\bR\vusesArchive\x121\n" +
+	"\x14archived_incarnation\x18& \x01(\x04R\x13archivedIncarnation\"8\n" +
 	"\x06Replay\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.korvel.ledger.EntryR\aentries\"\x83\x01\n" +
 	"\x05Merge\x12\x1a\n" +

@@ -64,6 +64,7 @@ func (m *State) CloneVT() *State {
 	r.ReplicatedPosition = m.ReplicatedPosition
 	r.CommonIncarnation = m.CommonIncarnation
 	r.ClaimedIncarnation = m.ClaimedIncarnation
+	r.ArchivedIncarnation = m.ArchivedIncarnation
 	r.UsesArchive = m.UsesArchive
 	if rhs := m.VerifiedResumes; rhs != nil {
 		tmpContainer := make([]*VerifiedResume, len(rhs))
@@ -118,7 +119,7 @@ func (m *Head) CloneVT() *Head {
 	r.HistoryHash = m.HistoryHash
 	r.CurrentUnixMs = m.CurrentUnixMs
 	r.LastDigest = m.LastDigest
-	r.CommonIncarnation = m.CommonIncarnation
+	r.ArchivedIncarnation = m.ArchivedIncarnation
 	r.IsAheadOfData = m.IsAheadOfData
 	if rhs := m.CoveredPositions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -312,6 +313,7 @@ func (m *Tick) CloneVT() *Tick {
 	r.IsCheckpoint = m.IsCheckpoint
 	r.ReplicatedPosition = m.ReplicatedPosition
 	r.UsesArchive = m.UsesArchive
+	r.ArchivedIncarnation = m.ArchivedIncarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -552,6 +554,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedIncarnation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UsesArchive {
 		i--
 		if m.UsesArchive {
@@ -759,6 +768,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedIncarnation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsAheadOfData {
 		i--
 		if m.IsAheadOfData {
@@ -770,11 +786,6 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.CommonIncarnation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommonIncarnation))
-		i--
-		dAtA[i] = 0x68
 	}
 	if len(m.CoveredPositions) > 0 {
 		var pksize2 int
@@ -1204,6 +1215,13 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArchivedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedIncarnation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.UsesArchive {
 		i--
@@ -1697,6 +1715,9 @@ func (m *State) SizeVT() (n int) {
 	if m.UsesArchive {
 		n += 3
 	}
+	if m.ArchivedIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1751,11 +1772,11 @@ func (m *Head) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.CommonIncarnation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommonIncarnation))
-	}
 	if m.IsAheadOfData {
 		n += 3
+	}
+	if m.ArchivedIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1960,6 +1981,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.UsesArchive {
 		n += 3
+	}
+	if m.ArchivedIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2644,6 +2668,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesArchive = bool(v != 0)
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedIncarnation", wireType)
+			}
+			m.ArchivedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2975,25 +3018,6 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CoveredPositions", wireType)
 			}
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommonIncarnation", wireType)
-			}
-			m.CommonIncarnation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CommonIncarnation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsAheadOfData", wireType)
@@ -3014,6 +3038,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAheadOfData = bool(v != 0)
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedIncarnation", wireType)
+			}
+			m.ArchivedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3868,6 +3911,25 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesArchive = bool(v != 0)
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedIncarnation", wireType)
+			}
+			m.ArchivedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
