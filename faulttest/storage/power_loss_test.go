@@ -287,11 +287,11 @@ func TestHeldPowerLossDuringRestore(t *testing.T) {
 			time.Sleep(rand.N(400 * time.Millisecond))
 			cutAllPower()
 			startAllNodes()
-			c.waitForLeaders()
+			c.waitForLeadersOrFences()
 			_, _ = c.runOperator(rand.N(300*time.Millisecond), "recover")
 			cutAllPower()
 			startAllNodes()
-			c.waitForLeaders()
+			c.waitForLeadersOrFences()
 			c.runRequiredOperator("recover")
 			texts = append(texts, alice.sendMessages(group, "restored", 1, 0)...)
 			reader.openDevice()
@@ -302,4 +302,17 @@ func TestHeldPowerLossDuringRestore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// waitForLeadersOrFences allows for a restored cluster that has rebooted before its recovery, and so elects no leader.
+func (c *cluster) waitForLeadersOrFences() {
+	c.t.Helper()
+	harness.RequireSuccess(c.t, "wait for a leader or a fence of each shard", retryCall(time.Minute, func() error {
+		status := c.getStatus()
+		isPending := func(s shardStatus) bool { return s.Leader == 0 && !strings.Contains(s.WaitReason, "fenced") }
+		if len(status.Shards) == 0 || slices.ContainsFunc(status.Shards, isPending) {
+			return fmt.Errorf("status: %v", status)
+		}
+		return nil
+	}))
 }
