@@ -39,7 +39,9 @@ A window keeps 150 ms of work in the processors behind it, and its minimum of 32
 
 - Refreshes are not limited. At ten times the peak's rate of refreshes, the others' p99 rose 1.1 to 2.2 times. At 110 times, which alone exceeds the capacity, it was 10 to 19 s and their revocations took up to 9.5 s.
 - With seed 38 the control leaves the links idler, at 82; 92 ms. The surge of commits then gave 156; 233 ms, which misses the goal. A full link costs at least its target of 13 ms on each hop.
-- Nothing here has run on real processes with a saturated resource.
+- With the data nodes' links limited too, the control had 233; 270 ms, and the surges 336; 426 and 287; 311.
+- One pair ran on real processes, at a quarter of the workload and with all links limited. The machine starved the simulator, whose own deliveries took 13 s in the control and 31 s with the surge.
+  The separate probe's p99 rose from 442; 541 to 557; 770 ms. No surge has saturated real processors.
 
 ## Repeated uploads
 
