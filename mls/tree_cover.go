@@ -22,3 +22,17 @@ func (t *Tree) VisitCover(excludedLeaves []LeafIndex, visit func(node NodeIndex,
 
 // ListNodeKeys returns the private keys that the member holds: that of its leaf, and those of its direct path.
 func (g *Group) ListNodeKeys() []NodeSecret { return slices.Clone(g.privateKeys) }
+
+// HasPathKeys reports whether the member holds the key of every ancestor that a sender may encrypt to for it. It lacks
+// some after a Welcome that omits its path secret.
+func (g *Group) HasPathKeys() (bool, error) {
+	tree, hasAll := g.Tree(), true
+	w := tree.newWalker()
+	for level := 1; level <= tree.depth; level++ {
+		index := g.ownIndex.ancestor(level)
+		if n := tree.findNode(w, index); n != nil && len(n.content) > 0 && !slices.Contains(w.decodeParent(n).unmergedLeaves, g.ownIndex) {
+			hasAll = hasAll && slices.ContainsFunc(g.privateKeys, func(key NodeSecret) bool { return key.Node == index })
+		}
+	}
+	return hasAll && w.err == nil, w.err
+}

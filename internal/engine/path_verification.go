@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -55,5 +56,25 @@ func (g *group) reportVerifiedEpochs(ctx context.Context) error {
 			t.ConfirmReport(view.Verified)
 			return nil
 		})
+	})
+}
+
+// reportVerifiedWelcome tells the service that the own leaf's Welcome was right, so that the revocation of its sender needs
+// no repair. That takes a write, so only a group whose revocations overlap gets it. A lost report only costs the repair.
+func (t *transaction) reportVerifiedWelcome() {
+	g, c := t.group, t.group.device.connection.Load()
+	if t.hasReportedWelcome || c == nil || t.earlierRecoveryKey != nil || t.Repair.IsPending() {
+		return
+	}
+	t.hasReportedWelcome = true
+	leaf, err := t.mls.OwnLeaf()
+	if err != nil || leaf.Source != mls.LeafSourceKeyPackage {
+		return
+	} else if hasKeys, _ := t.mls.HasPathKeys(); !hasKeys {
+		return
+	}
+	request := &korvelv1.ReportVerifiedEpochsRequest{AfterSequence: t.Sequence, SynchronizedEpoch: t.Epoch}
+	c.spawn(func() {
+		_, _ = g.call(c.ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
 	})
 }

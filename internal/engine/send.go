@@ -22,9 +22,8 @@ import (
 const MaxPlaintextBytes = korvelv1.MaxMessageBytes - 1<<10
 
 const (
-	// A first pause exceeds the round trip by a margin, in which the sender applies the commits that it has missed.
-	// The maximum excludes the wait in the gateway's queue, which the next attempt skips.
-	minCommitPauseMargin, maxCommitPauseMargin = 20 * time.Millisecond, 400 * time.Millisecond
+	// minCommitPause allows for the commits that the sender must apply before its next attempt.
+	minCommitPause = 20 * time.Millisecond
 	// maxLostRaceDelay bounds the backoff once the log has advanced. The group may soon refuse messages again.
 	maxLostRaceDelay = 50 * time.Millisecond
 )
@@ -145,10 +144,9 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 	}
 }
 
-// lengthenCommitPause uses only the first attemptDuration, because later attempts include the wait for a pause.
+// lengthenCommitPause can be generous, because the next attempt ends the pause.
 func (m *outgoingMessage) lengthenCommitPause(attemptDuration time.Duration) {
-	attemptDuration = min(attemptDuration, m.group.device.getRoundTrip()+maxCommitPauseMargin)
-	m.commitPause = min(cmp.Or(m.commitPause, attemptDuration+minCommitPauseMargin)*5/4, time.Minute)
+	m.commitPause = min(max(2*attemptDuration+minCommitPause, m.commitPause*5/4), time.Minute)
 }
 
 func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {

@@ -54,7 +54,9 @@ type secretState struct {
 	memberHistory pendingchange.History
 	skipBudgets   skipBudgets
 	wrapTable     *wrapTable
-	tree          *storedTree
+	// hasReportedWelcome is reset when the own leaf changes.
+	hasReportedWelcome bool
+	tree               *storedTree
 	// earlierRecoveryKey is nil unless the published external_pub of the current epoch is wrong.
 	earlierRecoveryKey *storepb.RecoveryKey
 	// recovery is nil unless the group is lost. With a store, it is there instead.
@@ -204,7 +206,7 @@ func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operati
 	}
 	if ownLeaf != nil {
 		own, interval := readCredential(ownLeaf.Credential), t.group.device.config.SelfUpdateInterval
-		t.RevocationCount, t.CredentialEpoch = own.RevocationCount, own.Epoch
+		t.RevocationCount, t.CredentialEpoch, t.hasReportedWelcome = own.RevocationCount, own.Epoch, false
 		if ownLeaf.Source == mls.LeafSourceKeyPackage {
 			interval = min(firstUpdateDelay, interval)
 		}

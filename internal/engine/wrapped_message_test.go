@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"bytes"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -150,4 +151,29 @@ func TestLinkOfAnOlderSDKWaitsUntilNoGroupWraps(t *testing.T) {
 	})
 	g.sendText()
 	h.requireTexts(outdated, g.id, g.texts[len(g.texts)-1])
+}
+
+func TestMemberWhoHasReadAWrappedMessageNeedsNoNewLeafForItsWelcome(t *testing.T) {
+	h := newHarness(t)
+	laptop, memberProxy := h.enrolUser(), h.startProxy()
+	phone, member, offline := h.linkDevice(laptop), h.enrolUser(memberProxy.configureDevice), h.enrolUser()
+	var isReported atomic.Bool
+	memberProxy.setExchangeEditor(func(request *korvelv1.Request, _ *korvelv1.Response) {
+		if request.GetReportVerifiedEpochs().GetSynchronizedEpoch() != 0 {
+			isReported.Store(true)
+		}
+	})
+	g := createWrappingGroup(h, laptop)
+	offline.Disconnect()
+	h.requireSuccess(laptop.AddMembers(h.ctx, g.id, member.User(), offline.User()))
+	h.requireNoError(member.SyncGroup(h.ctx, g.id))
+	memberKey, offlineKey := h.findLeafKey(laptop, g.id, member), h.findLeafKey(laptop, g.id, offline)
+	g.sealGroup()
+	h.waitUntil("the member has reported its Welcome", isReported.Load)
+	h.revokeUntilDone(phone, laptop)
+	g.sendText()
+	isKept := bytes.Equal(h.findLeafKey(g.sender, g.id, member), memberKey)
+	if isOfflineKept := bytes.Equal(h.findLeafKey(g.sender, g.id, offline), offlineKey); !isKept || isOfflineKept {
+		t.Fatalf("the reader's leaf is kept: %t, and the offline member's: %t, expected only the former", isKept, isOfflineKept)
+	}
 }

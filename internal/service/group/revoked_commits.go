@@ -137,9 +137,8 @@ func markRevokedCommits(group *groupState, member *grouppb.Member, isRevoked fun
 // mayBeDesynchronized reports whether member, who has a leaf, depends on one of revoked, which may be nil.
 func mayBeDesynchronized(member *grouppb.Member, revoked *grouppb.DeviceCommits) bool {
 	join := member.Joins[len(member.Joins)-1]
-	isWelcomeUnused := join.Kind == korvelv1.GetJoinResponse_WELCOME && member.LastCommitEpoch <= join.Epoch
 	return revoked.GetPathEpoch() > 0 && max(join.Epoch, member.LastCommitEpoch) <= revoked.PathEpoch ||
-		isWelcomeUnused && (join.Epoch <= revoked.GetOverflowWelcomeEpoch() || slices.Contains(revoked.GetWelcomeEpochs(), join.Epoch))
+		hasUnverifiedWelcome(member) && (join.Epoch <= revoked.GetOverflowWelcomeEpoch() || slices.Contains(revoked.GetWelcomeEpochs(), join.Epoch))
 }
 
 func (t *transaction) applyFinishRepair(id ID, repaired *grouppb.DeviceCommits) {

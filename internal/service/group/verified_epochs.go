@@ -17,6 +17,7 @@ func DescribeVerifiedEpochs(user string, deviceKey []byte, request *korvelv1.Rep
 	return &grouppb.VerifiedEpochs{
 		User: user, KeyDigest: xxhash.Sum64(deviceKey),
 		FirstEpoch: request.FirstEpoch, LastEpoch: request.LastEpoch, Incarnation: korvelv1.GetIncarnation(request.AfterSequence),
+		SynchronizedEpoch: request.SynchronizedEpoch,
 	}
 }
 
@@ -30,6 +31,17 @@ func CoversNewPath(member *grouppb.Member, report *grouppb.VerifiedEpochs) bool 
 	})
 }
 
+// hasUnverifiedWelcome reports that member has joined by a Welcome, and has not shown that it was right.
+func hasUnverifiedWelcome(member *grouppb.Member) bool {
+	join := getLatestJoin(member)
+	return join.Kind == korvelv1.GetJoinResponse_WELCOME && member.LastCommitEpoch <= join.Epoch && member.VerifiedWelcomeEpoch != join.Epoch
+}
+
+// CoversWelcome reports whether report verifies the latest join of member, which may be nil.
+func CoversWelcome(member *grouppb.Member, report *grouppb.VerifiedEpochs) bool {
+	return len(member.GetJoins()) > 0 && hasUnverifiedWelcome(member) && getLatestJoin(member).Epoch <= report.SynchronizedEpoch
+}
+
 func findDeviceCommits(member *grouppb.Member, keyDigest uint64) *grouppb.DeviceCommits {
 	for _, commits := range member.GetDeviceCommits() {
 		if commits.KeyDigest == keyDigest {
@@ -41,7 +53,7 @@ func findDeviceCommits(member *grouppb.Member, keyDigest uint64) *grouppb.Device
 
 // IsInHistory reports whether the epochs of report are those of a group that has reached epoch and head.
 func IsInHistory(report *grouppb.VerifiedEpochs, epoch, head uint64) bool {
-	return report.LastEpoch <= epoch && report.Incarnation == korvelv1.GetIncarnation(head)
+	return max(report.LastEpoch, report.SynchronizedEpoch) <= epoch && report.Incarnation == korvelv1.GetIncarnation(head)
 }
 
 func (t *transaction) applyVerifiedEpochs(id ID, report *grouppb.VerifiedEpochs) {
@@ -50,6 +62,9 @@ func (t *transaction) applyVerifiedEpochs(id ID, report *grouppb.VerifiedEpochs)
 		return
 	}
 	isChanged := addVerifiedEpochs(member, report)
+	if CoversWelcome(member, report) {
+		member.VerifiedWelcomeEpoch, isChanged = getLatestJoin(member).Epoch, true
+	}
 	if isChanged {
 		t.saveRow(memberTable.buildNameKey(id, report.User), member)
 	}

@@ -1,6 +1,7 @@
 package simcluster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ type revocationStream struct {
 	roundTrip, interval time.Duration
 	// callKind is "update" or "send". Three members make one such call each, 2 s after the first report.
 	callKind string
+	// duration replaces streamDuration, and callerRoundTrip the callers' roundTrip, unless they are zero.
+	duration, callerRoundTrip time.Duration
 }
 
 const streamDuration = 25 * time.Second
@@ -57,8 +60,8 @@ func revokeUntilDone(ctx context.Context, phone *fixture.Device, laptop engine.I
 
 func (s revocationStream) runCalls(t *testing.T, directory string) (result streamResult) {
 	g := startBusyGroup(t, directory)
-	callers := g.enrolUsers("caller", 3, s.roundTrip)
-	phones, laptops := g.enrolTheftVictims(int(streamDuration/s.interval), s.roundTrip)
+	callers := g.enrolUsers("caller", 3, cmp.Or(s.callerRoundTrip, s.roundTrip))
+	phones, laptops := g.enrolTheftVictims(int(cmp.Or(s.duration, streamDuration)/s.interval), s.roundTrip)
 	members := append(callers, phones...)
 	var users []string
 	for _, member := range members[1:] {
@@ -116,4 +119,10 @@ func (s revocationStream) checkDurations(t *testing.T, maxCallDuration time.Dura
 func TestRevocationsStarveNoLeafUpdate(t *testing.T) {
 	t.Parallel()
 	revocationStream{roundTrip: time.Second, interval: time.Second, callKind: "update"}.checkDurations(t, 20*time.Second)
+}
+
+func TestFastRefreshesStarveNoDistantSender(t *testing.T) {
+	t.Parallel()
+	stream := revocationStream{roundTrip: 100 * time.Millisecond, callerRoundTrip: 3 * time.Second, interval: time.Second, callKind: "send"}
+	stream.checkDurations(t, maxSealedSendMs*time.Millisecond)
 }

@@ -33,6 +33,14 @@ func (s *Scheduler) canStartHold(now time.Time) bool {
 	return s.hold.canStart(now) && !s.refreshes.hasExclusiveTurn(now)
 }
 
+// holdIfOvertaken takes the age of a message. It starts a hold if a refresh has passed that message and it is starved.
+func (s *Scheduler) holdIfOvertaken(waited time.Duration, now time.Time) {
+	isStarved := waited >= messageStarvationTime && now.Sub(s.lastRefreshTime) <= waited
+	if s.GetRefreshDelay(now) == 0 && isStarved && s.canStartHold(now) {
+		s.startHold(now)
+	}
+}
+
 // startHold serves every request that is starved, whichever has caused it.
 func (s *Scheduler) startHold(now time.Time) {
 	s.hold.start, s.hold.awaitsCommit = now, s.ordinary.hasStarvedOperation(now)

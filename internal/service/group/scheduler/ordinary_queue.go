@@ -80,10 +80,15 @@ func (o *operation) isActive(now time.Time) bool {
 }
 
 func (o *operation) isStarved() bool {
-	if o.CanPropose {
-		return !o.OnlyEndsEpoch && o.lostTime >= updateStarvationTime
+	switch {
+	case o.OnlyEndsEpoch:
+		return false
+	case o.IsRepair && o.Waited >= messageStarvationTime: // Its call is a message's, and every other message waits too.
+		return true
+	case o.CanPropose:
+		return o.lostTime >= updateStarvationTime
 	}
-	return !o.OnlyEndsEpoch && o.lostTime >= editStarvationTime
+	return o.lostTime >= editStarvationTime
 }
 
 func (q *ordinaryQueue) hasStarvedOperation(now time.Time) bool {

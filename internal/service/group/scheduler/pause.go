@@ -50,10 +50,8 @@ func (p *pause) getEnd(isSealed bool) (end time.Time) {
 // their round trips. A later request has no effect, so that no member can keep the epoch open.
 func (s *Scheduler) RequestPause(send Send, now time.Time) {
 	p := &s.pause
-	hasLostToRefresh := send.Waited >= messageStarvationTime && now.Sub(s.lastRefreshTime) <= send.Waited
-	if s.GetRefreshDelay(now) == 0 && hasLostToRefresh && s.canStartHold(now) {
-		s.startHold(now)
-	} else if p.start.IsZero() {
+	s.lastRefusalTime = now
+	if s.holdIfOvertaken(send.Waited, now); p.start.IsZero() {
 		p.start = now
 	}
 	if now.Sub(p.start) <= send.Duration && len(p.sends) < maxPausedSends {

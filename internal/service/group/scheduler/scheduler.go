@@ -75,6 +75,8 @@ type Scheduler struct {
 	repair              repairLease
 
 	lastRefreshTime, lastHoldEnd time.Time
+	// lastRefusalTime keeps the state until that sender returns, and so a refresh that passes it meanwhile.
+	lastRefusalTime time.Time
 }
 
 // GetInvitationDelay is [OfferSet.GetDelay] for the current epoch.
@@ -96,7 +98,7 @@ func (s *Scheduler) GetVersion() uint64 {
 // IsIdle reports whether the scheduler holds no state that needs to be kept.
 func (s *Scheduler) IsIdle(now time.Time) bool {
 	s.ordinary.removeExpired(now)
-	return !s.HasWaiters(now) && len(s.ordinary.operations) == 0 && s.GetPause(false, false, now) == 0 &&
+	return !s.HasWaiters(now) && len(s.ordinary.operations) == 0 && now.Sub(s.lastRefusalTime) >= maxPause &&
 		s.GetRefreshDelay(now) == 0 && !now.Before(s.hold.cooldownEnd) && s.Offers.IsIdle(now) && s.seal.isIdle(now) && s.repair.isIdle(now)
 }
 
@@ -167,6 +169,9 @@ func (s *Scheduler) Enter(arrival Arrival, memberCount int, now time.Time) bool 
 	arrival.IsRepair = arrival.IsRepair || arrival.IsExternal && s.repair.wasGrantedTo(arrival.User)
 	s.ordinary.memberCount = memberCount
 	s.ordinary.enter(arrival, now)
+	if arrival.IsRepair {
+		s.holdIfOvertaken(arrival.Waited, now)
+	}
 	return true
 }
 
