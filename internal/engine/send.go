@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"korvel.example/korvel/device/transport"
@@ -31,6 +32,8 @@ const (
 var (
 	// errCommitFirst reports that the leaf is stale or that the service's proposals are waiting.
 	errCommitFirst = errors.New("device: a commit must precede the message")
+	// errRemovalFirst is errCommitFirst for a reason that the device's older messages do not have.
+	errRemovalFirst = fmt.Errorf("%w: a removal was proposed before the call", errCommitFirst)
 	// errKeyLimit reports that too many of the leaf's message keys have no message in the applied log.
 	errKeyLimit = errors.New("device: too many unused message keys")
 )
@@ -174,7 +177,8 @@ func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendR
 	if m.window.turn.Acquire(ctx, 1) != nil {
 		return nil, 0, context.Cause(ctx)
 	}
-	defer m.window.turn.Release(1)
+	releaseTurn := sync.OnceFunc(func() { m.window.turn.Release(1) })
+	defer releaseTurn()
 	previous := m.group.getView()
 	request, epoch, err := m.encryptRequest(maxUnusedKeys)
 	if errors.Is(err, errKeyLimit) {
@@ -183,6 +187,9 @@ func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendR
 			return nil, 0, err
 		}
 		request, epoch, err = m.encryptRequest(maxUnusedKeysAfterSync)
+	}
+	if errors.Is(err, errRemovalFirst) { // The commit may wait for the pause of an older message.
+		releaseTurn()
 	}
 	// Another member's commit cannot give this device a leaf from which it may send.
 	needsLeaf := isAnyError(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
@@ -221,6 +228,10 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 			return errKeyLimit
 		}
 		t.mls = next
+		if m.wrapEpoch == 0 && time.Since(t.lastWrapTime) < wrapPeriod {
+			m.wrapEpoch = max(epoch, 1)
+			m.lengthenCommitPause(d.getRoundTrip())
+		}
 		request = &korvelv1.SendRequest{
 			Message: encrypted.Message.Marshal(), GenerationId: encrypted.GenerationID, AfterSequence: t.Sequence,
 			SenderTag: d.senderTag,
@@ -235,7 +246,7 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 	return request, epoch, err
 }
 
-// checkProposals returns errCommitFirst while the group has a leaf whose removal was proposed before the call. Later
+// checkProposals returns errRemovalFirst while the group has a leaf whose removal was proposed before the call. Later
 // proposals are concurrent with it, and a stream of them would otherwise block it for good.
 func (m *outgoingMessage) checkProposals(t *transaction) error {
 	users, err := t.listProposedRemovals()
@@ -245,8 +256,10 @@ func (m *outgoingMessage) checkProposals(t *transaction) error {
 		m.earlierRemovals = append([]string{}, users...)
 	}
 	isEarlier := func(user string) bool { return slices.Contains(m.earlierRemovals, user) }
-	if t.RepairTime != 0 && (!t.isCommitOptional || slices.ContainsFunc(users, isEarlier)) {
+	if t.RepairTime != 0 && !t.isCommitOptional {
 		return errCommitFirst
+	} else if t.RepairTime != 0 && slices.ContainsFunc(users, isEarlier) {
+		return errRemovalFirst
 	}
 	return nil
 }

@@ -54,6 +54,8 @@ type secretState struct {
 	memberHistory pendingchange.History
 	skipBudgets   skipBudgets
 	wrapTable     *wrapTable
+	// lastWrapTime is when the device last applied a wrapped message.
+	lastWrapTime time.Time
 	// hasReportedWelcome is reset when the own leaf changes.
 	hasReportedWelcome bool
 	tree               *storedTree

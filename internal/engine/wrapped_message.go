@@ -81,8 +81,15 @@ func (t *transaction) unwrapMessage(record *korvelv1.Record) (*korvelv1.Record, 
 	} else if sequence != 0 {
 		return nil, errWrapTableMissing
 	}
-	return t.wrapTable.unwrapRecord(record), nil
+	unwrapped := t.wrapTable.unwrapRecord(record)
+	if unwrapped != record {
+		t.lastWrapTime = time.Now()
+	}
+	return unwrapped, nil
 }
+
+// wrapPeriod follows a wrapped message. In it a first attempt would probably meet a seal too, so it has can_wrap.
+const wrapPeriod = 10 * time.Second
 
 // fetchMissingWrapTable serves a device that has restarted, or been linked, since the table of its next record.
 func (g *group) fetchMissingWrapTable(ctx context.Context) error {

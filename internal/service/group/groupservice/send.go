@@ -149,6 +149,7 @@ func (c *messageCall) screenMessage() {
 		}
 	}
 	if c.command = screening.Command; screening.Wrap != nil {
+		go c.expediteRefreshes()
 		err = c.wrapCommand(screening.Wrap)
 	}
 	if errors.Is(err, errCannotWrap) {
@@ -156,6 +157,11 @@ func (c *messageCall) screenMessage() {
 	} else {
 		c.finishSearch(screening.CopySequence, err)
 	}
+}
+
+// expediteRefreshes tells the stale leaves' accounts that the group has a sender. The next one repeats a failure.
+func (c *messageCall) expediteRefreshes() {
+	_, _ = c.buildSenderCall().waitAsSender(0, &korvelv1.AwaitUnsealRequest{})
 }
 
 // screenAgain follows a change of the group since the screening of a message that may be wrapped.
@@ -241,8 +247,11 @@ func (c *messageCall) finishSearch(copySequence uint64, err error) {
 	case isEpochRefusal(err), korvelv1.GetErrorCode(err) == korvelv1.Error_DUPLICATE_GENERATION:
 		c.refuseMessage(err)
 	case err != nil:
-		if korvelv1.GetErrorCode(err) == korvelv1.Error_REPAIR_REQUIRED {
+		if code := korvelv1.GetErrorCode(err); code == korvelv1.Error_REPAIR_REQUIRED {
 			c.endWaits()
+		} else if code == korvelv1.Error_ESCROW_REQUIRED && c.nextAttempt.Duration > 0 {
+			c.buildSenderCall().endPause(c.nextAttempt.Device)
+			c.buildSenderCall().pauseCommits(c.nextAttempt)
 		}
 		c.reply.sendResponse(c.confirmRefusal(c.ctx, nil, err))
 	case copySequence != 0:
@@ -272,8 +281,7 @@ func (c *messageCall) refuseMessage(err error) {
 	refusal, sender := servicepb.ConvertError(err), c.buildSenderCall()
 	if refusal.Code == korvelv1.Error_GROUP_SEALED {
 		c.endWaits()
-		// The siblings learn of the sender one round trip before its AwaitUnseal, which repeats a failure here.
-		_, _ = sender.waitAsSender(0, &korvelv1.AwaitUnsealRequest{})
+		c.expediteRefreshes() // The siblings learn of the sender one round trip before its AwaitUnseal.
 	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.nextAttempt.Duration > 0 {
 		sender.pauseCommits(c.nextAttempt)
 	} else if refusal.Code == korvelv1.Error_DUPLICATE_GENERATION && c.nextAttempt.Duration > 0 {
