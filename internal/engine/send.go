@@ -92,7 +92,7 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 	// A restored store would repeat the generations of the messages sent since its backup.
 	needsSync := m.group.getView().NeedsHeadCheck()
 	for attemptCount := 1; ; attemptCount++ {
-		start, prepare := time.Now(), m.group.ensureCurrent
+		prepare := m.group.ensureCurrent
 		if needsSync {
 			prepare = m.syncGroup
 		}
@@ -127,14 +127,14 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			m.wrapEpoch = cmp.Or(m.wrapEpoch, missed.Epoch)
 		} else if hasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
 			m.wrapEpoch = cmp.Or(m.wrapEpoch, missed.Epoch+1)
-			m.lengthenCommitPause(time.Since(start))
+			m.lengthenCommitPause()
 			if err := m.group.awaitUnseal(ctx, missed.Epoch, m.commitPause); err != nil {
 				return Position{}, err
 			}
 		}
 		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > view.Epoch ||
 			hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) && missed.GetHeadSequence() > view.Sequence {
-			m.lengthenCommitPause(time.Since(start))
+			m.lengthenCommitPause()
 			continue
 		}
 		maxDelay := maxConflictDelay
@@ -148,8 +148,9 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 }
 
 // lengthenCommitPause can be generous, because the next attempt ends the pause.
-func (m *outgoingMessage) lengthenCommitPause(attemptDuration time.Duration) {
-	m.commitPause = min(max(2*attemptDuration+minCommitPause, m.commitPause*5/4), time.Minute)
+func (m *outgoingMessage) lengthenCommitPause() {
+	roundTrip := max(time.Duration(m.window.lastSendDuration.Load()), m.group.device.getRoundTrip())
+	m.commitPause = min(max(2*roundTrip+minCommitPause, m.commitPause*5/4), time.Minute)
 }
 
 func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
@@ -230,7 +231,7 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 		t.mls = next
 		if m.wrapEpoch == 0 && time.Since(t.lastWrapTime) < wrapPeriod {
 			m.wrapEpoch = max(epoch, 1)
-			m.lengthenCommitPause(d.getRoundTrip())
+			m.lengthenCommitPause()
 		}
 		request = &korvelv1.SendRequest{
 			Message: encrypted.Message.Marshal(), GenerationId: encrypted.GenerationID, AfterSequence: t.Sequence,

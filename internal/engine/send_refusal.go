@@ -38,8 +38,9 @@ func (g *group) submitAtMostOnce(ctx context.Context, request *korvelv1.SendRequ
 // accepted once their cause has ended.
 func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (*korvelv1.Response, error) {
 	request.CanRepair = true
-	deposits := &g.openSendWindow().deposits
+	window := g.openSendWindow()
 	defer g.closeSendWindow()
+	deposits := &window.deposits
 	previous := deposits.latest.Load()
 	recipients := deposits.findAnnounced(epoch)
 	for outdatedCount, isRepetition := 0, false; ; isRepetition = true {
@@ -48,7 +49,9 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 			ctx, attempt = withConflict(ctx), request.CloneVT()
 			attempt.DepositVersion, awaitDeposit = recipients.Version, g.startDeposit(ctx, deposits, epoch, recipients, previous)
 		}
+		start := time.Now()
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: attempt}})
+		window.lastSendDuration.Store(int64(time.Since(start)))
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		if missed := refusal.GetMissed(); missed != nil {
 			g.enqueue(missed.HeadSequence, missed.Records...)

@@ -38,6 +38,8 @@ type sendWindow struct {
 	unsealMutex contextMutex
 	unsealCount atomic.Uint64
 	deposits    senderDeposits
+	// lastSendDuration is that of the latest send request, in nanoseconds.
+	lastSendDuration atomic.Int64
 	// sealWaitStarts has a *time.Time as the key for each sender in awaitUnseal.
 	sealWaitStarts sync.Map
 	leafUpdates    leafUpdates

@@ -160,6 +160,12 @@ func (c *call) finishNeedlessRepair() (isFinished bool) {
 	return err == nil && response.IsRepairComplete()
 }
 
+// isRepairDue reports whether a message would get REPAIR_REQUIRED.
+func (c *call) isRepairDue() (isDue bool) {
+	_ = c.readSnapshot(func(view *group.View) error { isDue = view.GetGroup(c.id).GetRevokedCommits() != nil; return nil })
+	return isDue && !c.finishNeedlessRepair()
+}
+
 // selectSkippedUsers returns the requested users whom response lists. A revocation voids a user's KeyPackages while a
 // sibling may be about to resync, so the seal decides whether that user is evicted. An offender is the exception: until
 // its leaf is gone, recovery entries may restore nobody.

@@ -37,8 +37,8 @@ func newStaleLeafError(user string) error {
 
 // sealState is what a member who wants to send must wait for.
 type sealState struct {
-	// isBlocked means that the sender must wait for a commit, and needsRepair that it must then repair the group.
-	isBlocked, needsRepair bool
+	// isBlocked means that the sender must wait for a commit.
+	isBlocked bool
 	// awaitedUsers have a stale leaf that blocks the sender, and whose removal the service does not propose.
 	awaitedUsers []string
 	epoch        uint64
@@ -58,7 +58,7 @@ func (c *call) readSealState(previous sealState, wrapEpoch uint64) (state sealSt
 		if view.HasStaleLeaf(c.id, row, c.caller.User) {
 			return newStaleLeafError(c.caller.User)
 		}
-		state.isBlocked, state.needsRepair, state.epoch = group.IsSealed(row), row.GetRevokedCommits() != nil, row.GetEpoch()
+		state.isBlocked, state.epoch = group.IsSealed(row), row.GetEpoch()
 		if state.isBlocked && wrapEpoch != 0 && wrapEpoch <= state.epoch {
 			state.wrap = view.PlanWrap(c.id, c.caller.User)
 		}
@@ -94,7 +94,7 @@ func (c *call) awaitUnseal(request *korvelv1.AwaitUnsealRequest) (*korvelv1.Awai
 	response := &korvelv1.AwaitUnsealResponse{Sealed: state.isBlocked, CommitInvitation: state.invitation}
 	response.CommitRequired = state.isBlocked && len(state.awaitedUsers) == 0
 	sender, canWrap := group.NewDepositor(c.caller.User, c.caller.DeviceKey), request.WrapEpoch != 0
-	response.RepairRequired = !state.isBlocked && state.needsRepair && canWrap && !c.finishNeedlessRepair()
+	response.RepairRequired = !state.isBlocked && canWrap && c.isRepairDue()
 	if !state.isBlocked && !response.RepairRequired && request.CommitPauseMs > 0 {
 		c.pauseCommits(scheduler.Send{
 			Device: sender.GetDeviceDigest(), Duration: time.Duration(request.CommitPauseMs) * time.Millisecond,

@@ -283,7 +283,9 @@ func (c *messageCall) refuseMessage(err error) {
 		c.endWaits()
 		c.expediteRefreshes() // The siblings learn of the sender one round trip before its AwaitUnseal.
 	} else if refusal.Code == korvelv1.Error_WRONG_EPOCH && c.nextAttempt.Duration > 0 {
-		sender.pauseCommits(c.nextAttempt)
+		if !c.CanRepair || !sender.isRepairDue() { // The next attempt would be refused for that.
+			sender.pauseCommits(c.nextAttempt)
+		}
 	} else if refusal.Code == korvelv1.Error_DUPLICATE_GENERATION && c.nextAttempt.Duration > 0 {
 		c.siblingTurns.requestTurn(c.getSenderKey(), c.nextAttempt)
 	}

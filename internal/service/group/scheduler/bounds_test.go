@@ -216,7 +216,7 @@ func computeBounds(roundTrip time.Duration, hasRepairs bool) map[string]time.Dur
 		"edit":        editStarvationTime + queueTime,
 		"update":      updateStarvationTime + queueTime,
 		"repair":      editStarvationTime + queueTime,
-		"rejoin":      editStarvationTime + queueTime,
+		"rejoin":      updateStarvationTime + queueTime,
 	}
 }
 

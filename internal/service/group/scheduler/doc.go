@@ -23,7 +23,7 @@
 //	Add, Remove               editStarvationTime, and two turns, each after at most one hold and as long again. Up to
 //	                          maxRepairCount repairs precede each.
 //	Leaf update               The same with updateStarvationTime.
-//	Rejoin, repair            As an Add, with those turns again for each earlier one.
+//	Rejoin, repair            As an update and as an Add, with those turns again for each earlier one.
 //
 // # The caller's duties
 //

@@ -3,8 +3,8 @@ package scheduler
 import "time"
 
 const (
-	// A request gets a hold once it has lost this much time to refreshes. An update has the longest, because its hold
-	// lasts two round trips and nobody waits for it.
+	// A request gets a hold once it has lost this much time to refreshes. An update or a rejoin has the longest, because
+	// its hold lasts two round trips and no other user waits for it.
 	messageStarvationTime = 2 * time.Second
 	editStarvationTime    = 3 * time.Second
 	updateStarvationTime  = 10 * time.Second

@@ -85,7 +85,7 @@ func (o *operation) isStarved() bool {
 		return false
 	case o.IsRepair && o.Waited >= messageStarvationTime: // Its call is a message's, and every other message waits too.
 		return true
-	case o.CanPropose:
+	case o.CanPropose, o.IsExternal && !o.IsRepair:
 		return o.lostTime >= updateStarvationTime
 	}
 	return o.lostTime >= editStarvationTime
