@@ -394,7 +394,7 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 	}
 	proposal := &ownProposal{body: proposed.Message.Marshal(), operation: proposed.Operation}
 	t.proposed = append(slices.Clip(t.proposed), proposal)
-	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.Sequence}
+	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.Sequence, RoundTripMs: t.group.device.getRoundTripMs()}
 	return &submission{
 		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
 		observation:     Observation{Epoch: t.Epoch, Commit: request.Proposal},

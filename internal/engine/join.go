@@ -319,6 +319,7 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	if err != nil {
 		return err
 	}
+	mayBeReplacement := joined.previousMemberSequence+1 == joined.sequence
 	if t.IsLost() {
 		t.reportGap(joined.sequence - 1)
 	} else {
@@ -331,6 +332,9 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	}
 	if joined.isWelcome { // Only another user can have made that commit (I3).
 		t.AddVerifiedEpoch(t.Epoch)
+	}
+	if joined.isWelcome && !mayBeReplacement {
+		t.startLeafReport()
 	}
 	if joined.LastResort {
 		t.scheduleSelfUpdate(0, lastResortDelayPerMember)

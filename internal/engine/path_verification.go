@@ -3,14 +3,16 @@ package engine
 import (
 	"bytes"
 	"context"
+	"time"
 
-	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
 // A device verifies the ciphertexts of its siblings' update paths, and tells the service. If one of those siblings is
 // revoked later, the group needs no repair for them. See journal/group-repair.md.
+
+const leafReportTimeout = 2 * time.Second
 
 // verifyUpdatePath precedes the adoption of processed, the result of the commit in record.
 func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtualclient.Processed, hasWrongExternalKey bool) {
@@ -59,22 +61,41 @@ func (g *group) reportVerifiedEpochs(ctx context.Context) error {
 	})
 }
 
-// reportVerifiedWelcome tells the service that the own leaf's Welcome was right, so that the revocation of its sender needs
-// no repair. That takes a write, so only a group whose revocations overlap gets it. A lost report only costs the repair.
-func (t *transaction) reportVerifiedWelcome() {
-	g, c := t.group, t.group.device.connection.Load()
-	if t.hasReportedWelcome || c == nil || t.earlierRecoveryKey != nil || t.Repair.IsPending() {
-		return
+// Messages pass a user's seal only if each surviving device has reported the leaf's keys. A device does that after a
+// Welcome, an Update or its link, and with the report above after a sibling's commit. It reports a refreshed leaf at the first
+// wrapped message, which spares a revocation a write in each group. A lost report only costs time.
+
+// buildLeafReport returns nil if the own leaf is reported, or if the device may lack a secret.
+func (t *transaction) buildLeafReport() *korvelv1.Request {
+	if t.hasReportedLeaf || t.earlierRecoveryKey != nil || t.Repair.IsPending() {
+		return nil
 	}
-	t.hasReportedWelcome = true
-	leaf, err := t.mls.OwnLeaf()
-	if err != nil || leaf.Source != mls.LeafSourceKeyPackage {
-		return
-	} else if hasKeys, _ := t.mls.HasPathKeys(); !hasKeys {
-		return
+	t.hasReportedLeaf = true
+	if hasKeys, _ := t.mls.HasPathKeys(); !hasKeys {
+		return nil
 	}
 	request := &korvelv1.ReportVerifiedEpochsRequest{AfterSequence: t.Sequence, SynchronizedEpoch: t.Epoch}
-	c.spawn(func() {
-		_, _ = g.call(c.ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
-	})
+	return &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}}
+}
+
+func (t *transaction) startLeafReport() {
+	g, c := t.group, t.group.device.connection.Load()
+	if c == nil {
+		return
+	} else if request := t.buildLeafReport(); request != nil {
+		c.spawn(func() {
+			_ = g.device.runDeferred(c.ctx, func(ctx context.Context) error { _, err := g.call(ctx, request); return err })
+		})
+	}
+}
+
+// reportImportedLeaf precedes the end of a link, after which the device may stay offline for long.
+func (g *group) reportImportedLeaf(ctx context.Context) {
+	var request *korvelv1.Request
+	_ = g.updateActive(func(t *transaction) error { request = t.buildLeafReport(); return nil })
+	if request != nil {
+		ctx, cancel := context.WithTimeout(ctx, leafReportTimeout)
+		defer cancel()
+		_, _ = g.call(ctx, request)
+	}
 }

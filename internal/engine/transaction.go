@@ -56,9 +56,9 @@ type secretState struct {
 	wrapTable     *wrapTable
 	// lastWrapTime is when the device last applied a wrapped message.
 	lastWrapTime time.Time
-	// hasReportedWelcome is reset when the own leaf changes.
-	hasReportedWelcome bool
-	tree               *storedTree
+	// hasReportedLeaf is reset when the own leaf changes.
+	hasReportedLeaf bool
+	tree            *storedTree
 	// earlierRecoveryKey is nil unless the published external_pub of the current epoch is wrong.
 	earlierRecoveryKey *storepb.RecoveryKey
 	// recovery is nil unless the group is lost. With a store, it is there instead.
@@ -208,7 +208,7 @@ func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operati
 	}
 	if ownLeaf != nil {
 		own, interval := readCredential(ownLeaf.Credential), t.group.device.config.SelfUpdateInterval
-		t.RevocationCount, t.CredentialEpoch, t.hasReportedWelcome = own.RevocationCount, own.Epoch, false
+		t.RevocationCount, t.CredentialEpoch, t.hasReportedLeaf = own.RevocationCount, own.Epoch, false
 		if ownLeaf.Source == mls.LeafSourceKeyPackage {
 			interval = min(firstUpdateDelay, interval)
 		}
@@ -447,6 +447,9 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 		t.Repair.UnconfirmedEpoch = t.Epoch
 	}
 	isRefresh := t.RevocationCount > previousCount
+	if ownLeaf != nil && ownLeaf.Source != mls.LeafSourceCommit && !isRefresh {
+		t.startLeafReport()
+	}
 	d.observe(Observation{
 		Kind: ObservedCommit, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User,
 		Commit: record.Body, EpochAuthenticator: next.EpochAuthenticator(), Refresh: isRefresh, External: processed.Summary.External,

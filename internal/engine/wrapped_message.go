@@ -77,7 +77,7 @@ func (g *group) fetchRecordAt(ctx context.Context, sequence uint64) (*korvelv1.R
 func (t *transaction) unwrapMessage(record *korvelv1.Record) (*korvelv1.Record, error) {
 	if sequence := t.wrapTable.findMissingSequence(record); sequence == record.Sequence {
 		t.wrapTable = t.group.openWrapTable(sequence, record, t.mls.ListNodeKeys())
-		t.reportVerifiedWelcome()
+		t.startLeafReport()
 	} else if sequence != 0 {
 		return nil, errWrapTableMissing
 	}

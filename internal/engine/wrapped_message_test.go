@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"bytes"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -31,6 +30,7 @@ func createWrappingGroup(h *harness, members ...*fixture.Device) *wrappingGroup 
 
 // sealGroup returns once a message has been wrapped.
 func (g *wrappingGroup) sealGroup() {
+	g.requireSuccess(g.stalePhone.UpdateLeaf(g.ctx, g.id)) // The report of its Welcome may be late.
 	laptop := g.linkDevice(g.stalePhone)
 	g.stalePhone.Disconnect()
 	g.senderProxy.observeRequest.Store(new(func(request *korvelv1.Request) {
@@ -153,27 +153,16 @@ func TestLinkOfAnOlderSDKWaitsUntilNoGroupWraps(t *testing.T) {
 	h.requireTexts(outdated, g.id, g.texts[len(g.texts)-1])
 }
 
-func TestMemberWhoHasReadAWrappedMessageNeedsNoNewLeafForItsWelcome(t *testing.T) {
+func TestLinkedDeviceReportsItsLeaves(t *testing.T) {
 	h := newHarness(t)
-	laptop, memberProxy := h.enrolUser(), h.startProxy()
-	phone, member, offline := h.linkDevice(laptop), h.enrolUser(memberProxy.configureDevice), h.enrolUser()
-	var isReported atomic.Bool
-	memberProxy.setExchangeEditor(func(request *korvelv1.Request, _ *korvelv1.Response) {
+	g := createWrappingGroup(h)
+	tabletProxy := h.startProxy()
+	var reportCount atomic.Int32
+	tabletProxy.observeRequest.Store(new(func(request *korvelv1.Request) {
 		if request.GetReportVerifiedEpochs().GetSynchronizedEpoch() != 0 {
-			isReported.Store(true)
+			reportCount.Add(1)
 		}
-	})
-	g := createWrappingGroup(h, laptop)
-	offline.Disconnect()
-	h.requireSuccess(laptop.AddMembers(h.ctx, g.id, member.User(), offline.User()))
-	h.requireNoError(member.SyncGroup(h.ctx, g.id))
-	memberKey, offlineKey := h.findLeafKey(laptop, g.id, member), h.findLeafKey(laptop, g.id, offline)
-	g.sealGroup()
-	h.waitUntil("the member has reported its Welcome", isReported.Load)
-	h.revokeUntilDone(phone, laptop)
-	g.sendText()
-	isKept := bytes.Equal(h.findLeafKey(g.sender, g.id, member), memberKey)
-	if isOfflineKept := bytes.Equal(h.findLeafKey(g.sender, g.id, offline), offlineKey); !isKept || isOfflineKept {
-		t.Fatalf("the reader's leaf is kept: %t, and the offline member's: %t, expected only the former", isKept, isOfflineKept)
-	}
+	}))
+	h.linkDevice(g.stalePhone, tabletProxy.configureDevice)
+	h.waitUntil("the tablet has reported the leaf", func() bool { return reportCount.Load() > 0 })
 }

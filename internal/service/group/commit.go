@@ -160,6 +160,7 @@ func (t *transaction) changeCommitter(
 	}
 	member.State, member.RevocationCount, member.Sequence = change.State, change.RevocationCount, group.head
 	if change.JoinKind != korvelv1.GetJoinResponse_UNSPECIFIED {
+		t.resetLeafHolders(member)
 		kept := member.Joins[max(0, len(member.Joins)+1-maxJoins):]
 		member.Joins = append(kept, &grouppb.Join{
 			Sequence: group.head, Epoch: group.Epoch, Kind: change.JoinKind, WelcomeIndex: change.WelcomeIndex,
@@ -179,6 +180,7 @@ func (t *transaction) changeCommitter(
 		markUnlistedDevices(group, member, minimum)
 	}
 	if commit != nil {
+		t.recordCommittingHolder(member, commit)
 		addDeviceCommit(group, member, commit)
 	}
 	if commit != nil && change.RevocationCount < minimum.GetRevocationCount() {

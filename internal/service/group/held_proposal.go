@@ -54,3 +54,6 @@ func (h HeldProposals) listCovered(commit *Handshake) (covered []*HeldProposal) 
 	}
 	return covered
 }
+
+// IsAnyCovered reports whether commit covers one of the proposals.
+func (h HeldProposals) IsAnyCovered(commit *Handshake) bool { return len(h.listCovered(commit)) > 0 }

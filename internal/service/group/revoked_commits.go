@@ -89,6 +89,7 @@ func addDeviceCommit(group *groupState, member *grouppb.Member, commit *grouppb.
 // recordUnchangedCommitter is addDeviceCommit for a commit that has no MemberChange for its sender.
 func (t *transaction) recordUnchangedCommitter(group *groupState, user string, commit *grouppb.DeviceCommits) {
 	member := t.GetMember(group.id, user)
+	t.recordCommittingHolder(member, commit)
 	addDeviceCommit(group, member, commit)
 	if t.HasStaleLeaf(group.id, &group.Group, user) { // The commit was admitted before the seal.
 		markUnlistedDevices(group, member, t.GetMinimum(user))
@@ -101,6 +102,7 @@ func (t *transaction) recordProposers(group *groupState, users []string) {
 	for _, user := range users {
 		member := t.GetMember(group.id, user)
 		member.LastCommitEpoch = group.Epoch
+		t.resetLeafHolders(member)
 		t.saveRow(memberTable.buildNameKey(group.id, user), member)
 	}
 }

@@ -21,9 +21,9 @@ func DescribeVerifiedEpochs(user string, deviceKey []byte, request *korvelv1.Rep
 	}
 }
 
-// CoversNewPath reports whether report covers the latest path of another device of member, which may be nil, and the
+// coversNewPath reports whether report covers the latest path of another device of member, which may be nil, and the
 // sender's stored report does not. So each device causes at most one write for each commit of its siblings.
-func CoversNewPath(member *grouppb.Member, report *grouppb.VerifiedEpochs) bool {
+func coversNewPath(member *grouppb.Member, report *grouppb.VerifiedEpochs) bool {
 	storedEpoch := findDeviceCommits(member, report.KeyDigest).GetLastVerifiedEpoch()
 	return slices.ContainsFunc(member.GetDeviceCommits(), func(commits *grouppb.DeviceCommits) bool {
 		return commits.KeyDigest != report.KeyDigest && commits.PathEpoch > storedEpoch &&
@@ -37,9 +37,17 @@ func hasUnverifiedWelcome(member *grouppb.Member) bool {
 	return join.Kind == korvelv1.GetJoinResponse_WELCOME && member.LastCommitEpoch <= join.Epoch && member.VerifiedWelcomeEpoch != join.Epoch
 }
 
-// CoversWelcome reports whether report verifies the latest join of member, which may be nil.
-func CoversWelcome(member *grouppb.Member, report *grouppb.VerifiedEpochs) bool {
-	return len(member.GetJoins()) > 0 && hasUnverifiedWelcome(member) && getLatestJoin(member).Epoch <= report.SynchronizedEpoch
+// IsReportUseful reports whether report would change member, which may be nil.
+func IsReportUseful(member *grouppb.Member, report *grouppb.VerifiedEpochs) bool {
+	return coversNewPath(member, report) || showsNewLeafHolder(member, report)
+}
+
+// isReplacementVerified reports that no device of member depends on the Welcome of its Replacement any more. minimum
+// lists them all, because a link waits for the refresh.
+func isReplacementVerified(member *grouppb.Member, minimum *grouppb.Minimum, report *grouppb.VerifiedEpochs) bool {
+	join := getLatestJoin(member)
+	return join.IsReplacement && join.Epoch <= report.SynchronizedEpoch && len(minimum.GetDeviceKeys()) > 0 &&
+		minimum.RevocationCount == member.RevocationCount && isHeldBySurvivors(member, minimum)
 }
 
 func findDeviceCommits(member *grouppb.Member, keyDigest uint64) *grouppb.DeviceCommits {
@@ -62,8 +70,12 @@ func (t *transaction) applyVerifiedEpochs(id ID, report *grouppb.VerifiedEpochs)
 		return
 	}
 	isChanged := addVerifiedEpochs(member, report)
-	if CoversWelcome(member, report) {
-		member.VerifiedWelcomeEpoch, isChanged = getLatestJoin(member).Epoch, true
+	if showsNewLeafHolder(member, report) {
+		addLeafHolder(member, report.KeyDigest)
+		if isReplacementVerified(member, t.GetMinimum(report.User), report) {
+			member.VerifiedWelcomeEpoch = getLatestJoin(member).Epoch
+		}
+		isChanged = true
 	}
 	if isChanged {
 		t.saveRow(memberTable.buildNameKey(id, report.User), member)
@@ -71,7 +83,7 @@ func (t *transaction) applyVerifiedEpochs(id ID, report *grouppb.VerifiedEpochs)
 }
 
 func addVerifiedEpochs(member *grouppb.Member, report *grouppb.VerifiedEpochs) (isChanged bool) {
-	if !CoversNewPath(member, report) {
+	if !coversNewPath(member, report) {
 		return false
 	}
 	commits := findDeviceCommits(member, report.KeyDigest)

@@ -84,9 +84,12 @@ func (v *View) planWrap(group *groupState) *WrapPlan {
 		}
 		minimum := v.GetMinimum(user)
 		encoded = binary.BigEndian.AppendUint64(wire.AppendVector(encoded, []byte(user)), minimum.GetRevocationCount())
-		if !removal.GetIsDeactivated() {
-			plan.deviceKeys = append(plan.deviceKeys, minimum.GetDeviceKeys()...)
+		if removal.GetIsDeactivated() {
+			continue
+		} else if !isHeldBySurvivors(v.GetMember(group.id, user), minimum) {
+			return plan
 		}
+		plan.deviceKeys = append(plan.deviceKeys, minimum.GetDeviceKeys()...)
 	}
 	if group.EscrowUserCount > 0 {
 		prefix := escrowUserTable.buildPrefix(group.id)

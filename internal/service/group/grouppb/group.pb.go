@@ -600,6 +600,10 @@ type Member struct {
 	DeviceCommits []*DeviceCommits `protobuf:"bytes,60,rep,name=device_commits,json=deviceCommits,proto3" json:"device_commits,omitempty"`
 	// The epoch that the user's latest commit with a path started, or the latest commit that covered an Update of the user.
 	LastCommitEpoch uint64 `protobuf:"varint,61,opt,name=last_commit_epoch,json=lastCommitEpoch,proto3" json:"last_commit_epoch,omitempty"`
+	// The epoch of a Welcome after which every device of the user has reported the leaf.
+	VerifiedWelcomeEpoch uint64 `protobuf:"varint,91,opt,name=verified_welcome_epoch,json=verifiedWelcomeEpoch,proto3" json:"verified_welcome_epoch,omitempty"`
+	// Absent for a leaf of release 0.3.0.
+	LeafHolders *LeafHolders `protobuf:"bytes,92,opt,name=leaf_holders,json=leafHolders,proto3" json:"leaf_holders,omitempty"`
 	// The latest commit that added the user after a removal.
 	ReadmissionSequence uint64 `protobuf:"varint,62,opt,name=readmission_sequence,json=readmissionSequence,proto3" json:"readmission_sequence,omitempty"`
 	// With EVICTED: that of the evicted leaf's credential. It is empty after an eviction by release 0.2.0.
@@ -717,6 +721,20 @@ func (x *Member) GetLastCommitEpoch() uint64 {
 		return x.LastCommitEpoch
 	}
 	return 0
+}
+
+func (x *Member) GetVerifiedWelcomeEpoch() uint64 {
+	if x != nil {
+		return x.VerifiedWelcomeEpoch
+	}
+	return 0
+}
+
+func (x *Member) GetLeafHolders() *LeafHolders {
+	if x != nil {
+		return x.LeafHolders
+	}
+	return nil
 }
 
 func (x *Member) GetReadmissionSequence() uint64 {
@@ -995,8 +1013,10 @@ type VerifiedEpochs struct {
 	Incarnation uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The sender, a device of 0.3.0, has not verified the published external_pub of those epochs.
 	OmitsExternalKey bool `protobuf:"varint,6,opt,name=omits_external_key,json=omitsExternalKey,proto3" json:"omits_external_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in the request.
+	SynchronizedEpoch uint64 `protobuf:"varint,7,opt,name=synchronized_epoch,json=synchronizedEpoch,proto3" json:"synchronized_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VerifiedEpochs) Reset() {
@@ -1071,6 +1091,58 @@ func (x *VerifiedEpochs) GetOmitsExternalKey() bool {
 	return false
 }
 
+func (x *VerifiedEpochs) GetSynchronizedEpoch() uint64 {
+	if x != nil {
+		return x.SynchronizedEpoch
+	}
+	return 0
+}
+
+// LeafHolders lists devices that have shown that they hold the keys of their user's current leaf.
+type LeafHolders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyDigests    []uint64               `protobuf:"fixed64,1,rep,packed,name=key_digests,json=keyDigests,proto3" json:"key_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeafHolders) Reset() {
+	*x = LeafHolders{}
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeafHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeafHolders) ProtoMessage() {}
+
+func (x *LeafHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeafHolders.ProtoReflect.Descriptor instead.
+func (*LeafHolders) Descriptor() ([]byte, []int) {
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LeafHolders) GetKeyDigests() []uint64 {
+	if x != nil {
+		return x.KeyDigests
+	}
+	return nil
+}
+
 // SealBudget sets Member.seal_budget_full_unix_ms.
 type SealBudget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1082,7 +1154,7 @@ type SealBudget struct {
 
 func (x *SealBudget) Reset() {
 	*x = SealBudget{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1166,7 @@ func (x *SealBudget) String() string {
 func (*SealBudget) ProtoMessage() {}
 
 func (x *SealBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[8]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1179,7 @@ func (x *SealBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBudget.ProtoReflect.Descriptor instead.
 func (*SealBudget) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealBudget) GetUser() string {
@@ -1143,7 +1215,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1227,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[9]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1240,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Join) GetSequence() uint64 {
@@ -1240,7 +1312,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1324,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[10]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1337,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Removal) GetUser() string {
@@ -1353,7 +1425,7 @@ type Minimum struct {
 
 func (x *Minimum) Reset() {
 	*x = Minimum{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1437,7 @@ func (x *Minimum) String() string {
 func (*Minimum) ProtoMessage() {}
 
 func (x *Minimum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[11]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1450,7 @@ func (x *Minimum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Minimum.ProtoReflect.Descriptor instead.
 func (*Minimum) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Minimum) GetRevocationCount() uint64 {
@@ -1425,7 +1497,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1509,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[12]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1522,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Escrow) GetMessageKeys() []byte {
@@ -1503,7 +1575,7 @@ type PendingDeposit struct {
 
 func (x *PendingDeposit) Reset() {
 	*x = PendingDeposit{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1587,7 @@ func (x *PendingDeposit) String() string {
 func (*PendingDeposit) ProtoMessage() {}
 
 func (x *PendingDeposit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[13]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1600,7 @@ func (x *PendingDeposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeposit.ProtoReflect.Descriptor instead.
 func (*PendingDeposit) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingDeposit) GetEpoch() uint64 {
@@ -1579,7 +1651,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1663,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[14]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1676,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counters) GetClock() uint32 {
@@ -1678,7 +1750,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1762,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[15]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1775,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberChange) GetUser() string {
@@ -1828,7 +1900,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1912,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[16]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1925,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{16}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Commit) GetRecord() *v1.Record {
@@ -1986,7 +2058,7 @@ type UpdatedKey struct {
 
 func (x *UpdatedKey) Reset() {
 	*x = UpdatedKey{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2070,7 @@ func (x *UpdatedKey) String() string {
 func (*UpdatedKey) ProtoMessage() {}
 
 func (x *UpdatedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[17]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2083,7 @@ func (x *UpdatedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatedKey.ProtoReflect.Descriptor instead.
 func (*UpdatedKey) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdatedKey) GetUser() string {
@@ -2039,7 +2111,7 @@ type CarriedEdit struct {
 
 func (x *CarriedEdit) Reset() {
 	*x = CarriedEdit{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2123,7 @@ func (x *CarriedEdit) String() string {
 func (*CarriedEdit) ProtoMessage() {}
 
 func (x *CarriedEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[18]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2136,7 @@ func (x *CarriedEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarriedEdit.ProtoReflect.Descriptor instead.
 func (*CarriedEdit) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CarriedEdit) GetActor() *servicepb.Actor {
@@ -2094,7 +2166,7 @@ type RequestRemoval struct {
 
 func (x *RequestRemoval) Reset() {
 	*x = RequestRemoval{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2178,7 @@ func (x *RequestRemoval) String() string {
 func (*RequestRemoval) ProtoMessage() {}
 
 func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[19]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2191,7 @@ func (x *RequestRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRemoval.ProtoReflect.Descriptor instead.
 func (*RequestRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RequestRemoval) GetEpoch() uint64 {
@@ -2157,7 +2229,7 @@ type Expel struct {
 
 func (x *Expel) Reset() {
 	*x = Expel{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2241,7 @@ func (x *Expel) String() string {
 func (*Expel) ProtoMessage() {}
 
 func (x *Expel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[20]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2254,7 @@ func (x *Expel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expel.ProtoReflect.Descriptor instead.
 func (*Expel) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Expel) GetEpoch() uint64 {
@@ -2224,7 +2296,7 @@ type SuspectCommits struct {
 
 func (x *SuspectCommits) Reset() {
 	*x = SuspectCommits{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2308,7 @@ func (x *SuspectCommits) String() string {
 func (*SuspectCommits) ProtoMessage() {}
 
 func (x *SuspectCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[21]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2321,7 @@ func (x *SuspectCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectCommits.ProtoReflect.Descriptor instead.
 func (*SuspectCommits) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SuspectCommits) GetUsers() []string {
@@ -2278,7 +2350,7 @@ type Reinstate struct {
 
 func (x *Reinstate) Reset() {
 	*x = Reinstate{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2362,7 @@ func (x *Reinstate) String() string {
 func (*Reinstate) ProtoMessage() {}
 
 func (x *Reinstate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[22]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2375,7 @@ func (x *Reinstate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reinstate.ProtoReflect.Descriptor instead.
 func (*Reinstate) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reinstate) GetEpoch() uint64 {
@@ -2338,7 +2410,7 @@ type RemoveForgedLeaf struct {
 
 func (x *RemoveForgedLeaf) Reset() {
 	*x = RemoveForgedLeaf{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2422,7 @@ func (x *RemoveForgedLeaf) String() string {
 func (*RemoveForgedLeaf) ProtoMessage() {}
 
 func (x *RemoveForgedLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[23]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2435,7 @@ func (x *RemoveForgedLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveForgedLeaf.ProtoReflect.Descriptor instead.
 func (*RemoveForgedLeaf) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveForgedLeaf) GetExpel() *Expel {
@@ -2396,7 +2468,7 @@ type DepositEscrow struct {
 
 func (x *DepositEscrow) Reset() {
 	*x = DepositEscrow{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2480,7 @@ func (x *DepositEscrow) String() string {
 func (*DepositEscrow) ProtoMessage() {}
 
 func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[24]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2493,7 @@ func (x *DepositEscrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepositEscrow.ProtoReflect.Descriptor instead.
 func (*DepositEscrow) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DepositEscrow) GetEpoch() uint64 {
@@ -2473,7 +2545,7 @@ type WrapState struct {
 
 func (x *WrapState) Reset() {
 	*x = WrapState{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2557,7 @@ func (x *WrapState) String() string {
 func (*WrapState) ProtoMessage() {}
 
 func (x *WrapState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[25]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2570,7 @@ func (x *WrapState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrapState.ProtoReflect.Descriptor instead.
 func (*WrapState) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WrapState) GetTableDigest() []byte {
@@ -2533,7 +2605,7 @@ type StoreAttestation struct {
 
 func (x *StoreAttestation) Reset() {
 	*x = StoreAttestation{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2617,7 @@ func (x *StoreAttestation) String() string {
 func (*StoreAttestation) ProtoMessage() {}
 
 func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[26]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2630,7 @@ func (x *StoreAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreAttestation.ProtoReflect.Descriptor instead.
 func (*StoreAttestation) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreAttestation) GetEpoch() uint64 {
@@ -2585,7 +2657,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2669,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[27]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2682,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Resolve) GetAttempts() []*servicepb.JoinAttempt {
@@ -2633,7 +2705,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2717,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[28]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2730,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{28}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Refuse) GetEpoch() uint64 {
@@ -2692,7 +2764,7 @@ type AcknowledgeReports struct {
 
 func (x *AcknowledgeReports) Reset() {
 	*x = AcknowledgeReports{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2776,7 @@ func (x *AcknowledgeReports) String() string {
 func (*AcknowledgeReports) ProtoMessage() {}
 
 func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[29]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2789,7 @@ func (x *AcknowledgeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeReports.ProtoReflect.Descriptor instead.
 func (*AcknowledgeReports) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{29}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcknowledgeReports) GetOutboxId() uint64 {
@@ -2738,7 +2810,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2822,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[30]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2835,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{30}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Expire) GetClock() uint32 {
@@ -2792,7 +2864,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2876,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[31]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2889,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{31}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Writer) GetUser() string {
@@ -2887,7 +2959,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2971,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[32]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2984,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{32}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Command) GetGroupId() []byte {
@@ -3315,7 +3387,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3399,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[33]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3412,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{33}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Hint) GetGroupId() []byte {
@@ -3375,7 +3447,7 @@ type PendingDeposit_User struct {
 
 func (x *PendingDeposit_User) Reset() {
 	*x = PendingDeposit_User{}
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[34]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3459,7 @@ func (x *PendingDeposit_User) String() string {
 func (*PendingDeposit_User) ProtoMessage() {}
 
 func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[34]
+	mi := &file_internal_service_group_grouppb_group_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3472,7 @@ func (x *PendingDeposit_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDeposit_User.ProtoReflect.Descriptor instead.
 func (*PendingDeposit_User) Descriptor() ([]byte, []int) {
-	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_service_group_grouppb_group_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *PendingDeposit_User) GetName() string {
@@ -3485,7 +3557,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
 	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\x12\x1b\n" +
 	"\tis_undone\x18\x06 \x01(\bR\bisUndone\x122\n" +
-	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\x89\x05\n" +
+	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\xfd\x05\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -3497,7 +3569,9 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\x0frecipient_count\x18F \x01(\rR\x0erecipientCount\x12#\n" +
 	"\ris_reinstated\x18\x0f \x01(\bR\fisReinstated\x12B\n" +
 	"\x0edevice_commits\x18< \x03(\v2\x1b.korvel.group.DeviceCommitsR\rdeviceCommits\x12*\n" +
-	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\x121\n" +
+	"\x11last_commit_epoch\x18= \x01(\x04R\x0flastCommitEpoch\x124\n" +
+	"\x16verified_welcome_epoch\x18[ \x01(\x04R\x14verifiedWelcomeEpoch\x12<\n" +
+	"\fleaf_holders\x18\\ \x01(\v2\x19.korvel.group.LeafHoldersR\vleafHolders\x121\n" +
 	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\x12\x1d\n" +
 	"\n" +
 	"escrow_key\x18? \x01(\fR\tescrowKey\x12\"\n" +
@@ -3534,7 +3608,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x03 \x01(\x04R\n" +
 	"firstEpoch\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\xd3\x01\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\"\x82\x02\n" +
 	"\x0eVerifiedEpochs\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -3544,7 +3618,11 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12,\n" +
-	"\x12omits_external_key\x18\x06 \x01(\bR\x10omitsExternalKey\"B\n" +
+	"\x12omits_external_key\x18\x06 \x01(\bR\x10omitsExternalKey\x12-\n" +
+	"\x12synchronized_epoch\x18\a \x01(\x04R\x11synchronizedEpoch\".\n" +
+	"\vLeafHolders\x12\x1f\n" +
+	"\vkey_digests\x18\x01 \x03(\x06R\n" +
+	"keyDigests\"B\n" +
 	"\n" +
 	"SealBudget\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12 \n" +
@@ -3742,7 +3820,7 @@ func file_internal_service_group_grouppb_group_proto_rawDescGZIP() []byte {
 	return file_internal_service_group_grouppb_group_proto_rawDescData
 }
 
-var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_service_group_grouppb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*Group)(nil),                      // 0: korvel.group.Group
 	(*Rebuild)(nil),                    // 1: korvel.group.Rebuild
@@ -3752,104 +3830,106 @@ var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 	(*DeviceCommits)(nil),              // 5: korvel.group.DeviceCommits
 	(*CommitChain)(nil),                // 6: korvel.group.CommitChain
 	(*VerifiedEpochs)(nil),             // 7: korvel.group.VerifiedEpochs
-	(*SealBudget)(nil),                 // 8: korvel.group.SealBudget
-	(*Join)(nil),                       // 9: korvel.group.Join
-	(*Removal)(nil),                    // 10: korvel.group.Removal
-	(*Minimum)(nil),                    // 11: korvel.group.Minimum
-	(*Escrow)(nil),                     // 12: korvel.group.Escrow
-	(*PendingDeposit)(nil),             // 13: korvel.group.PendingDeposit
-	(*Counters)(nil),                   // 14: korvel.group.Counters
-	(*MemberChange)(nil),               // 15: korvel.group.MemberChange
-	(*Commit)(nil),                     // 16: korvel.group.Commit
-	(*UpdatedKey)(nil),                 // 17: korvel.group.UpdatedKey
-	(*CarriedEdit)(nil),                // 18: korvel.group.CarriedEdit
-	(*RequestRemoval)(nil),             // 19: korvel.group.RequestRemoval
-	(*Expel)(nil),                      // 20: korvel.group.Expel
-	(*SuspectCommits)(nil),             // 21: korvel.group.SuspectCommits
-	(*Reinstate)(nil),                  // 22: korvel.group.Reinstate
-	(*RemoveForgedLeaf)(nil),           // 23: korvel.group.RemoveForgedLeaf
-	(*DepositEscrow)(nil),              // 24: korvel.group.DepositEscrow
-	(*WrapState)(nil),                  // 25: korvel.group.WrapState
-	(*StoreAttestation)(nil),           // 26: korvel.group.StoreAttestation
-	(*Resolve)(nil),                    // 27: korvel.group.Resolve
-	(*Refuse)(nil),                     // 28: korvel.group.Refuse
-	(*AcknowledgeReports)(nil),         // 29: korvel.group.AcknowledgeReports
-	(*Expire)(nil),                     // 30: korvel.group.Expire
-	(*Writer)(nil),                     // 31: korvel.group.Writer
-	(*Command)(nil),                    // 32: korvel.group.Command
-	(*Hint)(nil),                       // 33: korvel.group.Hint
-	(*PendingDeposit_User)(nil),        // 34: korvel.group.PendingDeposit.User
-	(v1.Membership_State)(0),           // 35: korvel.v1.Membership.State
-	(v1.GetJoinResponse_Kind)(0),       // 36: korvel.v1.GetJoinResponse.Kind
-	(*v1.Record)(nil),                  // 37: korvel.v1.Record
-	(*v1.KeyTable)(nil),                // 38: korvel.v1.KeyTable
-	(*servicepb.Actor)(nil),            // 39: korvel.service.Actor
-	(*servicepb.UndoneRange)(nil),      // 40: korvel.service.UndoneRange
-	(*servicepb.JoinAttempt)(nil),      // 41: korvel.service.JoinAttempt
-	(*servicepb.MembershipReport)(nil), // 42: korvel.service.MembershipReport
-	(*v1.CancelRejoinRequest)(nil),     // 43: korvel.v1.CancelRejoinRequest
-	(*servicepb.RestoreStep)(nil),      // 44: korvel.service.RestoreStep
-	(*servicepb.SealRequest)(nil),      // 45: korvel.service.SealRequest
-	(*servicepb.LeafAudit)(nil),        // 46: korvel.service.LeafAudit
+	(*LeafHolders)(nil),                // 8: korvel.group.LeafHolders
+	(*SealBudget)(nil),                 // 9: korvel.group.SealBudget
+	(*Join)(nil),                       // 10: korvel.group.Join
+	(*Removal)(nil),                    // 11: korvel.group.Removal
+	(*Minimum)(nil),                    // 12: korvel.group.Minimum
+	(*Escrow)(nil),                     // 13: korvel.group.Escrow
+	(*PendingDeposit)(nil),             // 14: korvel.group.PendingDeposit
+	(*Counters)(nil),                   // 15: korvel.group.Counters
+	(*MemberChange)(nil),               // 16: korvel.group.MemberChange
+	(*Commit)(nil),                     // 17: korvel.group.Commit
+	(*UpdatedKey)(nil),                 // 18: korvel.group.UpdatedKey
+	(*CarriedEdit)(nil),                // 19: korvel.group.CarriedEdit
+	(*RequestRemoval)(nil),             // 20: korvel.group.RequestRemoval
+	(*Expel)(nil),                      // 21: korvel.group.Expel
+	(*SuspectCommits)(nil),             // 22: korvel.group.SuspectCommits
+	(*Reinstate)(nil),                  // 23: korvel.group.Reinstate
+	(*RemoveForgedLeaf)(nil),           // 24: korvel.group.RemoveForgedLeaf
+	(*DepositEscrow)(nil),              // 25: korvel.group.DepositEscrow
+	(*WrapState)(nil),                  // 26: korvel.group.WrapState
+	(*StoreAttestation)(nil),           // 27: korvel.group.StoreAttestation
+	(*Resolve)(nil),                    // 28: korvel.group.Resolve
+	(*Refuse)(nil),                     // 29: korvel.group.Refuse
+	(*AcknowledgeReports)(nil),         // 30: korvel.group.AcknowledgeReports
+	(*Expire)(nil),                     // 31: korvel.group.Expire
+	(*Writer)(nil),                     // 32: korvel.group.Writer
+	(*Command)(nil),                    // 33: korvel.group.Command
+	(*Hint)(nil),                       // 34: korvel.group.Hint
+	(*PendingDeposit_User)(nil),        // 35: korvel.group.PendingDeposit.User
+	(v1.Membership_State)(0),           // 36: korvel.v1.Membership.State
+	(v1.GetJoinResponse_Kind)(0),       // 37: korvel.v1.GetJoinResponse.Kind
+	(*v1.Record)(nil),                  // 38: korvel.v1.Record
+	(*v1.KeyTable)(nil),                // 39: korvel.v1.KeyTable
+	(*servicepb.Actor)(nil),            // 40: korvel.service.Actor
+	(*servicepb.UndoneRange)(nil),      // 41: korvel.service.UndoneRange
+	(*servicepb.JoinAttempt)(nil),      // 42: korvel.service.JoinAttempt
+	(*servicepb.MembershipReport)(nil), // 43: korvel.service.MembershipReport
+	(*v1.CancelRejoinRequest)(nil),     // 44: korvel.v1.CancelRejoinRequest
+	(*servicepb.RestoreStep)(nil),      // 45: korvel.service.RestoreStep
+	(*servicepb.SealRequest)(nil),      // 46: korvel.service.SealRequest
+	(*servicepb.LeafAudit)(nil),        // 47: korvel.service.LeafAudit
 }
 var file_internal_service_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	35, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
-	9,  // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
+	36, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	10, // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
 	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
 	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
-	6,  // 6: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
-	36, // 7: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	34, // 8: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	35, // 9: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	36, // 10: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	37, // 11: korvel.group.Commit.record:type_name -> korvel.v1.Record
-	2,  // 12: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	15, // 13: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	10, // 14: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	5,  // 15: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
-	18, // 16: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	38, // 17: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
-	17, // 18: korvel.group.Commit.updated_keys:type_name -> korvel.group.UpdatedKey
-	39, // 19: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
-	10, // 20: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	10, // 21: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	40, // 22: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
-	10, // 23: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
-	20, // 24: korvel.group.RemoveForgedLeaf.expel:type_name -> korvel.group.Expel
-	22, // 25: korvel.group.RemoveForgedLeaf.reinstate:type_name -> korvel.group.Reinstate
-	12, // 26: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	41, // 27: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	39, // 28: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	31, // 29: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	33, // 30: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	42, // 31: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
-	16, // 32: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	19, // 33: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	43, // 34: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	27, // 35: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	28, // 36: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	29, // 37: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	30, // 38: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	44, // 39: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	45, // 40: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	24, // 41: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	13, // 42: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	26, // 43: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 44: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	7,  // 45: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	8,  // 46: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	20, // 47: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	22, // 48: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	21, // 49: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
-	46, // 50: korvel.group.Command.advance_audit:type_name -> korvel.service.LeafAudit
-	23, // 51: korvel.group.Command.remove_forged_leaf:type_name -> korvel.group.RemoveForgedLeaf
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	8,  // 6: korvel.group.Member.leaf_holders:type_name -> korvel.group.LeafHolders
+	6,  // 7: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
+	37, // 8: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	35, // 9: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	36, // 10: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	37, // 11: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	38, // 12: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	2,  // 13: korvel.group.Commit.next:type_name -> korvel.group.Epoch
+	16, // 14: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	11, // 15: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	5,  // 16: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
+	19, // 17: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
+	39, // 18: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
+	18, // 19: korvel.group.Commit.updated_keys:type_name -> korvel.group.UpdatedKey
+	40, // 20: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	11, // 21: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	11, // 22: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	41, // 23: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
+	11, // 24: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
+	21, // 25: korvel.group.RemoveForgedLeaf.expel:type_name -> korvel.group.Expel
+	23, // 26: korvel.group.RemoveForgedLeaf.reinstate:type_name -> korvel.group.Reinstate
+	13, // 27: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	42, // 28: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	40, // 29: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	32, // 30: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	34, // 31: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	43, // 32: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	17, // 33: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	20, // 34: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	44, // 35: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	28, // 36: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	29, // 37: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	30, // 38: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	31, // 39: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	45, // 40: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	46, // 41: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	25, // 42: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	14, // 43: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	27, // 44: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 45: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	7,  // 46: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	9,  // 47: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	21, // 48: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	23, // 49: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	22, // 50: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	47, // 51: korvel.group.Command.advance_audit:type_name -> korvel.service.LeafAudit
+	24, // 52: korvel.group.Command.remove_forged_leaf:type_name -> korvel.group.RemoveForgedLeaf
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_group_grouppb_group_proto_init() }
@@ -3857,7 +3937,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 	if File_internal_service_group_grouppb_group_proto != nil {
 		return
 	}
-	file_internal_service_group_grouppb_group_proto_msgTypes[32].OneofWrappers = []any{
+	file_internal_service_group_grouppb_group_proto_msgTypes[33].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_RequestRemoval)(nil),
 		(*Command_CancelRejoin)(nil),
@@ -3887,7 +3967,7 @@ func file_internal_service_group_grouppb_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_group_grouppb_group_proto_rawDesc), len(file_internal_service_group_grouppb_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -166,6 +166,8 @@ func (m *Member) CloneVT() *Member {
 	r.RecipientCount = m.RecipientCount
 	r.IsReinstated = m.IsReinstated
 	r.LastCommitEpoch = m.LastCommitEpoch
+	r.VerifiedWelcomeEpoch = m.VerifiedWelcomeEpoch
+	r.LeafHolders = m.LeafHolders.CloneVT()
 	r.ReadmissionSequence = m.ReadmissionSequence
 	r.Organization = m.Organization
 	if rhs := m.Joins; rhs != nil {
@@ -282,6 +284,7 @@ func (m *VerifiedEpochs) CloneVT() *VerifiedEpochs {
 	r.LastEpoch = m.LastEpoch
 	r.Incarnation = m.Incarnation
 	r.OmitsExternalKey = m.OmitsExternalKey
+	r.SynchronizedEpoch = m.SynchronizedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -290,6 +293,27 @@ func (m *VerifiedEpochs) CloneVT() *VerifiedEpochs {
 }
 
 func (m *VerifiedEpochs) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *LeafHolders) CloneVT() *LeafHolders {
+	if m == nil {
+		return (*LeafHolders)(nil)
+	}
+	r := new(LeafHolders)
+	if rhs := m.KeyDigests; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeyDigests = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *LeafHolders) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1811,6 +1835,25 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.LeafHolders != nil {
+		size, err := m.LeafHolders.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.VerifiedWelcomeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedWelcomeEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.RecipientCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecipientCount))
 		i--
@@ -2162,6 +2205,11 @@ func (m *VerifiedEpochs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SynchronizedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SynchronizedEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.OmitsExternalKey {
 		i--
 		if m.OmitsExternalKey {
@@ -2197,6 +2245,48 @@ func (m *VerifiedEpochs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.User)
 		copy(dAtA[i:], m.User)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.User)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *LeafHolders) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LeafHolders) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LeafHolders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeyDigests) > 0 {
+		for iNdEx := len(m.KeyDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyDigests)*8))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4855,6 +4945,13 @@ func (m *Member) SizeVT() (n int) {
 	if m.RecipientCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecipientCount))
 	}
+	if m.VerifiedWelcomeEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedWelcomeEpoch))
+	}
+	if m.LeafHolders != nil {
+		l = m.LeafHolders.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.FallbackKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4971,6 +5068,22 @@ func (m *VerifiedEpochs) SizeVT() (n int) {
 	}
 	if m.OmitsExternalKey {
 		n += 2
+	}
+	if m.SynchronizedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SynchronizedEpoch))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LeafHolders) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.KeyDigests) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeyDigests)*8)) + len(m.KeyDigests)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7621,6 +7734,61 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedWelcomeEpoch", wireType)
+			}
+			m.VerifiedWelcomeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifiedWelcomeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeafHolders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeafHolders == nil {
+				m.LeafHolders = &LeafHolders{}
+			}
+			if err := m.LeafHolders.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FallbackKey", wireType)
@@ -8336,6 +8504,128 @@ func (m *VerifiedEpochs) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsExternalKey = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SynchronizedEpoch", wireType)
+			}
+			m.SynchronizedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SynchronizedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *LeafHolders) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: LeafHolders: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: LeafHolders: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.KeyDigests = append(m.KeyDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.KeyDigests) == 0 {
+					m.KeyDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.KeyDigests = append(m.KeyDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyDigests", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

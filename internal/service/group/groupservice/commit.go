@@ -378,7 +378,7 @@ func (c *call) submitUpdate(request *korvelv1.ProposeUpdateRequest) (*korvelv1.C
 	defer unlock()
 	h := &handshakeCall{call: c, coordinator: coordinator, handshake: handshake, afterSequence: request.AfterSequence}
 	h.canPropose = true
-	h.ordinaryWait = h.startOrdinaryWait(nil, 0)
+	h.ordinaryWait = h.startOrdinaryWait(nil, request.RoundTripMs)
 	defer h.exitOrdinaryQueue()
 	err = coordinator.runUnlocked(h.admitUpdate)
 	coordinator.ObserveEpoch(max(h.epoch, coordinator.GetEpoch()))

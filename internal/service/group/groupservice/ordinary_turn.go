@@ -65,7 +65,8 @@ func (c *handshakeCall) exitOrdinaryQueue() {
 // acquireOrdinaryTurn holds a commit back while others wait. It then usually has lost its epoch, which spares both its
 // validation and a fence. With the turn it is built again, unless there is nothing to carry.
 func (c *handshakeCall) acquireOrdinaryTurn() error {
-	if !c.coordinator.NeedsTurn(c.key, time.Now()) {
+	isCarrying := c.coordinator.CopyHeldProposals().IsAnyCovered(c.handshake)
+	if !c.coordinator.NeedsTurn(c.key, time.Now()) && (isCarrying || !c.coordinator.RepeatTurn(c.key)) {
 		return nil
 	}
 	turn := c.awaitOrdinaryTurn()

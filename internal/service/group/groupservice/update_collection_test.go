@@ -57,3 +57,28 @@ func TestSharedCommitsStarveNoOtherCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestHolderThatHasMissedItsProposalsGetsThemOnceMore(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		holder, proposer := f.members[0], f.members[1]
+		lost := holder.BuildCommit(nil)
+		lost.CanPropose, lost.RoundTripMs = true, 100
+		f.commitProposals(f.members[2])
+		f.syncMembers(holder, proposer)
+		update := proposer.BuildUpdate()
+		update.RoundTripMs = 100
+		f.requireConflict(proposer, update) // It lets this turn expire.
+		answered := f.startRequest(holder, lost)
+		time.Sleep(400 * time.Millisecond)
+		f.requireConflict(proposer, update)
+		if conflict := (<-answered).GetCommit().GetConflict(); len(conflict.GetProposals()) != 1 {
+			f.Fatalf("the turn is %v, expected one proposal", conflict)
+		}
+		unaware := holder.BuildCommit(nil)
+		unaware.CanPropose = true
+		if conflict := f.requireConflict(holder, unaware); len(conflict.Proposals) != 1 {
+			f.Fatalf("the conflict has %d proposals, expected 1", len(conflict.Proposals))
+		}
+		f.requireSuccess(holder, holder.BuildCommit(nil))
+	})
+}

@@ -13,7 +13,7 @@ func (c *call) reportVerifiedEpochs(request *korvelv1.ReportVerifiedEpochsReques
 	report.OmitsExternalKey = c.caller.ClientVersion < korvelv1.ClientVersion4
 	var needsWrite bool
 	err := c.readSnapshot(func(view *group.View) error {
-		if member := view.GetMember(c.id, report.User); group.CoversNewPath(member, report) || group.CoversWelcome(member, report) {
+		if group.IsReportUseful(view.GetMember(c.id, report.User), report) {
 			position := view.GetPosition(c.id)
 			needsWrite = group.IsInHistory(report, position.Epoch, position.Head)
 		}

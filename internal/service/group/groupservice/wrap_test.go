@@ -3,11 +3,13 @@ package groupservice
 import (
 	"bytes"
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/internal/service/group/grouptest"
+	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -35,9 +37,21 @@ func runWithSealedGroup(t *testing.T, test func(*sealedGroup)) {
 		}
 		f.commitProposals(g.sender)
 		f.syncMembers(f.members...)
+		for _, member := range f.members {
+			f.reportLeafAs(member, getPublicKey(g.phone))
+			f.reportLeafAs(member, getPublicKey(g.tablet))
+		}
 		f.sealMember(g.owner, 1, getPublicKey(g.phone), getPublicKey(g.tablet))
 		test(g)
 	})
+}
+
+// reportLeafAs has the device with deviceKey report that it holds the keys of the leaf of member.
+func (f *fixture) reportLeafAs(member *grouptest.Member, deviceKey []byte) {
+	caller := &servicepb.Caller{User: member.User, DeviceKey: deviceKey, ClientVersion: f.clientVersion, ActiveRevocationCount: 1}
+	report := &korvelv1.ReportVerifiedEpochsRequest{SynchronizedEpoch: member.Group.Epoch()}
+	request := &servicepb.DeviceRequest{Caller: caller, Request: wrapRequest(f.id, report)}
+	grouptest.Must(servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(2), groupShard, request))
 }
 
 func buildWrappableMessage(sender *grouptest.Member) *korvelv1.SendRequest {
@@ -190,7 +204,7 @@ func TestUserWhoIsBeingRemovedGetsNoEntry(t *testing.T) {
 		}
 		leaver := g.members[7]
 		g.requireSuccess(leaver, &korvelv1.LeaveRequest{})
-		g.sealMember(leaver, 1, getPublicKey(g.tablet))
+		g.sealMember(leaver, 1, getPublicKey(g.phone))
 		g.requireError(g.sender, buildWrappableMessage(g.sender), korvelv1.Error_GROUP_SEALED)
 	})
 }
@@ -236,5 +250,52 @@ func TestNoMessageIsWrappedForAnExpelledUserOrBeforeARebuild(t *testing.T) {
 		f.requireUndo(query, 1)
 		f.syncMembers(f.members[0])
 		f.requireError(f.members[0], buildWrappableMessage(f.members[0]), korvelv1.Error_GROUP_SEALED)
+	})
+}
+
+func TestNoMessagePassesALeafThatASurvivorMayLack(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		sender, owner, phoneKey := f.members[0], f.members[1], generateDeviceKey()
+		tabletKey := generateDeviceKey()
+		f.reportLeafAs(owner, tabletKey)
+		f.sealMember(owner, 1, phoneKey, tabletKey)
+		f.requireError(sender, buildWrappableMessage(sender), korvelv1.Error_GROUP_SEALED)
+		f.reportLeafAs(owner, phoneKey)
+		f.commitProposals(sender)
+		f.requireSuccess(sender, buildWrappableMessage(sender))
+	})
+	runWithGroup(t, 8, func(f *fixture) {
+		sender, phoneKey := f.members[0], generateDeviceKey()
+		for _, member := range f.members {
+			f.reportLeafAs(member, phoneKey)
+		}
+		f.startUpdates(f.members[1:], 100*time.Millisecond, time.Millisecond)()
+		records := f.fetchRecords(sender, sender.Cursor).Records
+		sharedCommit := records[slices.IndexFunc(records, func(record *korvelv1.Record) bool { return len(record.Proposals) > 0 })]
+		proposer := f.members[grouptest.Must(mls.ParseMessage(sharedCommit.Proposals[0])).Public.Sender.Index]
+		f.sealMember(proposer, 1, phoneKey)
+		f.syncMembers(sender)
+		f.requireError(sender, buildWrappableMessage(sender), korvelv1.Error_GROUP_SEALED)
+	})
+}
+
+func TestReplacementThatEveryDeviceHasReportedNeedsNoNewLeaf(t *testing.T) {
+	runWithGroup(t, 3, func(f *fixture) {
+		sender, owner, invitee := f.members[0], f.members[1], f.members[2]
+		deviceKeys := [][]byte{generateDeviceKey(), generateDeviceKey()}
+		f.clientVersion = korvelv1.ClientVersion4
+		f.gateway.connectMembers(invitee)
+		f.sealMember(owner, 1, deviceKeys...)
+		f.startReplacement(owner)
+		f.requireSuccess(invitee, f.buildInvitedCommit(f.requireInvitation(invitee)))
+		f.syncMembers(f.members...)
+		f.sealMember(invitee, 1, generateDeviceKey())
+		for index := range 3 {
+			reply := f.requireSuccess(sender, &korvelv1.LeaseRepairRequest{AfterRevokedCommit: true}).GetRepairLease()
+			if isListed := slices.Contains(reply.UnjoinedUsers, owner.User); isListed != (index < 2) {
+				f.Fatalf("after %d of 2 reports, unjoined_users is %q", index, reply.UnjoinedUsers)
+			}
+			f.reportLeafAs(owner, deviceKeys[index%2])
+		}
 	})
 }

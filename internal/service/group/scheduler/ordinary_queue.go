@@ -73,6 +73,7 @@ type operation struct {
 
 	// These belong to the current epoch. A granted operation may commit, even after its turn.
 	isGranted, isOffered, owesProposal, isAsked bool
+	wasGivenProposals, isTurnRepeated           bool
 }
 
 func (o *operation) isActive(now time.Time) bool {
@@ -343,6 +344,7 @@ func (q *ordinaryQueue) buildTurn(holder *operation, now time.Time) Turn {
 		case o == holder || holder.IsRepair: // A repair would have to be built and uploaded again.
 		case o.Proposal != nil && (holder.CanPropose || holder.CarriesEdits):
 			q.held.Add(o.Proposal)
+			holder.wasGivenProposals = true
 			turn.Proposals = append(turn.Proposals, o.Proposal.Record)
 		case o.canOfferEdit(now) && userCount+len(o.Edit.Users) <= maxOfferedUsers:
 			if o.isOffered, userCount = true, userCount+len(o.Edit.Users); holder.CarriesEdits {
@@ -379,6 +381,7 @@ func (q *ordinaryQueue) endEpoch(epoch uint64, isCompleted func(*operation) bool
 		}
 		o.wasOmitted, o.Proposal = o.wasOmitted || o.isOffered, nil
 		o.isGranted, o.isOffered, o.owesProposal, o.isAsked = false, false, false, false
+		o.wasGivenProposals, o.isTurnRepeated = false, false
 	}
 	q.holder, q.held, q.hasCollected, q.lateUsers = nil, nil, false, nil
 	q.version++

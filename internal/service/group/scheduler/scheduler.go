@@ -218,6 +218,17 @@ func (s *Scheduler) SetBacklog(backlog time.Duration) { s.refreshes.backlog = ba
 // NeedsTurn reports whether an ordinary commit of the operation key must enter the queue, because others wait.
 func (s *Scheduler) NeedsTurn(key string, now time.Time) bool { return s.ordinary.blocks(key, now) }
 
+// RepeatTurn takes a commit of the operation key that covers no held proposal. It reports, once in an epoch, that its
+// turn had some. The device has then probably missed that reply, and its commit would waste the collection.
+func (s *Scheduler) RepeatTurn(key string) bool {
+	o := s.ordinary.byKey[key]
+	if o == nil || !o.wasGivenProposals || o.isTurnRepeated {
+		return false
+	}
+	o.isTurnRepeated = true
+	return true
+}
+
 // ReleaseTurn takes an operation that has ended with an error. No commit may carry its edit any more.
 func (s *Scheduler) ReleaseTurn(key string) { s.ordinary.release(key) }
 
