@@ -2,6 +2,9 @@ package engine
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"korvel.example/korvel/internal/engine/groupstate"
@@ -12,6 +15,11 @@ type leafUpdates struct {
 	callCount atomic.Uint64
 	// latest is written under commitTurn.
 	latest atomic.Pointer[leafUpdate]
+
+	// mutex guards the number of calls that wait, and the functions that end their commits.
+	mutex       sync.Mutex
+	waiterCount int
+	cancels     map[uint64]context.CancelCauseFunc
 }
 
 // leafUpdate is an accepted replacement of the own leaf.
@@ -22,11 +30,74 @@ type leafUpdate struct {
 }
 
 // updateLeaf returns once the group has accepted a leaf whose keys were derived after the call began.
-// Concurrent calls share that leaf, so one commit ends a backlog of any length. See journal/reservations.md.
+// Concurrent calls share that leaf, so one commit ends a backlog of any length. A call's commit therefore continues until
+// the last call has ended: in a backlog, the call that commits is the next to time out. See journal/scheduler.md.
 func (g *group) updateLeaf(ctx context.Context) (Position, error) {
+	if ctx.Err() != nil {
+		return Position{}, context.Cause(ctx)
+	}
 	updates := &g.openSendWindow().leafUpdates
 	defer g.closeSendWindow()
 	callNumber := updates.callCount.Add(1)
+	sharedContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	updates.addWaiter(callNumber, cancel)
+	var position Position
+	var err error
+	done, acquired := make(chan struct{}), g.device.acquireGroup(g.id)
+	g.openSendWindow()
+	go func() {
+		defer close(done)
+		defer acquired.release()
+		defer g.closeSendWindow()
+		defer updates.removeCommit(callNumber)
+		position, err = g.commitLeafUpdate(sharedContext, updates, callNumber)
+	}()
+	select {
+	case <-done:
+		updates.removeWaiter(context.Canceled)
+		return position, err
+	case <-ctx.Done():
+	}
+	cause := context.Cause(ctx)
+	if !updates.removeWaiter(cause) {
+		return Position{}, markOutcomeUnknown(cause)
+	}
+	if <-done; err != nil && !errors.Is(err, cause) {
+		err = fmt.Errorf("%w: %w", cause, err)
+	}
+	return position, err
+}
+
+func (u *leafUpdates) addWaiter(callNumber uint64, cancel context.CancelCauseFunc) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.cancels == nil {
+		u.cancels = map[uint64]context.CancelCauseFunc{}
+	}
+	u.waiterCount, u.cancels[callNumber] = u.waiterCount+1, cancel
+}
+
+// removeWaiter ends all commits with cause if no call remains.
+func (u *leafUpdates) removeWaiter(cause error) (isLast bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.waiterCount--; u.waiterCount > 0 {
+		return false
+	}
+	for _, cancel := range u.cancels {
+		cancel(cause)
+	}
+	return true
+}
+
+func (u *leafUpdates) removeCommit(callNumber uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.cancels[callNumber](nil)
+	delete(u.cancels, callNumber)
+}
+
+func (g *group) commitLeafUpdate(ctx context.Context, updates *leafUpdates, callNumber uint64) (Position, error) {
 	position, err := g.commit(ctx, commitPlan{leafUpdates: updates, isObsolete: func(groupstate.State) bool {
 		update := updates.latest.Load()
 		return update != nil && update.callCount >= callNumber

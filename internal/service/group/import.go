@@ -21,7 +21,7 @@ func NewImporter(store shard.Store) *Importer {
 }
 
 func (i *Importer) applyCommand(command *grouppb.Command) *Result {
-	t := &transaction{View: View{reader: i.store}, machine: i.machine, store: i.store, result: &Result{}}
+	t := &transaction{View: View{reader: i.store}, machine: i.machine, store: i.store, result: &Result{}, isImport: true}
 	if t.result.Err = t.applyCommand(command); t.err != nil {
 		t.result.Err = t.err
 	}

@@ -13,9 +13,9 @@ import (
 // A thief can give its user's leaf keys that a sibling cannot derive: by a commit, an Update or a KeyPackage. That sibling then
 // reads nothing until the refresh. So a message passes a stale leaf only if each surviving device holds its keys (P7).
 
-// resetLeafHolders follows each change of the leaf of member.
+// resetLeafHolders follows each change of the leaf of member. Every device of an imported user starts with its leaves.
 func (t *transaction) resetLeafHolders(member *grouppb.Member) {
-	if t.store.GetCommandVersion() >= shard.Version4 {
+	if t.store.GetCommandVersion() >= shard.Version4 && !t.isImport {
 		member.LeafHolders = &grouppb.LeafHolders{}
 	}
 }

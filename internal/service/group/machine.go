@@ -106,6 +106,8 @@ type transaction struct {
 	loggedChanges []*servicepb.ChangeLogEntry
 	// rulesVersion is that of the command.
 	rulesVersion uint32
+	// isImport is set for a command of an Importer.
+	isImport bool
 	// hasStartedEpoch is set once the command, a commit, has changed the group's epoch.
 	hasStartedEpoch bool
 	// repeatedRemovals are the users whose leaves the command removes after their memberships have ended.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -286,5 +287,36 @@ func TestSendDoesNotWaitForTheDevicesOwnUpdate(t *testing.T) {
 	}
 	if fetchCount > len(results)/4 {
 		t.Errorf("%d of %d sends took two round trips, expected at most a quarter", fetchCount, len(results))
+	}
+}
+
+func TestUpdatesThatTimeOutStillEndTheDevicesLaterCalls(t *testing.T) {
+	const roundTrip, callCount = time.Second, 12
+	successCount := runInBubble(t, func(t *testing.T, directory string) int32 {
+		g := startBusyGroup(t, directory)
+		member := g.enrolUsers("member", 1, roundTrip)[0]
+		var err error
+		g.id, err = member.CreateGroupWith(t.Context(), g.observer.User())
+		requireSuccess(t, err)
+		_, err = member.UpdateLeaf(t.Context(), g.id)
+		requireSuccess(t, err)
+		// Each call would get the device's turn half a round trip before its timeout.
+		var calls sync.WaitGroup
+		var successCount atomic.Int32
+		for index := range callCount {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(index+1)*roundTrip/2-time.Millisecond)
+				defer cancel()
+				if _, err := member.UpdateLeaf(ctx, g.id); err == nil {
+					successCount.Add(1)
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		calls.Wait()
+		return successCount.Load()
+	})
+	if expected := int32(callCount - 4); successCount < expected {
+		t.Errorf("%d of %d calls succeeded, expected all %d that outlast two commits", successCount, callCount, expected)
 	}
 }
