@@ -75,3 +75,32 @@ func TestFaultAddedUsersHoldsBlockARefresh(t *testing.T) {
 	t.Run("fault", func(t *testing.T) { run(t, time.Minute) })
 	t.Run("control", func(t *testing.T) { run(t, 0) })
 }
+
+// No sibling is online, and a user whom the thief has added commits repeatedly without the proposed eviction. A distant
+// member's Send must still end within 60 s. In the control, the added user commits nothing.
+func TestFaultAddedUsersCommitsBlockAnEviction(t *testing.T) {
+	run := func(t *testing.T, hasCommits bool) {
+		e := newEnv(t, 3*time.Minute, localcluster.Options{})
+		laptop, mallory := e.enrol("laptop"), e.enrol("mallory")
+		phone, sender := e.link(laptop, "phone"), e.enrol("sender", e.withRoundTrip(400*time.Millisecond, 8))
+		phone.Disconnect()
+		id := e.group(laptop, sender, mallory)
+		secrets := e.exportSecretsAndClose(mallory)
+		e.revokeUntilSealed(laptop)
+
+		ctx, cancel := context.WithTimeout(e.ctx, 65*time.Second)
+		var commits sync.WaitGroup
+		defer commits.Wait()
+		defer cancel()
+		if hasCommits {
+			commits.Go(func() { t.Logf("%d commits of mallory were accepted", e.commitRepeatedly(ctx, secrets, id, 0)) })
+		}
+		start := time.Now()
+		if _, err := sender.Send(ctx, id, []byte("after the seal")); err != nil {
+			t.Errorf("the Send in the sealed group has failed: %v", err)
+		}
+		t.Logf("the Send took %v", time.Since(start))
+	}
+	t.Run("fault", func(t *testing.T) { run(t, true) })
+	t.Run("control", func(t *testing.T) { run(t, false) })
+}
