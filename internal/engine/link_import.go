@@ -43,9 +43,6 @@ func (g *group) resumeImport(ctx context.Context) error {
 // group stays inactive and resyncs. So does one whose state is invalid, since the sibling may be stolen.
 func (g *group) importState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
 	err := g.adoptTransferredState(ctx, transferred)
-	if err == nil {
-		g.reportImportedLeaf(ctx)
-	}
 	if !isUnusable(err) {
 		return err
 	}

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"context"
-	"time"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -12,13 +11,14 @@ import (
 // A device verifies the ciphertexts of its siblings' update paths, and tells the service. If one of those siblings is
 // revoked later, the group needs no repair for them. See journal/group-repair.md.
 
-const leafReportTimeout = 2 * time.Second
-
 // verifyUpdatePath precedes the adoption of processed, the result of the commit in record.
 func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtualclient.Processed, hasWrongExternalKey bool) {
 	d, summary, epoch := t.group.device, processed.Summary, processed.Group.Epoch()
 	isOwnCommit := t.pendingCommit != nil && bytes.Equal(t.pendingCommit.body, record.Body)
 	if isOwnCommit || summary.Committer != processed.Group.OwnIndex() {
+		if !isOwnCommit && t.Verified.Last == 0 { // Only this shows that the secrets of a link's transfer were right.
+			t.UnreportedEpoch = epoch
+		}
 		t.AddVerifiedEpoch(epoch)
 		return
 	} else if hasWrongExternalKey { // The members' recovery key stays the one before this commit.
@@ -61,41 +61,24 @@ func (g *group) reportVerifiedEpochs(ctx context.Context) error {
 	})
 }
 
-// Messages pass a user's seal only if each surviving device has reported the leaf's keys. A device does that after a
-// Welcome, an Update or its link, and with the report above after a sibling's commit. It reports a refreshed leaf at the first
-// wrapped message, which spares a revocation a write in each group. A lost report only costs time.
-
-// buildLeafReport returns nil if the own leaf is reported, or if the device may lack a secret.
-func (t *transaction) buildLeafReport() *korvelv1.Request {
-	if t.hasReportedLeaf || t.earlierRecoveryKey != nil || t.Repair.IsPending() {
-		return nil
+// startLeafReport tells the service that the device holds the keys of the own leaf. Messages pass a user's seal only if
+// each surviving device has. A device reports after a Welcome or an Update, and by reportVerifiedEpochs after a sibling's
+// commit or its link. It reports a refreshed leaf at the first wrapped message, which spares a revocation a write in
+// each group. A lost report only costs time.
+func (t *transaction) startLeafReport() {
+	g, c := t.group, t.group.device.connection.Load()
+	if t.hasReportedLeaf || c == nil || t.Verified.Last == 0 || t.earlierRecoveryKey != nil || t.Repair.IsPending() {
+		return
 	}
 	t.hasReportedLeaf = true
 	if hasKeys, _ := t.mls.HasPathKeys(); !hasKeys {
-		return nil
+		return
 	}
 	request := &korvelv1.ReportVerifiedEpochsRequest{AfterSequence: t.Sequence, SynchronizedEpoch: t.Epoch}
-	return &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}}
-}
-
-func (t *transaction) startLeafReport() {
-	g, c := t.group, t.group.device.connection.Load()
-	if c == nil {
-		return
-	} else if request := t.buildLeafReport(); request != nil {
-		c.spawn(func() {
-			_ = g.device.runDeferred(c.ctx, func(ctx context.Context) error { _, err := g.call(ctx, request); return err })
+	c.spawn(func() {
+		_ = g.device.runDeferred(c.ctx, func(ctx context.Context) error {
+			_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
+			return err
 		})
-	}
-}
-
-// reportImportedLeaf precedes the end of a link, after which the device may stay offline for long.
-func (g *group) reportImportedLeaf(ctx context.Context) {
-	var request *korvelv1.Request
-	_ = g.updateActive(func(t *transaction) error { request = t.buildLeafReport(); return nil })
-	if request != nil {
-		ctx, cancel := context.WithTimeout(ctx, leafReportTimeout)
-		defer cancel()
-		_, _ = g.call(ctx, request)
-	}
+	})
 }

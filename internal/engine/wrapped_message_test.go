@@ -153,16 +153,17 @@ func TestLinkOfAnOlderSDKWaitsUntilNoGroupWraps(t *testing.T) {
 	h.requireTexts(outdated, g.id, g.texts[len(g.texts)-1])
 }
 
-func TestLinkedDeviceReportsItsLeaves(t *testing.T) {
+func TestLinkedDeviceReportsItsLeafAfterItHasFollowedACommit(t *testing.T) {
 	h := newHarness(t)
 	g := createWrappingGroup(h)
 	tabletProxy := h.startProxy()
 	var reportCount atomic.Int32
 	tabletProxy.observeRequest.Store(new(func(request *korvelv1.Request) {
-		if request.GetReportVerifiedEpochs().GetSynchronizedEpoch() != 0 {
+		if request.GetReportVerifiedEpochs().GetLastEpoch() != 0 {
 			reportCount.Add(1)
 		}
 	}))
 	h.linkDevice(g.stalePhone, tabletProxy.configureDevice)
+	h.requireSuccess(g.sender.UpdateLeaf(h.ctx, g.id))
 	h.waitUntil("the tablet has reported the leaf", func() bool { return reportCount.Load() > 0 })
 }

@@ -38,8 +38,8 @@ type handshakeCall struct {
 	appliedSequence uint64
 	hints           []*grouppb.Hint
 	// These are from the group's row.
-	lastRemovalSequence, restoreSequence uint64
-	needsRepair, isEpochClosed           bool
+	lastRemovalSequence, restoreSequence    uint64
+	needsRepair, isEpochClosed, hasRemovals bool
 
 	ordinaryWait
 	carriedEdits
@@ -70,7 +70,7 @@ func (c *handshakeCall) copyRows(view *group.View) (err error) {
 	c.epoch, c.memberCount, c.staleLeafCount = row.GetEpoch(), int(row.GetMemberCount()), int(row.GetStaleLeafCount())
 	c.lastRemovalSequence = row.GetLastRemovalSequence()
 	c.restoreSequence = row.GetRebuild().GetRestoreSequence()
-	c.isEpochClosed = row.GetFirstMessageEpoch() > row.GetEpoch()
+	c.isEpochClosed, c.hasRemovals = row.GetFirstMessageEpoch() > row.GetEpoch(), row.GetHasRemovals()
 	c.isSenderStale = view.HasStaleLeaf(c.id, row, c.caller.User)
 	c.hasEvictedUsers, c.needsRepair = row.GetEscrowUserCount() > 0, row.GetRevokedCommits() != nil
 	if c.member = view.GetMember(c.id, c.caller.User); c.epoch == c.handshake.Epoch {
@@ -290,9 +290,20 @@ func (c *handshakeCall) replacesStaleLeaf() bool {
 // isRefreshCommit reports whether the handshake replaces any user's stale leaf.
 func (c *handshakeCall) isRefreshCommit() bool { return c.carriesReplacement || c.replacesStaleLeaf() }
 
-// isEviction reports whether the handshake is expected to remove a stale leaf.
+// coversRemoval reports whether the commit removes the leaf of removal. Before its validation, it is expected to.
+func (c *handshakeCall) coversRemoval(removal *grouppb.Removal) bool {
+	if c.admission == nil {
+		return true
+	}
+	change := c.admission.FindChange(removal.User)
+	return change != nil && (change.State != korvelv1.Membership_MEMBER || change.RevocationCount >= max(removal.EvictBelowCount, 1))
+}
+
+// isEviction reports whether the commit removes a stale leaf.
 func (c *handshakeCall) isEviction() bool {
-	return c.staleLeafCount > 0 && slices.ContainsFunc(c.removals, func(removal *grouppb.Removal) bool { return removal.EvictBelowCount > 0 })
+	return c.staleLeafCount > 0 && slices.ContainsFunc(c.removals, func(removal *grouppb.Removal) bool {
+		return removal.EvictBelowCount > 0 && c.coversRemoval(removal)
+	})
 }
 
 // isUrgent is isRefreshCommit, or the return of an evicted user.

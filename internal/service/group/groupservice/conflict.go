@@ -24,6 +24,9 @@ func (c *handshakeCall) answerConflict(err error) (*korvelv1.CommitResponse, err
 	if c.isInvited && c.member.State == korvelv1.Membership_MEMBER { // No other user may learn the current epoch.
 		return &korvelv1.CommitResponse{Conflict: &korvelv1.Conflict{Epoch: c.epoch}}, nil
 	}
+	if c.onlyEndsEpoch && c.hasRemovals && c.handshake.Epoch < c.epoch && c.member.State == korvelv1.Membership_MEMBER {
+		c.coordinator.RequestRemovalPause(2*c.roundTrip, time.Now()) // The winner may have omitted them.
+	}
 	var turn scheduler.Turn
 	if c.replacesStaleLeaf() {
 		turn = c.awaitRefreshTurn(c.coordinator, c.buildArrival(), c.memberCount)

@@ -1,6 +1,7 @@
 package groupservice
 
 import (
+	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/service/group"
@@ -83,6 +84,12 @@ func (c *call) pauseCommits(send scheduler.Send) {
 	coordinator.RequestPause(send, time.Now())
 }
 
+func (c *call) pauseForRemoval(duration time.Duration) {
+	coordinator, unlock := c.coordinators.lockGroup(c.id)
+	defer unlock()
+	coordinator.RequestRemovalPause(duration, time.Now())
+}
+
 func (c *call) endPause(device uint64) {
 	coordinator, unlock := c.coordinators.lockGroup(c.id)
 	defer unlock()
@@ -94,6 +101,8 @@ func (c *call) endPause(device uint64) {
 func (c *handshakeCall) getPause() time.Duration {
 	if c.isRefreshCommit() {
 		return c.coordinator.GetRefreshDelay(time.Now())
+	} else if pause := c.coordinator.GetRemovalPause(time.Now()); pause > 0 && len(c.removals) > 0 && !slices.ContainsFunc(c.removals, c.coversRemoval) {
+		return pause
 	} else if c.isEpochClosed || c.isRepair && c.needsRepair {
 		return 0
 	}

@@ -93,6 +93,9 @@ func (c *call) awaitUnseal(request *korvelv1.AwaitUnsealRequest) (*korvelv1.Awai
 	}
 	response := &korvelv1.AwaitUnsealResponse{Sealed: state.isBlocked, CommitInvitation: state.invitation}
 	response.CommitRequired = state.isBlocked && len(state.awaitedUsers) == 0
+	if response.CommitRequired && request.CommitPauseMs > 0 {
+		c.pauseForRemoval(time.Duration(request.CommitPauseMs) * time.Millisecond)
+	}
 	sender, canWrap := group.NewDepositor(c.caller.User, c.caller.DeviceKey), request.WrapEpoch != 0
 	response.RepairRequired = !state.isBlocked && canWrap && c.isRepairDue()
 	if !state.isBlocked && !response.RepairRequired && request.CommitPauseMs > 0 {

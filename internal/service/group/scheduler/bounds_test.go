@@ -197,22 +197,26 @@ func (m *groupModel) runTick() {
 }
 
 // computeBounds states the package's bounds for devices whose round trips are at most roundTrip.
-func computeBounds(roundTrip time.Duration, hasRepairs bool) map[string]time.Duration {
+func computeBounds(roundTrip time.Duration, hasRepairs, hasOwnRefreshes bool) map[string]time.Duration {
 	// A turn has the return of its device, a collection and the commit. The pause runs meanwhile.
 	turn := 3*roundTrip + 2*baseTurnTerm
 	hold := min(turn, maxHold)
+	refreshTime, holdDelay := hold+turn+4*roundTrip, 2*hold
+	ownRefreshTime := editStarvationTime + 2*maxHold + refreshTime
+	if hasOwnRefreshes {
+		holdDelay += ownRefreshTime
+	}
 	// Before its own turn, a commit waits for one of the other class, and for the repairs before each.
-	queueTime := 2 * (2*hold + roundTrip + turn)
+	queueTime := 2 * (holdDelay + roundTrip + turn)
 	if hasRepairs {
 		queueTime *= 1 + maxRepairCount
 	}
-	refreshTime := hold + turn + 4*roundTrip
 	return map[string]time.Duration{
 		"replacement": refreshTime,
 		"eviction":    refreshTime,
 		"leave":       refreshTime,
-		"own refresh": editStarvationTime + 2*maxHold + refreshTime,
-		"message":     messageStarvationTime + 2*hold + 3*roundTrip,
+		"own refresh": ownRefreshTime,
+		"message":     messageStarvationTime + holdDelay + 3*roundTrip,
 		"edit":        editStarvationTime + queueTime,
 		"update":      updateStarvationTime + queueTime,
 		"repair":      editStarvationTime + queueTime,
@@ -232,7 +236,7 @@ func TestRandomSchedulesKeepTheBounds(t *testing.T) {
 		for _, kind := range kinds {
 			callsPerRoundTrip[kind] = []float64{0, 0.3, 4}[m.random.IntN(3)]
 		}
-		bounds, start := computeBounds(m.maxRoundTrip, callsPerRoundTrip["repair"] > 0), m.now
+		bounds, start := computeBounds(m.maxRoundTrip, callsPerRoundTrip["repair"] > 0, callsPerRoundTrip["own refresh"] > 0), m.now
 		for ; m.now.Sub(start) < loadDuration || len(m.calls) > 0 && m.now.Sub(start) < 3*loadDuration; m.runTick() {
 			for _, kind := range kinds {
 				isDue := m.random.Float64() < callsPerRoundTrip[kind]*tickDuration.Seconds()/m.maxRoundTrip.Seconds()

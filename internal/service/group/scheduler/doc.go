@@ -25,6 +25,8 @@
 //	Leaf update               The same with updateStarvationTime.
 //	Rejoin, repair            As an update and as an Add, with those turns again for each earlier one.
 //
+// A hold also waits for the refreshes by own commit that the previous one has delayed.
+//
 // # The caller's duties
 //
 //  1. Serialize the calls for one group.

@@ -30,7 +30,7 @@ func (h *hold) canStart(now time.Time) bool {
 }
 
 func (s *Scheduler) canStartHold(now time.Time) bool {
-	return s.hold.canStart(now) && !s.refreshes.hasExclusiveTurn(now)
+	return s.hold.canStart(now) && !s.refreshes.hasExclusiveTurn(now) && !s.refreshes.hasHeldWaiter(now)
 }
 
 // holdIfOvertaken takes the age of a message. It starts a hold if a refresh has passed that message and it is starved.
@@ -53,7 +53,7 @@ func (s *Scheduler) endHold(end time.Time) {
 	if s.hold.isActive() {
 		s.hold = hold{cooldownEnd: end.Add(end.Sub(s.hold.start)), awaitsRefresh: true}
 		s.lastHoldEnd = end
-		s.refreshes.resume()
+		s.refreshes.resume(end)
 	}
 }
 

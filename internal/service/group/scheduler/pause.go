@@ -29,6 +29,8 @@ type pause struct {
 	version uint64
 	start   time.Time
 	sends   []pausedSend
+	// Until removalEnd, a commit that omits a proposed removal waits for one that covers it.
+	removalEnd time.Time
 }
 
 type pausedSend struct {
@@ -79,4 +81,16 @@ func (s *Scheduler) GetPause(isSealed, isEviction bool, now time.Time) time.Dura
 		return min(remaining, s.GetRefreshDelay(now))
 	}
 	return remaining
+}
+
+// RequestRemovalPause takes a sender that needs duration to commit the service's proposals. Only the epoch's first counts.
+func (s *Scheduler) RequestRemovalPause(duration time.Duration, now time.Time) {
+	if s.lastRefusalTime = now; s.pause.removalEnd.IsZero() {
+		s.pause.removalEnd = now.Add(min(duration+baseTurnTerm, maxPause))
+	}
+}
+
+// GetRemovalPause returns how long a commit that is no refresh, and omits a proposed removal, must still wait.
+func (s *Scheduler) GetRemovalPause(now time.Time) time.Duration {
+	return max(s.pause.removalEnd.Sub(now), 0)
 }

@@ -48,6 +48,8 @@ type waiter struct {
 	// deadline ends the holder's turn, and the position of another user without a request.
 	deadline               time.Time
 	arrivalTime, turnStart time.Time
+	// holdEnd is that of a hold since which the user has had no whole turn, or zero.
+	holdEnd time.Time
 	// isGranted is set from a turn until its epoch ends. A late commit is as good as the next holder's, and comes sooner.
 	isGranted bool
 	// isExclusive means that commits of Replacements also wait for the current turn.
@@ -100,7 +102,18 @@ func (q *refreshQueue) hasExclusiveTurn(now time.Time) bool {
 	return q.holder != nil && q.holder.isExclusive && now.Before(q.holder.deadline)
 }
 
-func (q *refreshQueue) resume() {
+// hasHeldWaiter reports a refresh that has waited for a hold, and has not had a whole turn since.
+func (q *refreshQueue) hasHeldWaiter(now time.Time) bool {
+	return slices.ContainsFunc(q.waiters, func(w *waiter) bool {
+		isPresent := w.requestCount > 0 || w == q.holder && now.Before(w.deadline) || now.Sub(w.holdEnd) < maxDeviceWait
+		return !w.holdEnd.IsZero() && isPresent
+	})
+}
+
+func (q *refreshQueue) resume(holdEnd time.Time) {
+	for _, w := range q.waiters {
+		w.holdEnd = holdEnd
+	}
 	q.suspensionEnd = time.Time{}
 	q.version++
 }
@@ -156,7 +169,7 @@ func (q *refreshQueue) getDeadline() time.Time {
 // advance ends what has expired, and starts the next turn.
 func (q *refreshQueue) advance(now time.Time) {
 	if expired := q.holder; expired != nil && !now.Before(expired.deadline) {
-		expired.deadline = expired.deadline.Add(positionLifetime)
+		expired.deadline, expired.holdEnd = expired.deadline.Add(positionLifetime), time.Time{}
 		q.removeWaiters(func(w *waiter) bool { return w == expired })
 		q.waiters = append(q.waiters, expired)
 	}

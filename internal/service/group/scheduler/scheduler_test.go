@@ -244,6 +244,9 @@ var schedulerScripts = map[string]string{
 	"a message holds refreshes only after it has lost to one, and until it is accepted": `
 		starve 1000; suspended -> 0; replace; pause 1000; suspended -> 0
 		starve 1000; suspended -> 1000; sleep 500; accept; accept; suspended -> 20`,
+	"a refresh waits for one hold, whatever other refreshes come": `
+		refresh r; poll r -> turn; replace; starve 100; sleep 200; suspended -> 0; replace; starve 100; suspended -> 0
+		refresh r; poll r -> turn; commit r -> ok; starve 100; suspended -> 100`,
 	"a refresh lies between two holds": `
 		replace; starve 100; sleep 1000; pass; starve 100; suspended -> 0; replace; starve 100; suspended -> 100`,
 	"one long absence only doubles the term of a device that reports its round trip": `
