@@ -29,3 +29,14 @@ The bounds then held in 1,200 seeds. The first version of the test ran for ten m
 | Rejoins | A rejoin counted as a refresh, and ignored the pause | Only the end of a seal ignores it |
 | Leaves | `Send` committed every pending removal first, and such a commit ignored the pause | It commits only those from before the call |
 | A sibling's messages | Nobody got a turn | After two refusals, the user's devices send in turn |
+
+## Found in runs of the whole system
+| Symptom | Cause | Change |
+|---|---|---|
+| A sender at 3 s got no hold among refreshes at 0.1 s (27 s, then 12 s) | The leader deleted the idle scheduler between two refreshes | It stays for 10 s after a refusal |
+| Holds of 9 s served nobody | Pauses for messages that a due repair refused | No pause while a repair is due |
+| Once a device's updates were 60 s behind, all later ones failed too | The oldest call commits, and timed out before its reply | The commit continues while any call waits |
+| A member kept a revocation pending for good | Her commits omitted the proposed eviction, but counted as refreshes | Only a covered eviction counts. A held refresh gets a whole turn before the next hold |
+| She also blocked the eviction | A commit with `only_ends_epoch` never got a turn | Commits that omit the proposals wait one round trip for it |
+
+An independent model tester found the last two.

@@ -21,3 +21,25 @@ so it bounds nothing, and it would cost forward secrecy.
 
 ## A refusal must be final
 A copy of a refused request could be wrapped later in the same epoch, for example once an account shard answers. So the leader fences the epoch's wraps through the log before it refuses for such a reason.
+
+## Wrong guess: without a due repair, every recipient has the epoch
+That covers only the thief's commits. An independent model tester and a second reading found three more ways in which the stale user's own device lacks the epoch. In each, the wrap turned a message that used to wait into a gap.
+
+| The thief | First rule | Why it failed |
+|---|---|---|
+| Hijacks the leaf by an Update or a KeyPackage | One surviving device must have reported the leaf | |
+| Withholds an inner epoch from one sibling | Every surviving device must have | P7 is about each device |
+| Approves a link with a false init secret | A linked device reports only after it has followed a commit | A transfer cannot be verified before that |
+
+The cost: a user who has had a device offline since the leaf last changed still blocks messages until the refresh or eviction. A deposit for stale users would need no evidence, but the sender cannot know
+the next stale user, and a deposit for all members would let the service and any former device read unnoticed.
+
+## What the traces showed
+`audit_stream` at round trips of 1 s, one run for each row. None had a failed call.
+
+| Change | Slowest send in a sealed group |
+|---|---|
+| Wraps and holds | 40 s |
+| A repair gets a hold at once, and a reported Replacement needs no new leaf | 27 s |
+
+We expected thieves' commits to cause the repairs. They rarely win an epoch there. The cause was the Welcomes of Replacements that a later victim had been invited to commit.

@@ -64,7 +64,9 @@ func TestFaultAddedUsersHoldsBlockARefresh(t *testing.T) {
 		var commits sync.WaitGroup
 		defer commits.Wait()
 		defer cancel()
-		commits.Go(func() { t.Logf("%d commits of mallory were accepted", e.commitRepeatedly(ctx, secrets, id, claimedWait)) })
+		commits.Go(func() {
+			t.Logf("%d commits of mallory were accepted", e.commitRepeatedly(ctx, secrets, id, claimedWait))
+		})
 		start := time.Now()
 		phone.Connect()
 		if status, err := e.awaitStatus(ctx, laptop.User(), laptop.ID(), isDone); err != nil {

@@ -16,7 +16,7 @@ func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtua
 	d, summary, epoch := t.group.device, processed.Summary, processed.Group.Epoch()
 	isOwnCommit := t.pendingCommit != nil && bytes.Equal(t.pendingCommit.body, record.Body)
 	if isOwnCommit || summary.Committer != processed.Group.OwnIndex() {
-		if !isOwnCommit && t.Verified.Last == 0 { // Only this shows that the secrets of a link's transfer were right.
+		if !isOwnCommit && t.Verified.Last == 0 && epoch > 1 { // Only this shows that the secrets of a link's transfer were right.
 			t.UnreportedEpoch = epoch
 		}
 		t.AddVerifiedEpoch(epoch)
