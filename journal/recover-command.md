@@ -50,3 +50,7 @@ Each of the first three has an expected-failure test.
 - **A clone announced its time of creation** like any restore, so production's nodes exited when they met one of its volumes.
 - **A predecessor looked like a successor** after a rollback of the archive, and the advice was to empty the only current volumes. Both still fence, since a successor on a new archive names no predecessor. The status now tells them apart.
 - **The first shard to archive a new incarnation made the others look rolled back.** Shards now record an incarnation for that check only after the archive has it for all.
+
+My fix for the second of those was worse than the bug. It took a later owner's state for a later state, so after a trial without `--clone` it replaced intact production by the trial's old backup.
+Two clusters can each have messages that the other lacks, so the command now refuses there, and the operator chooses. Empty nodes also formed a cluster if the archive did not answer, on the grounds that its shards would be fenced. After a
+reboot, that empty cluster could be recovered in place of the real one. They now wait.

@@ -34,6 +34,10 @@ const unverifiedLedgerAdvice = `No shard was opened. If the nodes have the wrong
   --revoke-all-devices  Reverses no revocation. Every user of those shards must sign in and recover their account.
   --new-archive         Trusts the disks and the ledgers above. A device that was revoked after them GETS ITS ACCESS BACK.`
 
+const otherClusterAdvice = `Nothing was changed. Revocations and removals are kept either way. Choose whose messages and groups to keep:
+  that cluster's  Stop these nodes, move their data directories aside, start them, and run korvel recover.
+  these nodes'    Pass --keep-disks, for example after a trial that lacked --clone.`
+
 type recoverOptions struct {
 	configPath, backupDirectory, dataDirectory string
 	ledgerDirectories                          []string
@@ -52,13 +56,14 @@ func newRecoverCommand() *cobra.Command {
 	flags.BoolVar(&o.isNew, "new-archive", false,
 		"the archive is lost or old, so trust the disks; a device that was revoked after them gets its access back")
 	flags.BoolVar(&o.revokesAll, "revoke-all-devices", false, "revoke all devices of each recovered shard")
+	flags.BoolVar(&o.KeepsDisks, "keep-disks", false, "continue these nodes' data, although another cluster has since served with the archive")
 	flags.BoolVar(&o.IncludesAllShards, "all-shards", false, "treat every shard as rolled back, even if none is fenced")
 	flags.StringArrayVar(&o.ledgerDirectories, "ledger", nil, "also read the ledgers that a release before 0.4.0 has written to `directory`")
 	flags.StringVar(&o.backupDirectory, "backup", "", "load the stopped node of --config from the backup in `directory`")
 	flags.StringVar(&o.dataDirectory, "data-directory", "", "with --backup, override data_directory")
 	flags.BoolVar(&o.isOwnOnly, "own-shards-only", false, "with --backup, do not verify the files that only other nodes load")
 	command.MarkFlagsMutuallyExclusive("new-archive", "revoke-all-devices")
-	for _, name := range []string{"dry-run", "new-archive", "revoke-all-devices", "all-shards", "ledger"} {
+	for _, name := range []string{"dry-run", "new-archive", "revoke-all-devices", "keep-disks", "all-shards", "ledger"} {
 		command.MarkFlagsMutuallyExclusive("backup", name)
 	}
 	command.RunE = func(*cobra.Command, []string) error {
@@ -85,6 +90,8 @@ func (o *recoverOptions) loadAndRecover(ctx context.Context) error {
 	}
 	if errors.Is(err, restore.ErrUnverifiedLedger) {
 		return fmt.Errorf("%w\n%s", err, unverifiedLedgerAdvice)
+	} else if errors.Is(err, restore.ErrOtherCluster) {
+		return fmt.Errorf("%w\n%s", err, otherClusterAdvice)
 	} else if err == nil && o.IsDryRun {
 		printLine("Nothing was changed")
 	}

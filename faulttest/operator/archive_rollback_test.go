@@ -88,7 +88,7 @@ func TestFaultSnapshotFromBeforeARestoreReadmitsADevice(t *testing.T) {
 		c.waitUntilHealthy()
 		c.requireAdmin("revoke", "kofi", "laptop")
 		c.bootSnapshot("snapshot")
-		c.expectLockoutAfterRollback(s)
+		c.expectLockoutAfterRollback(s, "--keep-disks")
 	})
 }
 

@@ -19,8 +19,7 @@ func TestFaultVolumeOfACloneStopsProduction(t *testing.T) {
 		c := startCluster(t, clusterOptions{shardCount: 1})
 		s := c.prepareTheft("kofi")
 		c.waitForBackup()
-		clone := &cluster{t: t, binary: c.binary, directory: t.TempDir(), site: "trial", provider: c.provider, processes: map[int]*exec.Cmd{}}
-		c.copyConfigTo(clone)
+		clone := c.createOtherSite()
 		clone.startNodes(1, 2, 3)
 		clone.recoverShards("--clone")
 		clone.waitUntilHealthy()
@@ -37,8 +36,9 @@ func TestFaultVolumeOfACloneStopsProduction(t *testing.T) {
 	})
 }
 
-// copyConfigTo gives other the configuration of c, with new addresses.
-func (c *cluster) copyConfigTo(other *cluster) {
+// createOtherSite returns stopped, empty nodes with the configuration and the archive of c, at new addresses.
+func (c *cluster) createOtherSite() *cluster {
+	other := &cluster{t: c.t, binary: c.binary, directory: c.t.TempDir(), site: "other", provider: c.provider, processes: map[int]*exec.Cmd{}}
 	harness.RequireSuccess(c.t, "copy the configuration", os.CopyFS(other.buildPath("config"), os.DirFS(c.buildPath("config"))))
 	runShell(c.t, "chmod -R go-rwx %s", other.buildPath("config"))
 	var replacements []string
@@ -52,4 +52,6 @@ func (c *cluster) copyConfigTo(other *cluster) {
 		harness.WriteFile(c.t, other.getConfigPath(id), strings.NewReplacer(replacements...).Replace(string(harness.ReadFile(c.t, c.getConfigPath(id)))))
 	}
 	c.t.Cleanup(func() { other.signalNodes(syscall.SIGKILL, other.listNodes()...) })
+	other.writeProfile()
+	return other
 }

@@ -191,7 +191,7 @@ func TestFaultRecoveryContinuesTheArchiveBeyondTheDisks(t *testing.T) {
 	}
 }
 
-// P7, P9. Standby machines have replaced the primary ones, and the operator returns to those without emptying them.
+// P7, P9. Standby machines have replaced the primary ones, and the operator returns to those. They must be emptied.
 func TestFaultReturnToReplacedMachinesContinuesTheArchive(t *testing.T) {
 	for name, keepsRunning := range map[string]bool{"restarted": false, "still running": true} {
 		t.Run(name, func(t *testing.T) {
@@ -218,8 +218,13 @@ func TestFaultReturnToReplacedMachinesContinuesTheArchive(t *testing.T) {
 				c.startNodes(1, 2, 3)
 			}
 			c.waitForStatusText("fenced (the archive belongs to another cluster")
-			t.Log(c.recoverShards())
-			c.waitUntilHealthy()
+			if output, _ := c.runOperator("recover"); !strings.Contains(output, "another cluster has served") {
+				t.Fatalf("recover printed %q, expected a refusal", output)
+			}
+			c.signalNodes(syscall.SIGKILL, 1, 2, 3)
+			c.site = "emptied"
+			c.startNodes(1, 2, 3)
+			c.recoverShards()
 			s.phone.openDevice().expectMessages(s.group, texts...)
 		})
 	}

@@ -36,16 +36,21 @@ func (n *Node) openChain(id shard.ID) archive.Chain {
 	return n.config.Archive.OpenChain(n.topology.Load().ClusterID, id)
 }
 
-// hasArchivedHistory reports whether an empty node's archive has the ledger of a cluster. It is false if the archive is
-// unavailable: the new cluster's shards then compare it before they serve.
-func (n *Node) hasArchivedHistory(ctx context.Context) bool {
+var errArchivedHistory = errors.New("the archive has a history; start the nodes on the right volumes, or run korvel recover; " +
+	"a new cluster needs an empty archive")
+
+// checkArchiveIsEmpty precedes the creation of a cluster on empty nodes.
+func (n *Node) checkArchiveIsEmpty(ctx context.Context) error {
 	if n.getOrigin() != "" {
-		return false
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, chainCallTimeout)
 	defer cancel()
-	head, _ := n.config.Archive.OpenChain(0, shard.NewID(shard.KindAccount, 0)).ReadHeadForRecovery(ctx)
-	return head.GetLedger().GetPosition() != 0
+	head, err := n.config.Archive.OpenChain(0, shard.NewID(shard.KindAccount, 0)).ReadHeadForRecovery(ctx)
+	if head.GetLedger().GetPosition() != 0 || head.GetFollowsLoss() {
+		return errArchivedHistory
+	}
+	return err
 }
 
 // OpenChainReader reads a shard's archive through the data nodes, so the caller needs no credentials for the store.

@@ -117,7 +117,7 @@ func (n *Node) listSeedNodes() []shard.NodeID {
 // empty disk therefore never starts a second cluster.
 func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 	members, seeds := n.config.InitialMembers, n.listSeedNodes()
-	isCreator, hasWarned := n.config.NodeID == members[0].ID, false
+	isCreator, lastRefusal := n.config.NodeID == members[0].ID, ""
 	for attempt := 1; ; attempt++ {
 		nodes := seeds
 		if !isCreator { // two nodes at a time, so that connections grow linearly
@@ -128,12 +128,15 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 			return topology, nil
 		}
 		hasAllOffers := isCreator && !slices.ContainsFunc(members, func(member Member) bool { return offers[member.ID] == 0 })
-		if hasAllOffers && n.hasArchivedHistory(ctx) {
-			if !hasWarned {
-				n.config.Logger.Error("all initial members are empty, but the archive has a history; start the nodes on " +
-					"the right volumes, or run korvel recover; a new cluster needs an empty archive")
+		var refusal error
+		if hasAllOffers {
+			refusal = n.checkArchiveIsEmpty(ctx)
+		}
+		if refusal != nil {
+			if refusal.Error() != lastRefusal {
+				n.config.Logger.Error("all initial members are empty, but they form no cluster", "error", refusal)
 			}
-			hasWarned = true
+			lastRefusal = refusal.Error()
 			shard.SleepContext(ctx, time.Second)
 		} else if hasAllOffers {
 			topology = createTopology(&n.config, offers)
@@ -148,7 +151,8 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 				"and one of its seed_members if there are any", "nodes", seeds)
 		}
 		if !shard.SleepContext(ctx, discoveryInterval*time.Duration(min(1+attempt/10, 10))) {
-			return nil, fmt.Errorf("none of nodes %v supplied the topology; they are down, or empty and wait for korvel recover: %w", seeds, ctx.Err())
+			return nil, fmt.Errorf("none of nodes %v supplied the topology; they are down, or empty and wait for the archive or for korvel recover, "+
+				"as the first initial member's log shows: %w", seeds, ctx.Err())
 		}
 	}
 }

@@ -44,6 +44,10 @@ type ShardRestart struct {
 	Head archive.Chunk `json:"-"`
 	// Point is set if the archive has a later state than that replica.
 	Point *continuous.RecoveryPoint
+	// SuccessorTime is set if another cluster has served since. Each may then have writes that the other lacks.
+	SuccessorTime time.Time
+	// HasLeader means that the shard needs no restart unless Point is set.
+	HasLeader bool
 	// FallsBackToDisk continues the replica if Point cannot be loaded.
 	FallsBackToDisk bool
 }
@@ -83,7 +87,7 @@ func (n *Node) planRestart(ctx context.Context, id shard.ID) (*ShardRestart, err
 			return nil, nil
 		case status.Leader != 0:
 			restart, err := n.buildRestart(ctx, status, replicas)
-			if err != nil || restart.Point == nil {
+			if err != nil || restart.Point == nil && restart.SuccessorTime.IsZero() {
 				return nil, err
 			}
 			return restart, nil
@@ -121,7 +125,7 @@ func hasQuorum(replicas []rafthost.ReplicaStatus) bool {
 
 // buildRestart selects the most current log. Of equal ones it takes the preferred leader's, which spreads the rebuilds.
 func (n *Node) buildRestart(ctx context.Context, status ShardStatus, replicas []rafthost.ReplicaStatus) (*ShardRestart, error) {
-	restart, nodes := &ShardRestart{ID: status.ID, Reason: status.WaitReason}, status.Targets
+	restart, nodes := &ShardRestart{ID: status.ID, Reason: status.WaitReason, HasLeader: status.Leader != 0}, status.Targets
 	if restart.Cause = shard.CauseUnsafeRecovery; status.IsFenced {
 		restart.Cause = shard.CauseBehindLedger
 	}
@@ -157,7 +161,7 @@ func (n *Node) buildRestart(ctx context.Context, status ShardStatus, replicas []
 	return restart, nil
 }
 
-// readArchiveForRestart sets Head and Point.
+// readArchiveForRestart sets Head, Point and SuccessorTime.
 func (n *Node) readArchiveForRestart(ctx context.Context, restart *ShardRestart) error {
 	encoding, err := n.callForRecovery(ctx, restart.Node, methodReadChunk, restart.ID, chainRequest{})
 	if err != nil || len(encoding) == 0 {
@@ -174,12 +178,14 @@ func (n *Node) readArchiveForRestart(ctx context.Context, restart *ShardRestart)
 	if err := json.Unmarshal(encoding, point); err != nil {
 		return err
 	}
-	// Start numbers order the terms of one cluster. A cluster that has yet to own the chain was just restored, and keeps that state.
-	found, ownID := point.Shards[restart.ID], n.topology.Load().ClusterID
-	last := rafthost.EntryID{Term: found.Head.LastTerm, Index: found.Head.LastIndex}
-	if restart.Source == 0 || found.ClusterID == ownID && last.Compare(restart.Tail) > 0 ||
-		slices.Index(owners, found.ClusterID) < slices.Index(owners, ownID) {
+	found, topology := point.Shards[restart.ID], n.topology.Load()
+	last := rafthost.EntryID{Term: found.Head.LastTerm, Index: found.Head.LastIndex} // Start numbers order the terms of one cluster.
+	ownIndex := slices.Index(owners, topology.ClusterID)
+	isJustRestored := ownIndex < 0 && topology.Origin != ""
+	if restart.Source == 0 || found.ClusterID == topology.ClusterID && last.Compare(restart.Tail) > 0 {
 		restart.Point, restart.LastIndex, restart.MaxTerm = point, max(restart.LastIndex, last.Index), max(restart.MaxTerm, last.Term)
+	} else if !isJustRestored && (ownIndex < 0 || slices.Index(owners, found.ClusterID) < ownIndex) {
+		restart.SuccessorTime = time.UnixMilli(found.Head.UnixMs)
 	}
 	return nil
 }

@@ -59,6 +59,9 @@ func DecodeChunk(encoding []byte) (Chunk, error) {
 // GetEncoding returns the plaintext of the object.
 func (c Chunk) GetEncoding() []byte { return c.encoding }
 
+// GetStartTerm returns the first term of the chunk's start number.
+func (c Chunk) GetStartTerm() uint64 { return c.GetTerm() >> startNumberShift << startNumberShift }
+
 func (c Chunk) computeHash() []byte {
 	hash := sha256.Sum256(c.encoding)
 	return hash[:]

@@ -90,12 +90,12 @@ func (r *replica) contradictsArchive() bool {
 	return r.record.Trust == TrustUnverified && errors.Is(r.archiveFailure, errArchiveMismatch)
 }
 
-// acceptArchiveHead stores what head proves. A later term deposes a leader.
-func (r *replica) acceptArchiveHead(head archive.Chunk) {
+// acceptArchiveHead stores the epochs of head, and a term that it proves. A later term deposes a leader.
+func (r *replica) acceptArchiveHead(head archive.Chunk, term uint64) {
 	if r.isStopped || r.isRestoring || r.isSupersededBy(head, r.membership) {
 		return
 	}
-	r.learnEpochs(getArchivedEpochs(head), head.GetTerm())
+	r.learnEpochs(getArchivedEpochs(head), term)
 	r.stepDownIfDeposed()
 }
 
@@ -131,14 +131,14 @@ func (r *replica) readArchiveHead(done func(head *archive.Chunk)) {
 		}
 		h.events.push(func() {
 			if r.leadership.Load() == nil {
-				r.hasSharedArchive.Store(err == nil && archivedTerm != 0 && !r.isSupersededBy(head, membership))
+				r.hasSharedArchive.Store(err == nil && archivedTerm != 0 && head.GetTerm() == archivedTerm && !r.isSupersededBy(head, membership))
 			}
 			if r.archiveFailure = err; err != nil {
 				done(nil)
 				return
 			}
-			r.checkedArchivedTerm = max(head.GetTerm(), archivedTerm)
-			r.acceptArchiveHead(head)
+			r.checkedArchivedTerm = archivedTerm
+			r.acceptArchiveHead(head, head.GetStartTerm()) // A later term may be one that no other voter can read.
 			done(&head)
 		})
 	})

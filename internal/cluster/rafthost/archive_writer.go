@@ -177,7 +177,7 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 	}
 	if head.GetTerm() != w.reportedTerm && head.GetTerm() >= l.term {
 		w.reportedTerm = head.GetTerm()
-		r.host.events.push(func() { r.acceptArchiveHead(head) })
+		r.host.events.push(func() { r.acceptArchiveHead(head, head.GetTerm()) })
 	}
 	if head.GetTerm() > l.term {
 		return false, errLaterTerm

@@ -95,7 +95,7 @@ type replica struct {
 	witnessSearch *witnessSearch
 	// archiveFailure is the result of the latest use of the archive, other than by a leader's writer.
 	archiveFailure error
-	// checkedArchivedTerm is the latest term that this process has read from the archive.
+	// checkedArchivedTerm is the latest ArchivedTerm that this process has found in the archive.
 	checkedArchivedTerm uint64
 	isCheckingArchive   bool
 	comparison          diskComparison

@@ -94,10 +94,6 @@ func (r *resumption) planReplay(ctx context.Context, id shard.ID) error {
 }
 
 func (r *resumption) checkPlan(_ context.Context, id shard.ID) error {
-	if target := r.rolledBack[id]; target.plan.RollbackCause == string(shard.CauseOtherArchive) && target.plan.State.Position == 0 {
-		return errors.New("the nodes have formed an empty cluster while the archive was unavailable; " +
-			"stop them, and start them on the right volumes or on empty ones")
-	}
 	doubt := r.findDoubt(r.rolledBack[id])
 	if doubt != nil && r.Policy != RevokeAllDevices {
 		return fmt.Errorf("%w: %w", ErrUnverifiedLedger, doubt)

@@ -66,6 +66,8 @@ type Options struct {
 	Policy  LedgerPolicy
 	// IncludesAllShards treats every shard as rolled back, fenced or not.
 	IncludesAllShards bool
+	// KeepsDisks continues the nodes' state instead of failing with ErrOtherCluster.
+	KeepsDisks bool
 	// IsDryRun ends the run before its first change.
 	IsDryRun bool
 	// Progress, if set, receives a line for each step.

@@ -13,6 +13,9 @@ import (
 	"korvel.example/korvel/internal/cluster/shard"
 )
 
+// ErrOtherCluster means that the disks and the archive may each have messages that the other lacks.
+var ErrOtherCluster = errors.New("another cluster has served with this archive")
+
 var errOldArchive = errors.New("the archive is empty, damaged, or older than the data")
 
 // restartShards continues each shard that cannot elect a leader from the archive or its most current replica. That
@@ -24,6 +27,11 @@ func (r *resumption) restartShards(ctx context.Context) (restartCount int, _ err
 	}
 	restarts := map[shard.ID]*cluster.ShardRestart{}
 	for _, restart := range planned {
+		if !restart.SuccessorTime.IsZero() && !r.KeepsDisks {
+			return 0, fmt.Errorf("%w: it last wrote %s at %s", ErrOtherCluster, restart.ID, restart.SuccessorTime.Format(time.RFC3339))
+		} else if restart.HasLeader && restart.Point == nil {
+			continue
+		}
 		restarts[restart.ID], restart.FallsBackToDisk = restart, r.Policy != RequireArchive
 		r.printRestart(restart)
 	}
