@@ -43,7 +43,7 @@ func TestFaultRevocationGaugesReadZeroWithoutALeader(t *testing.T) {
 	c.waitForMetrics(1, `korvel_shard_leaderless_replicas 0`)
 	harness.RequireSuccess(t, "wait for the status", retryCall(callTimeout, func() error {
 		output, _ := c.runOperator("membership", "status")
-		if !strings.Contains(output, "the leader cannot reach nodes [2]") || strings.Contains(output, "cannot be written") {
+		if !strings.Contains(output, "nodes [2]: unreachable") || strings.Contains(output, "cannot be written") {
 			return fmt.Errorf("the status is %q, expected an unreachable node and no failed directory", output)
 		}
 		return nil
