@@ -120,7 +120,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Devices cannot read older records from the archive."
-          runbook: "The node's log names the object. Repair the store, or put back a copy of that object."
+          runbook: "The node's log names the object. Repair the store, or put back a copy of that object. If there is none, run korvel recover --accept-lost-segments."
       - alert: KorvelArchiveExpiryFails
         expr: sum(increase(korvel_backup_expiry_failures_total[2d])) > 2
         labels: { severity: ticket }

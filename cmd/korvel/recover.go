@@ -58,12 +58,13 @@ func newRecoverCommand() *cobra.Command {
 	flags.BoolVar(&o.revokesAll, "revoke-all-devices", false, "revoke all devices of each recovered shard")
 	flags.BoolVar(&o.KeepsDisks, "keep-disks", false, "continue these nodes' data, although another cluster has since served with the archive")
 	flags.BoolVar(&o.IncludesAllShards, "all-shards", false, "treat every shard as rolled back, even if none is fenced")
+	flags.BoolVar(&o.AcceptsLostSegments, "accept-lost-segments", false, "let devices report a gap for the records that the archive has lost")
 	flags.StringArrayVar(&o.ledgerDirectories, "ledger", nil, "also read the ledgers that a release before 0.4.0 has written to `directory`")
 	flags.StringVar(&o.backupDirectory, "backup", "", "load the stopped node of --config from the backup in `directory`")
 	flags.StringVar(&o.dataDirectory, "data-directory", "", "with --backup, override data_directory")
 	flags.BoolVar(&o.isOwnOnly, "own-shards-only", false, "with --backup, do not verify the files that only other nodes load")
 	command.MarkFlagsMutuallyExclusive("new-archive", "revoke-all-devices")
-	for _, name := range []string{"dry-run", "new-archive", "revoke-all-devices", "keep-disks", "all-shards", "ledger"} {
+	for _, name := range []string{"dry-run", "new-archive", "revoke-all-devices", "keep-disks", "all-shards", "accept-lost-segments", "ledger"} {
 		command.MarkFlagsMutuallyExclusive("backup", name)
 	}
 	command.RunE = func(*cobra.Command, []string) error {

@@ -94,8 +94,8 @@ const (
 	methodSnapshotChunk
 	methodExportChunk
 	methodReadSegment
-	_ // These three copied segments between nodes.
-	_
+	methodListLocalSegments
+	_ // These two copied segments between nodes.
 	_
 	methodSummarizeState
 	methodSyncCommitMark
@@ -166,7 +166,7 @@ func openHostOnce(config HostConfig) (*Host, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", config.DataDirectory, err)
 	}
 	h.storage = storage
-	if h.segments, err = config.openSegmentStore(); err != nil {
+	if h.segments, err = h.openSegmentStore(); err != nil {
 		return nil, errors.Join(err, storage.close())
 	}
 	if err := h.openCommitMarks(); err != nil {
@@ -222,6 +222,7 @@ func (h *Host) startWithTrust(initialVoters map[shard.ID][]ReplicaID, trust Trus
 	transport.RegisterHandler(methodSummarizeState, h.handleSummarizeState)
 	transport.RegisterHandler(methodSyncCommitMark, h.handleSyncCommitMark)
 	transport.RegisterHandler(methodReadSegment, h.handleReadSegment)
+	transport.RegisterHandler(methodListLocalSegments, h.handleListLocalSegments)
 	h.segments.Start()
 	return h.runOnLoop(func() error {
 		h.loop.isStarted = true

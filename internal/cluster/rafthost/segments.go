@@ -1,11 +1,13 @@
 package rafthost
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"korvel.example/korvel/internal/cluster/archive/objectstore"
 	"korvel.example/korvel/internal/cluster/archive/segmentstore"
@@ -24,11 +26,14 @@ const (
 // ErrSegmentLost means that the archive answers, and has no intact copy of a segment.
 var ErrSegmentLost = errors.New("the archive has lost the segment")
 
-func (c HostConfig) openSegmentStore() (*segmentstore.Store, error) {
+var errUnconfirmedArchive = fmt.Errorf("%w: the other voters have yet to confirm the archive", shard.ErrNotApplied)
+
+func (h *Host) openSegmentStore() (*segmentstore.Store, error) {
+	c := h.config
 	return segmentstore.Open(segmentstore.Config{
 		Objects: c.SegmentObjects, GetClusterID: c.GetClusterID, CacheBytes: c.BlockCacheBytes / segmentCacheDivisor, Logger: c.Logger,
 		FS: c.DataFS, LocalDirectory: c.getPath(segmentDirectoryName), StagingDirectory: c.getPath(stagingDirectoryName),
-		ReservedBytes: int64(c.MinFreeDiskBytes),
+		ReservedBytes: int64(c.MinFreeDiskBytes), IsArchiveConfirmed: h.hasConfirmedArchive,
 		QuarantineFile: func(path string, cause error) error {
 			shardName := c.DataFS.PathBase(c.DataFS.PathDir(path))
 			return c.quarantineEntry(c.DataFS.PathJoin(segmentDirectoryName, shardName, c.DataFS.PathBase(path)), cause)
@@ -38,6 +43,49 @@ func (c HostConfig) openSegmentStore() (*segmentstore.Store, error) {
 
 // GetSegmentStore returns the store that the host's replicas share.
 func (h *Host) GetSegmentStore() *segmentstore.Store { return h.segments }
+
+// WriteSegment refuses an archive that only this node may have.
+func (r *replica) WriteSegment(ctx context.Context, number uint64, produceRows func(shard.RowFunc) error) (shard.Segment, error) {
+	if !r.IsArchiveConfirmed() {
+		return shard.Segment{}, errUnconfirmedArchive
+	}
+	return r.SegmentStore.WriteSegment(ctx, number, produceRows)
+}
+
+// hasConfirmedArchive reports whether the node may move its only copy of a segment to the archive. A fenced cluster may
+// have the wrong one. A node without replicas cannot find out, and its drain would otherwise never end.
+func (h *Host) hasConfirmedArchive() bool {
+	replicas := h.getReplicas()
+	for id, r := range replicas {
+		if id.Kind() != shard.KindPlacement && !(backupSource{r}).IsFenced() {
+			return true
+		}
+	}
+	return len(replicas) == 0
+}
+
+// FindLostSegments asks the voters first, because they delete a file only after its upload.
+func (r *replica) FindLostSegments(ctx context.Context, segments []shard.Segment) ([]uint64, error) {
+	if !r.IsArchiveConfirmed() {
+		return nil, errUnconfirmedArchive
+	}
+	for _, node := range ListNodes(r.getAppliedState().Membership.Voters) {
+		var numbers []uint64
+		reply, err := requestChunk(ctx, r.host.config.Transport, node, peer.Message{Method: methodListLocalSegments, Tag: uint64(r.id)})
+		if err = cmp.Or(err, json.Unmarshal(reply, &numbers)); err != nil {
+			return nil, fmt.Errorf("node %d may have files of segments: %w", node, err)
+		}
+		segments = slices.DeleteFunc(slices.Clone(segments), func(segment shard.Segment) bool {
+			_, isLocal := slices.BinarySearch(numbers, segment.Number)
+			return isLocal
+		})
+	}
+	return r.SegmentStore.FindLostSegments(ctx, segments)
+}
+
+func (h *Host) handleListLocalSegments(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	reply(mustMarshalJSON(h.segments.ListLocalNumbers(shard.ID(message.Tag))), nil)
+}
 
 // importSegment stores the file that write produces, for the next start to move it to the archive.
 func (c HostConfig) importSegment(id shard.ID, segment shard.Segment, write func(io.Writer) error) error {

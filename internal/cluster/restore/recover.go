@@ -68,6 +68,8 @@ type Options struct {
 	IncludesAllShards bool
 	// KeepsDisks continues the nodes' state instead of failing with ErrOtherCluster.
 	KeepsDisks bool
+	// AcceptsLostSegments turns the records of lost segments into gaps. Each Policy but RequireArchive implies it.
+	AcceptsLostSegments bool
 	// IsDryRun ends the run before its first change.
 	IsDryRun bool
 	// Progress, if set, receives a line for each step.
@@ -119,7 +121,9 @@ func Recover(ctx context.Context, cluster Cluster, options Options) (incarnation
 	}
 	for {
 		incarnation, err = newRun().resumeShards(ctx)
-		if !errors.Is(err, errOutdatedInspection) {
+		if err == nil && !options.IsDryRun && (options.AcceptsLostSegments || options.Policy != RequireArchive) {
+			return incarnation, newRun().acceptLostSegments(ctx)
+		} else if !errors.Is(err, errOutdatedInspection) {
 			return incarnation, err
 		}
 	}

@@ -28,6 +28,9 @@ type Segment struct {
 	ClusterID uint64 `json:"cluster_id,omitempty,string"`
 }
 
+// IsLost reports whether MarkSegmentLost has been called for the segment.
+func (s Segment) IsLost() bool { return s.Size == 0 }
+
 // FileName includes the checksum, because two leaders may write different files under one number.
 func (s Segment) FileName() string { return fmt.Sprintf("%010d-%08x.segment", s.Number, s.Checksum) }
 
@@ -44,6 +47,8 @@ type SegmentStore interface {
 	// until the archive has the file. The leader then proposes a command that calls
 	// AddSegment. number must be one more than GetLastSegmentNumber.
 	WriteSegment(ctx context.Context, number uint64, produceRows func(RowFunc) error) (Segment, error)
+	// FindLostSegments returns the numbers of those of segments that neither the archive nor a replica has.
+	FindLostSegments(ctx context.Context, segments []Segment) ([]uint64, error)
 }
 
 // SegmentKeyspace is the first byte of the keys that list a shard's segments. Services must
@@ -90,6 +95,13 @@ func ReassignSegments(store Store, selectCluster func(clusterID uint64) uint64) 
 	for _, segment := range segments {
 		segment.ClusterID = selectCluster(segment.ClusterID)
 		saveSegment(store, segment)
+	}
+}
+
+// MarkSegmentLost records that the operator has accepted the loss of a segment. It stays listed as an empty file.
+func MarkSegmentLost(store Store, number uint64) {
+	if segment, isListed := FindSegment(store, number); isListed {
+		saveSegment(store, Segment{Number: number, Clock: segment.Clock})
 	}
 }
 

@@ -67,7 +67,7 @@ func (v *View) visitSegments(id ID, dimension indexDimension, first uint64, visi
 				continue
 			}
 			switch segment, isRetained := shard.FindSegment(v.reader, part.SegmentNumber); {
-			case !isRetained: // Segments expire in order, so the whole range has.
+			case !isRetained || segment.Number <= v.expiredNumber: // Segments expire in order, so the whole range has.
 			case part.Level == 0 && !visit(segment, dimension.getStart(part)),
 				part.Level > 0 && !visitIndex(v.readRangeParts(id, segment)),
 				v.err != nil:
@@ -89,14 +89,29 @@ func (v *View) readRangeParts(id ID, segment shard.Segment) *grouppb.ArchiveInde
 
 // scanSegment fails the whole view if the file is missing, so that its rows never read as expired (P7).
 func (v *View) scanSegment(segment shard.Segment, start, end []byte, visit func(key, value []byte) bool) {
-	startTime := time.Now()
-	err := v.segments.ScanSegment(segment, start, end, visit)
+	startTime, err := time.Now(), shard.ErrSegmentUnavailable
+	if !segment.IsLost() {
+		err = v.segments.ScanSegment(segment, start, end, visit)
+	} else if v.err == nil {
+		v.lostNumber = segment.Number
+	}
 	v.segmentReadCount, v.segmentReadDuration = v.segmentReadCount+1, v.segmentReadDuration+time.Since(startTime)
 	if errors.Is(err, shard.ErrSegmentUnavailable) {
 		refusal := korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%v", err)
 		refusal.IsSegmentUnavailable, err = true, refusal
 	}
 	v.recordError(err)
+}
+
+// ListSegments returns the segments that are not known to be lost.
+func (v *View) ListSegments() (segments []shard.Segment) {
+	shard.ScanSegments(v.reader, func(segment shard.Segment) bool {
+		if !segment.IsLost() {
+			segments = append(segments, segment)
+		}
+		return true
+	})
+	return segments
 }
 
 // isPageSlow reports whether a reply should end, because its segments have taken long.

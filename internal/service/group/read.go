@@ -109,6 +109,9 @@ func (v *View) appendRecords(response *korvelv1.FetchResponse, id ID, first, las
 			return false
 		}
 		stored := v.readRecord(id, bytes.Clone(encoded))
+		if v.err != nil {
+			return false
+		}
 		stored.needsDeposit = stored.needsDeposit && v.hasPendingDeposit(id, stored.epoch)
 		record := stored.fillRecord(&korvelv1.Record{}, sequence)
 		if remainingBytes -= record.SizeVT(); isOptional && remainingBytes < 0 {
@@ -117,6 +120,9 @@ func (v *View) appendRecords(response *korvelv1.FetchResponse, id ID, first, las
 		response.Records = append(response.Records, record)
 		return true
 	})
+	if v.lostNumber != 0 && len(response.Records) > 0 { // The gap starts with the next page.
+		v.err, v.lostNumber = nil, 0
+	}
 	if firstRetained > first {
 		response.FirstSequence = firstRetained
 	}

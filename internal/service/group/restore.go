@@ -62,6 +62,10 @@ func (t *transaction) applyRestoreStep(step *servicepb.RestoreStep) {
 		for _, seal := range step.Seals {
 			t.applySeal(seal)
 		}
+	case servicepb.RestoreStep_ACCEPT_LOST_SEGMENTS:
+		for _, number := range step.LostSegmentNumbers {
+			shard.MarkSegmentLost(t.store, number)
+		}
 	case servicepb.RestoreStep_RESTORE_GROUPS:
 		counters := t.loadCounters()
 		counters.Incarnation = max(counters.Incarnation, step.Incarnation)

@@ -18,6 +18,8 @@ type View struct {
 	segments            shard.SegmentReader
 	segmentReadCount    int
 	segmentReadDuration time.Duration
+	// The segments up to expiredNumber read as expired. lostNumber is a later one that the view has needed in vain.
+	expiredNumber, lostNumber uint64
 	// err is the first decoding failure. It overrides the callback's result.
 	err error
 }
@@ -27,11 +29,16 @@ func ReadSnapshot(reader shard.Reader, read func(*View) error) error {
 	return ReadWithSegments(reader, nil, read)
 }
 
-// ReadWithSegments calls read with a view of reader and of the segments that it lists.
+// ReadWithSegments calls read with a view of reader and of the segments that it lists. If that needs a segment whose loss
+// the operator has accepted, it calls read again with a view in which that segment and all earlier ones have expired.
 func ReadWithSegments(reader shard.Reader, segments shard.SegmentReader, read func(*View) error) error {
-	view := &View{reader: reader, segments: segments}
-	err := read(view)
-	return cmp.Or(view.err, err)
+	for expiredNumber := uint64(0); ; {
+		view := &View{reader: reader, segments: segments, expiredNumber: expiredNumber}
+		err := read(view)
+		if expiredNumber = view.lostNumber; view.err == nil || expiredNumber == 0 {
+			return cmp.Or(view.err, err)
+		}
+	}
 }
 
 func (v *View) recordError(err error) {

@@ -44,31 +44,35 @@ const (
 	RestoreStep_RESTORE_ACCOUNTS RestoreStep_Kind = 7
 	// Group shard: applies seals.
 	RestoreStep_APPLY_SEALS RestoreStep_Kind = 8
+	// Group shard, also if it serves: makes the records of the segments that no longer exist read as expired.
+	RestoreStep_ACCEPT_LOST_SEGMENTS RestoreStep_Kind = 20
 )
 
 // Enum value maps for RestoreStep_Kind.
 var (
 	RestoreStep_Kind_name = map[int32]string{
-		0: "GET_INCARNATION",
-		1: "BEGIN",
-		2: "LIST_REMOVALS",
-		3: "APPLY_REMOVALS",
-		4: "RESTORE_GROUPS",
-		5: "LIST_MEMBERS",
-		6: "APPLY_MEMBERS",
-		7: "RESTORE_ACCOUNTS",
-		8: "APPLY_SEALS",
+		0:  "GET_INCARNATION",
+		1:  "BEGIN",
+		2:  "LIST_REMOVALS",
+		3:  "APPLY_REMOVALS",
+		4:  "RESTORE_GROUPS",
+		5:  "LIST_MEMBERS",
+		6:  "APPLY_MEMBERS",
+		7:  "RESTORE_ACCOUNTS",
+		8:  "APPLY_SEALS",
+		20: "ACCEPT_LOST_SEGMENTS",
 	}
 	RestoreStep_Kind_value = map[string]int32{
-		"GET_INCARNATION":  0,
-		"BEGIN":            1,
-		"LIST_REMOVALS":    2,
-		"APPLY_REMOVALS":   3,
-		"RESTORE_GROUPS":   4,
-		"LIST_MEMBERS":     5,
-		"APPLY_MEMBERS":    6,
-		"RESTORE_ACCOUNTS": 7,
-		"APPLY_SEALS":      8,
+		"GET_INCARNATION":      0,
+		"BEGIN":                1,
+		"LIST_REMOVALS":        2,
+		"APPLY_REMOVALS":       3,
+		"RESTORE_GROUPS":       4,
+		"LIST_MEMBERS":         5,
+		"APPLY_MEMBERS":        6,
+		"RESTORE_ACCOUNTS":     7,
+		"APPLY_SEALS":          8,
+		"ACCEPT_LOST_SEGMENTS": 20,
 	}
 )
 
@@ -120,9 +124,11 @@ type RestoreStep struct {
 	// With APPLY_REMOVALS from the ledger: the additions and leaves in the group of reports[0] since its previous removal.
 	PrecedingChanges []*ChangeLogEntry `protobuf:"bytes,21,rep,name=preceding_changes,json=precedingChanges,proto3" json:"preceding_changes,omitempty"`
 	// With APPLY_REMOVALS from the ledger: the memberships that an undo has made unreadable.
-	UndoneRanges  []*UndoneRange `protobuf:"bytes,22,rep,name=undone_ranges,json=undoneRanges,proto3" json:"undone_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UndoneRanges []*UndoneRange `protobuf:"bytes,22,rep,name=undone_ranges,json=undoneRanges,proto3" json:"undone_ranges,omitempty"`
+	// With ACCEPT_LOST_SEGMENTS. The leader sets it.
+	LostSegmentNumbers []uint64 `protobuf:"varint,40,rep,packed,name=lost_segment_numbers,json=lostSegmentNumbers,proto3" json:"lost_segment_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestoreStep) Reset() {
@@ -232,6 +238,13 @@ func (x *RestoreStep) GetUndoneRanges() []*UndoneRange {
 	return nil
 }
 
+func (x *RestoreStep) GetLostSegmentNumbers() []uint64 {
+	if x != nil {
+		return x.LostSegmentNumbers
+	}
+	return nil
+}
+
 type RestoreResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty when the step is complete.
@@ -322,7 +335,7 @@ var File_internal_service_servicepb_restore_proto protoreflect.FileDescriptor
 
 const file_internal_service_servicepb_restore_proto_rawDesc = "" +
 	"\n" +
-	"(internal/service/servicepb/restore.proto\x12\x0ekorvel.service\x1a+internal/service/servicepb/change_log.proto\x1a(internal/service/servicepb/service.proto\"\xf7\x05\n" +
+	"(internal/service/servicepb/restore.proto\x12\x0ekorvel.service\x1a+internal/service/servicepb/change_log.proto\x1a(internal/service/servicepb/service.proto\"\xc3\x06\n" +
 	"\vRestoreStep\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .korvel.service.RestoreStep.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -334,7 +347,8 @@ const file_internal_service_servicepb_restore_proto_rawDesc = "" +
 	"\x05seals\x18\b \x03(\v2\x1b.korvel.service.SealRequestR\x05seals\x128\n" +
 	"\achanges\x18\x14 \x03(\v2\x1e.korvel.service.ChangeLogEntryR\achanges\x12K\n" +
 	"\x11preceding_changes\x18\x15 \x03(\v2\x1e.korvel.service.ChangeLogEntryR\x10precedingChanges\x12@\n" +
-	"\rundone_ranges\x18\x16 \x03(\v2\x1b.korvel.service.UndoneRangeR\fundoneRanges\"\xad\x01\n" +
+	"\rundone_ranges\x18\x16 \x03(\v2\x1b.korvel.service.UndoneRangeR\fundoneRanges\x120\n" +
+	"\x14lost_segment_numbers\x18( \x03(\x04R\x12lostSegmentNumbers\"\xc7\x01\n" +
 	"\x04Kind\x12\x13\n" +
 	"\x0fGET_INCARNATION\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\x11\n" +
@@ -344,7 +358,8 @@ const file_internal_service_servicepb_restore_proto_rawDesc = "" +
 	"\fLIST_MEMBERS\x10\x05\x12\x11\n" +
 	"\rAPPLY_MEMBERS\x10\x06\x12\x14\n" +
 	"\x10RESTORE_ACCOUNTS\x10\a\x12\x0f\n" +
-	"\vAPPLY_SEALS\x10\b\"\x9c\x02\n" +
+	"\vAPPLY_SEALS\x10\b\x12\x18\n" +
+	"\x14ACCEPT_LOST_SEGMENTS\x10\x14\"\x9c\x02\n" +
 	"\rRestoreResult\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12:\n" +

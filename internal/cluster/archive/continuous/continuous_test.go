@@ -256,6 +256,15 @@ func TestSnapshotBridgesALogThatWasCompactedDuringAnOutage(t *testing.T) {
 		f.backend.refusedText.Store(nil)
 		f.appendForSeconds(7)
 		f.requireCompleteRecovery()
+
+		parts := f.listKeys("/snapshots/")
+		last := parts[len(parts)-1]
+		f.truncateObject(last)
+		if _, _, err := f.recoverEntries(1); err == nil || !strings.Contains(err.Error(), last+": ") || !strings.Contains(err.Error(), "delete it") {
+			t.Fatalf("error is %v, expected the advice to delete %s", err, last)
+		}
+		f.requireNoError(f.backend.Delete(f.Context(), last))
+		f.requireRecovery(beforeOutage, last+" does not exist")
 	})
 }
 
@@ -280,7 +289,7 @@ func TestRecoveredClusterSuppliesAShardOnceItHasASnapshot(t *testing.T) {
 		f.backend.refusedText.Store(new("/snapshots/"))
 		f.startLeader(2)
 		f.appendForSeconds(3)
-		f.requireRecovery(original, "", 2)
+		f.requireRecovery(original, "has no complete snapshot", 2)
 		if _, _, err := f.recoverEntries(2); !errors.Is(err, ErrNoSnapshot) {
 			t.Fatalf("error is %v, expected ErrNoSnapshot", err)
 		}

@@ -84,6 +84,22 @@ func (o shardObjects) findLowestMissing(ctx context.Context, first, last uint64)
 	return missing, nil
 }
 
+// findMissingPart returns the key of the first part of snapshot that does not exist, or "".
+func (o shardObjects) findMissingPart(ctx context.Context, snapshot *continuouspb.Snapshot) (string, error) {
+	for index, after := uint64(0), ""; index < snapshot.PartCount; {
+		keys, err := o.store.List(ctx, o.getSnapshotPrefix()+snapshot.Name+"/", after, objectstore.MaxListedKeys)
+		if len(keys) == 0 {
+			return o.buildPartKey(snapshot.Name, index), err
+		}
+		for _, after = range keys {
+			if after == o.buildPartKey(snapshot.Name, index) {
+				index++
+			}
+		}
+	}
+	return "", nil
+}
+
 func (o shardObjects) readLogObject(ctx context.Context, number uint64) (*continuouspb.LogObject, error) {
 	data, err := o.store.Get(ctx, o.buildLogKey(number))
 	if err != nil {

@@ -47,7 +47,7 @@ func (r *ShardReader) ReadRows(ctx context.Context, visit shard.RowFunc) error {
 		r.snapshots = r.snapshots[1:]
 		return fmt.Errorf("%w; %w", err, ErrRetryWithOlderSnapshot)
 	}
-	return err
+	return explainLoss(err)
 }
 
 // ReadEntries follows ReadRows, and passes visit each later entry that changes rows. visit may retain data.
@@ -70,9 +70,13 @@ func (r *ShardReader) ReadEntries(ctx context.Context, visit func(index uint64, 
 		appliedIndex = max(appliedIndex, index)
 		return nil
 	})
+	return explainLoss(err)
+}
+
+// explainLoss asks for a deletion because the nodes read different shards. Only a listing lets all agree on an earlier end.
+func explainLoss(err error) error {
 	if objectstore.IsLost(err) {
-		// The nodes read different shards, so only a listing lets them all agree on an earlier end.
-		return fmt.Errorf("%w; restore that object, or delete it to recover the shard up to it, and then recover every node again", err)
+		return fmt.Errorf("%w; restore that object, or delete it to recover an earlier state of the shard, and then repeat the recovery", err)
 	}
 	return err
 }

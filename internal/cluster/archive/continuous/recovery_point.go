@@ -112,7 +112,10 @@ func FindShardPoint(ctx context.Context, store *objectstore.Store, id shard.ID, 
 func findShardPoint(
 	ctx context.Context, store *objectstore.Store, clusterIDs []uint64, id shard.ID,
 ) (_ *ShardPoint, warning string, _ error) {
-	for _, clusterID := range clusterIDs {
+	for index, clusterID := range clusterIDs {
+		if index > 0 {
+			warning = cmp.Or(warning, fmt.Sprintf("cluster %016x has no complete snapshot of it", clusterIDs[index-1]))
+		}
 		head, cause, err := shardObjects{store, clusterID, id}.findRecoverableHead(ctx)
 		if err != nil {
 			return nil, "", fmt.Errorf("shard %s: %w", id, err)
@@ -140,12 +143,22 @@ func (o shardObjects) findRecoverableHead(ctx context.Context) (_ *continuouspb.
 		} else if lastNumber != head.Number {
 			cause = fmt.Sprintf("%s is truncated, corrupted or encrypted with other service keys", o.buildLogKey(head.Number+1))
 		}
+		for ; len(head.Snapshots) > 0; head.Snapshots = head.Snapshots[1:] {
+			missingKey, err := o.findMissingPart(ctx, head.Snapshots[0])
+			if err != nil {
+				return nil, "", err
+			} else if missingKey == "" {
+				break
+			} else if len(head.Snapshots) == 1 || head.Snapshots[1].LastNumber != 0 {
+				cause = missingKey + " does not exist"
+			}
+		}
 		if len(head.Snapshots) == 0 {
 			return nil, cause, nil
 		}
 		snapshot := head.Snapshots[0]
 		if snapshot.LastNumber != 0 {
-			end, cause = min(snapshot.LastNumber+1, head.Number), "the log was interrupted there, and the next snapshot is incomplete"
+			end, cause = min(snapshot.LastNumber+1, head.Number), cmp.Or(cause, "the log was interrupted there, and the next snapshot is incomplete")
 			continue
 		}
 		if end, err = o.findLowestMissing(ctx, snapshot.FirstNumber, head.Number); err != nil {

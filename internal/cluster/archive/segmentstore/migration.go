@@ -13,7 +13,10 @@ import (
 	"korvel.example/korvel/internal/cluster/shard/durable"
 )
 
-const migrationRetryDelay = time.Second
+const (
+	migrationRetryDelay      = time.Second
+	confirmationPollInterval = 100 * time.Millisecond
+)
 
 // localFiles lists the segments that the node has yet to move to the archive. Each node moves all of its files, also
 // those of shards that it has left, because it may have the only intact copy.
@@ -107,6 +110,11 @@ func (s *Store) listLocalFiles() error {
 }
 
 func (s *Store) runMigration() {
+	for len(s.ListLocalShards()) > 0 && !s.config.IsArchiveConfirmed() {
+		if !shard.SleepContext(s.ctx, confirmationPollInterval) {
+			return
+		}
+	}
 	for ids := s.ListLocalShards(); len(ids) > 0; ids = s.ListLocalShards() {
 		for _, id := range ids {
 			// A replica without the files needs the newest most.

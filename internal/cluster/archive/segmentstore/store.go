@@ -34,6 +34,8 @@ type Config struct {
 	Objects *objectstore.Store
 	// GetClusterID is first called after Start.
 	GetClusterID func() uint64
+	// IsArchiveConfirmed reports whether Objects is known to be the cluster's archive. No file is moved before that.
+	IsArchiveConfirmed func() bool
 	// LocalDirectory, on FS, has a directory of segment files for each shard, which Start moves to the archive.
 	// StagingDirectory is for temporary files.
 	FS                               vfs.FS

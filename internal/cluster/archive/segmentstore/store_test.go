@@ -82,7 +82,8 @@ func (f fixture) openNode(disk vfs.FS) *Store {
 	f.requireNoError(err, disk.MkdirAll("/staging", 0o700))
 	store, err := Open(Config{
 		Objects: objects, GetClusterID: func() uint64 { return 1 }, Logger: slog.New(slog.DiscardHandler),
-		FS: disk, LocalDirectory: "/segments", StagingDirectory: "/staging",
+		IsArchiveConfirmed: func() bool { return true },
+		FS:                 disk, LocalDirectory: "/segments", StagingDirectory: "/staging",
 		QuarantineFile: func(path string, _ error) error { return disk.Rename(path, "/quarantined") },
 	})
 	f.requireNoError(err)

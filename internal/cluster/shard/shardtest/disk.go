@@ -52,3 +52,16 @@ func (d *Disk) ScanSegment(segment shard.Segment, start, end []byte, visit func(
 	rows.(*shard.MemoryStore).Scan(start, end, visit)
 	return nil
 }
+
+// FindLostSegments implements shard.SegmentStore.
+func (d *Disk) FindLostSegments(_ context.Context, segments []shard.Segment) (numbers []uint64, _ error) {
+	for _, segment := range segments {
+		if _, found := d.segments.Load(segment.Number); !found {
+			numbers = append(numbers, segment.Number)
+		}
+	}
+	return numbers, nil
+}
+
+// DeleteSegment loses one segment.
+func (d *Disk) DeleteSegment(number uint64) { d.segments.Delete(number) }

@@ -6,6 +6,8 @@ import (
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/group"
+	"korvel.example/korvel/internal/service/group/grouppb"
+	"korvel.example/korvel/internal/service/servicepb"
 )
 
 // DefaultSegmentAge is the value of Config.SegmentAge if that is zero.
@@ -49,4 +51,17 @@ func (s *service) writeSegment(ctx context.Context, plan *group.ArchivePlan) err
 		_, err = s.replica.Propose(ctx, commands[0])
 	}
 	return err
+}
+
+// acceptLostSegments returns the number of those segments as RestoredCount.
+func (s *service) acceptLostSegments(ctx context.Context, step *servicepb.RestoreStep) (*servicepb.RestoreResult, error) {
+	var segments []shard.Segment
+	err := s.readSnapshot(func(view *group.View) error { segments = view.ListSegments(); return nil })
+	if step.LostSegmentNumbers = nil; err == nil && len(segments) > 0 {
+		step.LostSegmentNumbers, err = s.replica.FindLostSegments(ctx, segments)
+	}
+	if err == nil && len(step.LostSegmentNumbers) > 0 {
+		_, err = s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
+	}
+	return &servicepb.RestoreResult{RestoredCount: uint32(len(step.LostSegmentNumbers))}, err
 }

@@ -153,6 +153,35 @@ func TestMissingSegmentIsUnavailableAndStopsNoRefresh(t *testing.T) {
 	})
 }
 
+func TestAcceptedLossIsAGapThatSparesTheOtherSegments(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		active, absent := f.members[0], f.members[1]
+		var messages []*korvelv1.SendRequest
+		var sequences []uint64
+		var segmentCounts []int
+		for index := range 3 {
+			messages = append(messages, active.BuildMessage(fmt.Sprint(index)))
+			sequences = append(sequences, f.requireSuccess(active, messages[index]).GetSend().Sequence)
+			time.Sleep(archiveDelay)
+			segmentCounts = append(segmentCounts, f.countSegments())
+		}
+		f.cluster.Disk(groupShard).DeleteSegment(uint64(segmentCounts[1]))
+		f.requireError(absent, &korvelv1.FetchRequest{AfterSequence: sequences[0]}, korvelv1.Error_UNAVAILABLE)
+		step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_ACCEPT_LOST_SEGMENTS}
+		for _, expectedCount := range []uint32{1, 0} {
+			if result, err := servicepb.Restore.Call(f.Context(), f.cluster, groupShard, step); result.GetRestoredCount() != expectedCount {
+				f.Fatalf("the result is %v with error %v, expected %d lost segments", result, err, expectedCount)
+			}
+		}
+		for _, page := range [][2]uint64{{sequences[0] - 1, sequences[0]}, {sequences[0], sequences[2]}} {
+			if fetched := f.fetchRecords(absent, page[0]); fetched.FirstSequence != page[1] || len(fetched.Records) != 1 {
+				f.Errorf("%d records from %d follow %d, expected only %d", len(fetched.Records), fetched.FirstSequence, page[0], page[1])
+			}
+		}
+		f.requireError(active, messages[1], korvelv1.Error_EXPIRED) // A retry must not store a second copy.
+	})
+}
+
 func TestRefreshReadsNoSegment(t *testing.T) {
 	runWithGroup(t, 2, func(f *fixture) {
 		active, absent := f.members[0], f.members[1]

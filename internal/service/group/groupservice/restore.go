@@ -15,7 +15,9 @@ import (
 func (s *service) executeRestoreStep(
 	ctx context.Context, step *servicepb.RestoreStep,
 ) (answer *servicepb.RestoreResult, err error) {
-	if step.Kind != servicepb.RestoreStep_LIST_MEMBERS {
+	if step.Kind == servicepb.RestoreStep_ACCEPT_LOST_SEGMENTS {
+		return s.acceptLostSegments(ctx, step)
+	} else if step.Kind != servicepb.RestoreStep_LIST_MEMBERS {
 		result, err := s.proposeCommand(ctx, &grouppb.Command{Body: &grouppb.Command_Restore{Restore: step}})
 		if err == nil && result.NeedsLedger {
 			err = ledger.WaitForReplication(ctx, s.replica)

@@ -226,8 +226,9 @@ func (c *messageCall) searchForCopy() {
 		return
 	}
 	var copySequence uint64
+	command := c.command // The read may be repeated.
 	err := c.scanSnapshot(func(view *group.View) (err error) {
-		copySequence, c.command, err = view.AdvanceMessageCursor(c.command)
+		copySequence, c.command, err = view.AdvanceMessageCursor(command)
 		return err
 	})
 	c.finishSearch(copySequence, err)
