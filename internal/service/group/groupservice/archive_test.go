@@ -169,7 +169,7 @@ func TestAcceptedLossIsAGapThatSparesTheOtherSegments(t *testing.T) {
 		f.requireError(absent, &korvelv1.FetchRequest{AfterSequence: sequences[0]}, korvelv1.Error_UNAVAILABLE)
 		step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_ACCEPT_LOST_SEGMENTS}
 		for _, expectedCount := range []uint32{1, 0} {
-			if result, err := servicepb.Restore.Call(f.Context(), f.cluster, groupShard, step); result.GetRestoredCount() != expectedCount {
+			if result, err := servicepb.Restore.Call(f.Context(), f.cluster.Router(1), groupShard, step); result.GetRestoredCount() != expectedCount {
 				f.Fatalf("the result is %v with error %v, expected %d lost segments", result, err, expectedCount)
 			}
 		}
