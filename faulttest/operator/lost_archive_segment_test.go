@@ -3,11 +3,13 @@
 package operator
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"korvel.example/korvel/device"
+	"korvel.example/korvel/faulttest/internal/harness"
 )
 
 const shortSegmentAge = "[storage]\nsegment_age = \"1s\""
@@ -48,4 +50,23 @@ func TestFaultLostArchiveBlocksAReturningDevice(t *testing.T) {
 		bob.openDevice().expectMessage(group, ama.sendMessages(group, "after the recovery")[0])
 		bob.sendMessages(group, "reply")
 	})
+}
+
+// P7. The archive of a serving cluster loses its segments, and no node has them cached.
+func TestHeldAcceptedSegmentLossIsAGap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{shardCount: 1, extraConfig: shortSegmentAge})
+	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
+	group := ama.createGroup("bob")
+	bob.expectMessage(group, ama.sendMessages(group, "first")[0])
+	bob.closeDevice()
+	ama.sendIntoSegment(group, "second", "config/archive")
+	c.stopAllNodes()
+	harness.RequireSuccess(t, "delete the segments", os.RemoveAll(c.buildPath("config/archive/objects/segments")))
+	c.startNodes(c.listNodes()...)
+	c.waitUntilHealthy()
+	c.requireOperator("recover", "--accept-lost-segments")
+	bob.openDevice().expectEvent(group, device.EventGap)
+	bob.sendMessages(group, "reply")
+	bob.expectMessage(group, ama.sendMessages(group, "third")[0])
 }
