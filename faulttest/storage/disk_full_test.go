@@ -18,9 +18,9 @@ log_retention_bytes = 2097152
 memtable_bytes = 2097152
 block_cache_bytes = 16777216`
 
-// TestHeldHistoryLargerThanADisk sends as many bytes as the smallest of three disks has, of which 32 MiB are its
+// TestFaultHistoryFillsADisk sends as many bytes as the smallest of three disks has, of which 32 MiB are its
 // reserve. The node must be healthy before any record expires, and an offline reader must receive every message.
-func TestHeldHistoryLargerThanADisk(t *testing.T) {
+func TestFaultHistoryFillsADisk(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, clusterOptions{storageKeys: smallDiskKeys})
 	c.mountDisk(3, "size=48m")
