@@ -113,7 +113,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [message-storage](message-storage.md): Message bodies on disk, and the cost of a send.
 - [message-hints](message-hints.md): A message is applied without reading the store.
 - [join-reads](join-reads.md): The store's reads on the join path.
-- [segments](segments.md): Old records live outside the Raft snapshot.
+- [segments](segments.md): Old records live outside the Raft snapshot, in the archive.
 - [large-state](large-state.md): Latency and memory as the stored state grows.
 - [server-cpu](server-cpu.md): A data node's CPU time at 40,000 messages a second.
 - [server-memory](server-memory.md): What fills a node's memory.
@@ -148,6 +148,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [witness](witness.md): A restarted replica needs a witness that knows no later start.
 - [archive-chunks](archive-chunks.md): Each shard has a chain of immutable chunks outside the cluster.
 - [recover-command](recover-command.md): Only the archive shows that a ledger is complete, and one command recovers from it.
+- [continuous-backup](continuous-backup.md): Each leader uploads its log once a second, and snapshots bridge its gaps.
 - [archive-object-store](archive-object-store.md): The archive needs only create-if-absent, GET and LIST.
 
 ## Simulation and checking

@@ -29,7 +29,15 @@ So the tests use MinIO, `Probe` refuses a store that overwrites, and `Create` re
 
 ## Threads of the directory backend
 It first allowed 64 calls at once. The leaders of 25 shards then blocked as many threads in syncs: a node had 36 threads instead of 13, and their stacks of 8 MiB raised its data segment from 730 to 930 MB with the same
-resident memory. A node under a cap of 1 GiB crashed once, we infer from that. The limit is now 6, so a revocation's writes to many shards queue behind each other in a directory archive.
+resident memory. A node under a cap of 1 GiB crashed once, we infer from that. The limit is now 6, and 3 more for backups and segments.
+
+That limit was then blamed for acknowledgements of 400-880 ms instead of 200. Goroutine dumps showed otherwise: on average 0.02 calls waited for a thread, and 1.3 were syncing a directory. Each write synced its file and all five
+ancestors, in series. It now syncs the ancestors once. A listing also inspected up to 256 files to return one. We could reproduce the delay only with slow syncs. With 15 ms added to each `fsync` by `strace`, in `headline` reduced to 600 users:
+
+| Median of 15 revocations of 150 groups, three alternating runs, ms | Six syncs | Two syncs, with the backup running |
+|---|---|---|
+| Report to `acknowledged` | 372, 419, 580 | 181, 182, 224 |
+| `enforced` to `acknowledged` | 262, 263, 351 | 60, 65, 83 |
 
 ## A write during an unmount
 A test that hides the archive saw a link succeed once under load, and never in 142 repetitions. By reading, a write that had passed the check of the root then created it again with its parents, which started an empty archive.

@@ -1,5 +1,7 @@
 # Old records outside the Raft snapshot
 
+The files are now [in the archive](#in-the-archive). The copying between nodes that the sections before that describe is deleted.
+
 ## Problem
 
 A shard's snapshot held 30 days of records, so a rebuilt replica voted only after copying them all:
@@ -90,3 +92,30 @@ Not tried: one range deletion for each group instead of a deletion for each reco
 
 Escrow deposits and the history of a member's joins stay in the state until they expire. If all replicas lose a
 segment, a commit or message retried from its epochs gets `UNAVAILABLE`, because the leader cannot exclude an earlier copy.
+
+## In the archive
+
+Copying a full node's segments took 9 hours, by extrapolation, and needed an inventory, a quorum, remote scans and rules for former members.
+
+| Decision | Rejected |
+|---|---|
+| Objects of 2 MiB, in frames of 32 KiB that are encrypted separately | One object needs the whole segment in memory several times. Whole-object encryption allows no range read |
+| Keys have the cluster's ID. A recovery writes the previous owner into the rows | Shared keys would let a trial delete production's segments. Copying them makes a recovery take hours |
+| Each node uploads its own old files, under the key that the row implies | A command that marks a segment as moved would change the state. The cost is that every replica reads each segment back |
+| Blocks of 32 KiB, so a cold read takes two requests | Pebble's 4 KiB blocks have a second index level, and took three |
+| The writer keeps its file as a cache | With only a cache in memory, nearly every device that had slept for ten minutes caused requests |
+| A worker is replaced while it waits for the archive, and a refresh's replay reads no segment | A time budget for that replay would save some resyncs, but make a revocation's duration depend on the store |
+| An accepted loss expires the earlier segments only for the read that meets it | Removing all earlier ones was simpler, but an archive rolled back by an hour would have cost 30 days |
+
+The first version could only wait for a lost segment, which an independent model tester showed to block a device for the whole retention, even after `--new-archive`.
+
+`throughput -rates 1500 -bytes 20000 -cores 2 -groups 2000 -segment-age 10s -rebuild-after 35s`, one run each, at a load average of 70 to 140:
+
+| History | Votes | Healthy | Healthy before |
+|---|---|---|---|
+| 0.6 GB | 0.9 s | 1.7 s | 6.0 s, in the earlier runs above |
+| 6.1 GB | 0.8 s | 1.1 s | |
+
+The disk had no room for 20 GB. The second run's sends had a p99 of 12 s, while the nodes wrote 390 MB/s to the shared disk. At two thirds of its rate, the p99 was 47 to 963 ms before this change and 75 to 478 ms after it.
+
+Not built: reading a group's next segments in parallel. From a cold leader, a week of a group that is in every segment takes 4,000 requests in series, or two minutes at 30 ms each.
