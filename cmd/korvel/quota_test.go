@@ -29,7 +29,7 @@ func TestQuotaCommandChangesOneUsersQuota(t *testing.T) {
 		{"provisioner", "bytes: 268435456 a day", nil},
 		{"provisioner --memberships-per-day 25", "memberships: 25 a day, 25 available", nil},
 		{"provisioner", "memberships: 25 a day, 5 available", engine.ErrQuotaExceeded},
-		{"provisioner --memberships-per-day 0", "memberships: 10000 a day, 10000 available", nil},
+		{"provisioner --memberships-per-day 0", "memberships: 10020 a day, 10020 available", nil},
 	} {
 		root, output := newRootCommand(), &strings.Builder{}
 		root.SetOut(output)

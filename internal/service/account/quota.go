@@ -15,7 +15,7 @@ import (
 // The default quotas. journal/quotas.md derives them.
 const (
 	DefaultBytesPerDay        = 256 << 20
-	DefaultMembershipsPerDay  = 10_000
+	DefaultMembershipsPerDay  = korvelv1.MaxGroupMembers + CreationCost // One user can create and fill the largest group.
 	DefaultReplacementsPerDay = replacementsPerMembership * DefaultMembershipsPerDay
 )
 
