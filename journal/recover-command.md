@@ -54,3 +54,6 @@ Each of the first three has an expected-failure test.
 My fix for the second of those was worse than the bug. It took a later owner's state for a later state, so after a trial without `--clone` it replaced intact production by the trial's old backup.
 Two clusters can each have messages that the other lacks, so the command now refuses there, and the operator chooses. Empty nodes also formed a cluster if the archive did not answer, on the grounds that its shards would be fenced. After a
 reboot, that empty cluster could be recovered in place of the real one. They now wait.
+
+Two more came from a second pass. A former quorum that took its chain back lowered the number of recoveries, so the single replica of the abandoned recovery outranked it on its return; it is now restarted too.
+And production's nodes served on a clone's volumes, as if they had moved; a clone's volume now refuses another address.

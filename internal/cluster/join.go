@@ -193,6 +193,11 @@ func (n *Node) loadTopology() error {
 		return cmp.Or(err, n.config.recordCluster(&Topology{}))
 	}
 	if cmp.Or(stored.Address, stored.Nodes[n.config.NodeID].Address) != n.config.AdvertiseAddress {
+		// A clone ignores production's archive and receipts, so nothing else would reveal its volumes at production's addresses.
+		if strings.HasPrefix(stored.Origin, cloneOriginPrefix) {
+			return fmt.Errorf("the data directory belongs to a clone at %s, which cannot move to %s; attach this node's own volume",
+				stored.Address, n.config.AdvertiseAddress)
+		}
 		stored.MoveCount++
 	}
 	n.setGeneration(stored.directoryGeneration)

@@ -46,8 +46,8 @@ type ShardRestart struct {
 	Point *continuous.RecoveryPoint
 	// SuccessorTime is set if another cluster has served since. Each may then have writes that the other lacks.
 	SuccessorTime time.Time
-	// HasLeader means that the shard needs no restart unless Point is set.
-	HasLeader bool
+	// IsNeeded is false if only SuccessorTime is to be reported.
+	IsNeeded bool
 	// FallsBackToDisk continues the replica if Point cannot be loaded.
 	FallsBackToDisk bool
 }
@@ -68,9 +68,10 @@ func (n *Node) PlanRestarts(ctx context.Context) ([]*ShardRestart, error) {
 	return slices.DeleteFunc(restarts, func(restart *ShardRestart) bool { return restart == nil }), errors.Join(failures...)
 }
 
-// planRestart returns nil once the shard has a leader, unless that is fenced and the archive has a later state.
+// planRestart returns nil once the shard has a leader, unless the archive has a later state or a later recovery.
+// The placement shard has no fence that would show those.
 func (n *Node) planRestart(ctx context.Context, id shard.ID) (*ShardRestart, error) {
-	if status := n.inspectShard(ctx, n.topology.Load(), id); status.Leader != 0 && !status.IsFenced {
+	if status := n.inspectShard(ctx, n.topology.Load(), id); status.Leader != 0 && !status.IsFenced && id != placementShard {
 		return nil, nil
 	}
 	for start := time.Now(); ; {
@@ -83,11 +84,11 @@ func (n *Node) planRestart(ctx context.Context, id shard.ID) (*ShardRestart, err
 			timeout = absentVoterTimeout
 		}
 		switch {
-		case status.Leader != 0 && !status.IsFenced:
+		case status.Leader != 0 && !status.IsFenced && id != placementShard:
 			return nil, nil
 		case status.Leader != 0:
 			restart, err := n.buildRestart(ctx, status, replicas)
-			if err != nil || restart.Point == nil && restart.SuccessorTime.IsZero() {
+			if err != nil || !restart.IsNeeded && restart.SuccessorTime.IsZero() {
 				return nil, err
 			}
 			return restart, nil
@@ -125,7 +126,7 @@ func hasQuorum(replicas []rafthost.ReplicaStatus) bool {
 
 // buildRestart selects the most current log. Of equal ones it takes the preferred leader's, which spreads the rebuilds.
 func (n *Node) buildRestart(ctx context.Context, status ShardStatus, replicas []rafthost.ReplicaStatus) (*ShardRestart, error) {
-	restart, nodes := &ShardRestart{ID: status.ID, Reason: status.WaitReason, HasLeader: status.Leader != 0}, status.Targets
+	restart, nodes := &ShardRestart{ID: status.ID, Reason: status.WaitReason}, status.Targets
 	if restart.Cause = shard.CauseUnsafeRecovery; status.IsFenced {
 		restart.Cause = shard.CauseBehindLedger
 	}
@@ -158,6 +159,9 @@ func (n *Node) buildRestart(ctx context.Context, status ShardStatus, replicas []
 	// The terms of another cluster are unrelated.
 	isComparable := restart.Head.GetNumber() == 0 || restart.Head.ClusterId == n.topology.Load().ClusterID
 	restart.FollowsLoss = restart.Head.GetFollowsLoss() || isComparable && restart.Head.GetTerm() < archivedTerm
+	// A replica of that later recovery may return, and its membership would outrank this one.
+	followsRecovery := isComparable && restart.Head.GetRecoveryCount() > restart.RecoveryCount
+	restart.IsNeeded = status.Leader == 0 || restart.Point != nil || followsRecovery
 	return restart, nil
 }
 

@@ -46,6 +46,9 @@ func (h *Host) ClaimChain(ctx context.Context, id shard.ID) error {
 		return fmt.Errorf("shard %s is not fenced", id)
 	}
 	next := chain.NewRecoveryChunk(head, state.Applied.Term, state.Membership.CountRecoveries())
+	if next.ClusterId == head.ClusterId && next.RecoveryCount < head.RecoveryCount {
+		return fmt.Errorf("another run has restarted shard %s; repeat the command", id)
+	}
 	next.CommittedTerm, next.CommittedIndex = state.Applied.Term, state.Applied.Index
 	_, err = chain.AppendChunk(ctx, next)
 	return err

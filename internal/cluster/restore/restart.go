@@ -29,7 +29,7 @@ func (r *resumption) restartShards(ctx context.Context) (restartCount int, _ err
 	for _, restart := range planned {
 		if !restart.SuccessorTime.IsZero() && !r.KeepsDisks {
 			return 0, fmt.Errorf("%w: it last wrote %s at %s", ErrOtherCluster, restart.ID, restart.SuccessorTime.Format(time.RFC3339))
-		} else if restart.HasLeader && restart.Point == nil {
+		} else if !restart.IsNeeded {
 			continue
 		}
 		restarts[restart.ID], restart.FallsBackToDisk = restart, r.Policy != RequireArchive
