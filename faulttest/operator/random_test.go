@@ -10,9 +10,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -31,6 +33,8 @@ type modelBackup struct {
 	// members loses each user who is removed after the backup.
 	members    memberSets
 	deliveries []expectedDelivery
+	// objects are those of the continuous backup.
+	objects []string
 }
 
 type expectedDelivery struct {
@@ -52,7 +56,52 @@ type model struct {
 	nameCount, shardCount int
 	// usesUnsafeRecovery replaces backups by copies of one data directory, and adds a gateway that never stops.
 	usesUnsafeRecovery bool
-	pendingRotations   []string
+	// usesArchive replaces backups by the continuous one, of which a random set of shards loses the later objects.
+	usesArchive      bool
+	pendingRotations []string
+}
+
+func (c *cluster) listBackupObjects() []string {
+	logs, _ := filepath.Glob(c.buildPath("config/archive/objects/backup/*/*/log/*/*/*"))
+	return logs
+}
+
+func (m *model) recordBackup() {
+	name := m.generateName("backup-")
+	m.t.Log("create", name)
+	backup := &modelBackup{directory: m.buildPath("%s", name), members: maps.Clone(m.members), deliveries: slices.Clone(m.deliveries)}
+	m.backups = append(m.backups, backup)
+	switch {
+	case m.usesArchive:
+		m.waitUntilHealthy()
+		m.waitForBackup()
+		backup.objects = m.listBackupObjects()
+	case m.usesUnsafeRecovery:
+		m.waitUntilHealthy()
+		time.Sleep(300 * time.Millisecond)
+		m.signalNodes(syscall.SIGTERM, 3)
+		harness.RequireSuccess(m.t, "copy a data directory", os.CopyFS(backup.directory, os.DirFS(m.getDataDirectory(3))))
+		m.startNodes(3)
+	default:
+		m.createBackup(name)
+	}
+}
+
+// truncateBackups returns the names of the shards that return to backup.
+func (m *model) truncateBackups(backup *modelBackup) (names []string) {
+	for _, id := range (shard.Layout{AccountShardCount: m.shardCount, GroupShardCount: m.shardCount}).ListShards(shard.KindAccount, shard.KindGroup) {
+		if m.random.IntN(2) == 0 {
+			continue
+		}
+		names = append(names, id.String())
+		for _, path := range m.listBackupObjects() {
+			if strings.Contains(path, "/"+id.String()+"/") && !slices.Contains(backup.objects, path) {
+				harness.RequireSuccess(m.t, "delete a log object", os.Remove(path))
+			}
+		}
+	}
+	m.t.Log("truncated", names)
+	return names
 }
 
 func pickElement[T any](m *model, elements []T) T { return elements[m.random.IntN(len(elements))] }
@@ -106,9 +155,17 @@ func (m *model) recordRevocation(a *application) {
 
 func (m *model) restoreBackup(backup *modelBackup) {
 	m.t.Log("restore", backup.directory)
+	if m.usesArchive {
+		m.waitUntilHealthy()
+		m.waitForBackup()
+	}
 	m.signalNodes(pickElement(m, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}), 1, 2, 3)
 	var recoveryOutput string
-	if m.usesUnsafeRecovery {
+	var truncatedShards []string
+	if m.usesArchive {
+		truncatedShards = m.truncateBackups(backup)
+		m.startOnNewMachines(m.generateName("site-"))
+	} else if m.usesUnsafeRecovery {
 		for id := 1; id <= 3; id++ {
 			harness.RequireSuccess(m.t, "empty a data directory", os.RemoveAll(m.getDataDirectory(id)))
 		}
@@ -139,7 +196,8 @@ func (m *model) restoreBackup(backup *modelBackup) {
 	m.requireOperator("recover")
 	for _, group := range m.groups {
 		name := servicepb.LocateGroup(shard.Layout{GroupShardCount: m.shardCount}, group[:]).String()
-		if m.usesUnsafeRecovery && !regexp.MustCompile(name+`: restarting from entry \d+ on node 3`).MatchString(recoveryOutput) {
+		if m.usesUnsafeRecovery && !regexp.MustCompile(name+`: restarting from entry \d+ on node 3`).MatchString(recoveryOutput) ||
+			m.usesArchive && !slices.Contains(truncatedShards, name) {
 			continue
 		}
 		m.members[group] = backup.members[group]
@@ -161,8 +219,7 @@ func (m *model) executeStep() {
 		m.t.Log(actor, "leaves", group)
 		harness.RequireSuccess(m.t, "leave", prepareActor().LeaveGroup(actor.createContext(), group))
 		if !m.usesUnsafeRecovery {
-			m.t.Log("create a backup during the leave")
-			m.backups = append(m.backups, &modelBackup{m.createBackup(m.generateName("backup-")), maps.Clone(m.members), slices.Clone(m.deliveries)})
+			m.recordBackup()
 		}
 		committer := m.ensureOnline(m.listDevices(other)[0])
 		harness.RequireSuccess(m.t, "complete the leave", retryCall(callTimeout, func() error {
@@ -249,18 +306,7 @@ func (m *model) executeStep() {
 		m.t.Log(actor, "created", group)
 		m.groups, m.members[group] = append(m.groups, group), []string{user}
 	case number < 89:
-		name := m.generateName("backup-")
-		m.t.Log("create", name)
-		m.backups = append(m.backups, &modelBackup{m.buildPath("%s", name), maps.Clone(m.members), slices.Clone(m.deliveries)})
-		if m.usesUnsafeRecovery {
-			m.waitUntilHealthy()
-			time.Sleep(300 * time.Millisecond)
-			m.signalNodes(syscall.SIGTERM, 3)
-			harness.RequireSuccess(m.t, "copy a data directory", os.CopyFS(m.buildPath("%s", name), os.DirFS(m.getDataDirectory(3))))
-			m.startNodes(3)
-		} else {
-			m.createBackup(name)
-		}
+		m.recordBackup()
 	case number < 96 && len(m.backups) > 0:
 		index := m.random.IntN(len(m.backups))
 		m.restoreBackup(m.backups[index])
@@ -299,7 +345,13 @@ func (m *model) verifyState() {
 	}
 	var calls sync.WaitGroup
 	for _, a := range m.revoked {
-		a.openDevice()
+		closedDevice := a.Device
+		err := a.startDevice(harness.OpenStoredDevice)
+		if errors.Is(err, device.ErrRevoked) || errors.Is(err, device.ErrDeactivated) {
+			a.Device = closedDevice // An earlier verification has stored the revocation.
+			continue
+		}
+		harness.RequireSuccess(m.t, "open "+a.String(), err)
 		calls.Go(func() {
 			if err := a.Sync(a.createContext()); !errors.Is(err, device.ErrRevoked) && !errors.Is(err, device.ErrDeactivated) {
 				m.t.Errorf("Sync of %s returned %v, expected ErrRevoked", a, err)
@@ -336,21 +388,26 @@ func (m *model) verifyState() {
 	}
 }
 
-// FIRST_SEED and SEED_COUNT select the histories.
-func TestHeldRandomHistoriesWithRestores(t *testing.T) {
+func TestHeldRandomHistoriesWithRestores(t *testing.T) { runRandomHistories(t, false) }
+
+func TestHeldRandomHistoriesWithTotalLosses(t *testing.T) { runRandomHistories(t, true) }
+
+// runRandomHistories runs those that FIRST_SEED and SEED_COUNT select.
+func runRandomHistories(t *testing.T, usesArchive bool) {
 	firstSeed, _ := strconv.Atoi(os.Getenv("FIRST_SEED"))
 	seedCount, _ := strconv.Atoi(cmp.Or(os.Getenv("SEED_COUNT"), "2"))
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			nodeCount, shardCount := 3, 2
-			if seed%6 == 4 { // An unsafe recovery then rolls back only some shards.
+			if seed%6 == 4 && !usesArchive { // An unsafe recovery then rolls back only some shards.
 				nodeCount, shardCount = 4, 4
 			}
 			c := startCluster(t, clusterOptions{nodeCount: nodeCount, shardCount: shardCount, extraConfig: "[service]\nsibling_timeout = \"1s\"\n[storage]\nsegment_age = \"1s\""})
 			m := &model{cluster: c, shardCount: shardCount, random: rand.New(rand.NewPCG(uint64(seed), 1)), members: memberSets{}}
 			m.pendingRotations = []string{"rotate-issuer-key", "rotate-authority", "renew-certificates"}
-			if m.usesUnsafeRecovery = seed%3 == 1; m.usesUnsafeRecovery {
+			m.usesArchive = usesArchive
+			if m.usesUnsafeRecovery = seed%3 == 1 && !m.usesArchive; m.usesUnsafeRecovery {
 				c.startNodes(c.addNode("--gateway-only"))
 			}
 			users := []string{"ama", "bob", "cat", "dan"}
