@@ -25,6 +25,17 @@ func TestRevokeDeviceWhileTheLeadersClockIsAhead(t *testing.T) {
 	c.requireAdmin("devices", "tavi")
 }
 
+func TestSiblingRevokesWhileAllClocksAreAhead(t *testing.T) {
+	c := createCluster(t, clusterOptions{})
+	ahead := shiftClock(t, day)
+	c.startNodes(c.korvel)
+	s := c.prepareTheft()
+	c.stopNodes()
+	c.startNodes(ahead)
+	harness.RequireSuccess(t, "revoke", s.phone.revokeDevice(s.laptop.ID()))
+	s.expectLockout()
+}
+
 // startWithWrongClock runs the node wrongID with a clock that is off by offset.
 func startWithWrongClock(t *testing.T, wrongID int, offset time.Duration) *cluster {
 	c := createCluster(t, clusterOptions{age: 2 * day})

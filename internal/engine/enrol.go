@@ -264,15 +264,19 @@ func (d *Device) useSignIn(
 	if d.config.SignIn == nil {
 		return fmt.Errorf("%w: Config.SignIn is nil", ErrInvalidArgument)
 	}
+	var challenge []byte
 	for revocationCount := d.account.revocationCount.Load(); ; {
-		signIn := &korvelv1.SignIn{RevocationCount: revocationCount, Salt: generateRandomBytes(16)}
+		signIn := &korvelv1.SignIn{RevocationCount: revocationCount, Salt: slices.Concat(challenge, generateRandomBytes(16))}
 		signIn.IdToken, err = d.config.SignIn(ctx, korvelv1.ComputeSignInNonce(action, subject, revocationCount, signIn.Salt))
 		if err != nil {
 			return fmt.Errorf("signing in: %w", err)
 		}
 		err = use(signIn)
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
-		if refusal.GetCode() != korvelv1.Error_STALE_SIGN_IN || refusal.RevocationCount <= revocationCount {
+		if challenge == nil && len(refusal.GetSignInChallenge()) > 0 {
+			challenge = refusal.SignInChallenge
+			continue
+		} else if refusal.GetCode() != korvelv1.Error_STALE_SIGN_IN || refusal.RevocationCount <= revocationCount {
 			return err
 		}
 		revocationCount = refusal.RevocationCount

@@ -21,8 +21,12 @@ An authentication cannot wait, so a device still gets the wrong time in the firs
 
 **Cost.** Four small calls of each node every 10 s. A majority of wrong clocks that agree now misleads the remaining nodes too, so the help desk can no longer go through one of those.
 
-**Still open.** With no majority of right clocks, reports are refused as before. Nodes that are all a day ahead see a fresh token exactly as right ones see a token of
-yesterday. A challenge of the service in the nonce would separate the two for a device, but an administrator's token has no nonce. Lifetimes of KeyPackages are still checked by the leader's own clock.
+**With no majority of right clocks.** Nodes that are all a day ahead see a fresh token exactly as right ones see a token of yesterday, so no rule about the token alone separates the two.
+The refusal of a revocation now has a challenge: the leader's time with a MAC. The device signs in again with that in the nonce, which bounds the token's age by any clock. The leader then verifies the token
+as of its `iat` plus that age. It costs a second sign-in, and only after a refusal. A time without a MAC would let malware on a device obtain a token now for use next week.
+
+**Still open.** An administrator's token has no nonce of the service, and existing programs pass it as it is, so the help desk is refused. Enrolments and links get no challenge, since they can wait for the clocks.
+Lifetimes of KeyPackages are still checked by the leader's own clock.
 
 **Tests.** `TestRevokeDeviceWhileOneClockIsWrong`, `TestClockThatIsBehindAdmitsNoExpiredToken` and `TestOnlyAMajorityOverridesTheWallClock`. `TestRevokeDeviceWhileTheLeadersClockIsAhead`
-shifts all three nodes, and is expected to fail. `TestLateDateHeaderAdmitsNoExpiredToken` fails with the reverted change.
+shifts all three nodes, and is expected to fail at its help desk command. `TestSiblingRevokesWhileAllClocksAreAhead` has the rest. `TestLateDateHeaderAdmitsNoExpiredToken` fails with the reverted change.

@@ -268,6 +268,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		GetPresence: publisher.GetPresence, SiblingTimeout: policy.SiblingTimeout.Duration,
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 		ReadTime: n.clock.readTime, ObtainTime: n.clock.obtainTime,
+		ChallengeKey:              n.secrets.Load().keys.DeriveStorageKey("sign-in challenges"),
 		AuthenticateAdministrator: n.buildAuthenticator().AuthenticateForAccount,
 	}
 	groups := groupservice.Config{

@@ -207,21 +207,21 @@ func parseSigningKeys(encodedKeys []map[string]any) (keys []jose.JSONWebKey, key
 }
 
 // verifySignedToken checks the signature, issuer, audience and expiry of rawToken.
-func (v *Verifier) verifySignedToken(ctx context.Context, rawToken string) (*oidc.IDToken, error) {
+func (v *Verifier) verifySignedToken(ctx context.Context, rawToken string, readTime func() time.Time) (*oidc.IDToken, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDownloadWait)
 	defer cancel()
 	p, err := v.getProvider(ctx)
 	if err != nil {
 		return nil, err
 	}
-	token, err := v.verifyWithKeys(ctx, rawToken, p.Keys)
+	token, err := v.verifyWithKeys(ctx, rawToken, p.Keys, readTime)
 	if isUnknownSignature(err) {
 		_, downloadError := v.waitForDownload(ctx, v.startDownload())
 		if downloadError != nil {
 			v.extendProvider() // Another node may have saved the key.
 		}
 		p = v.provider.Load()
-		token, err = v.verifyWithKeys(ctx, rawToken, p.Keys)
+		token, err = v.verifyWithKeys(ctx, rawToken, p.Keys, readTime)
 		if isUnknownSignature(err) && downloadError != nil {
 			return nil, downloadError
 		} else if isUnknownSignature(err) && p.keyError != nil {
@@ -235,12 +235,14 @@ func (v *Verifier) verifySignedToken(ctx context.Context, rawToken string) (*oid
 }
 
 // verifyWithKeys accepts all of signatureAlgorithms. Those that a provider advertises change with its keys.
-func (v *Verifier) verifyWithKeys(ctx context.Context, rawToken string, keys []jose.JSONWebKey) (*oidc.IDToken, error) {
+func (v *Verifier) verifyWithKeys(
+	ctx context.Context, rawToken string, keys []jose.JSONWebKey, readTime func() time.Time,
+) (*oidc.IDToken, error) {
 	keySet := &oidc.StaticKeySet{}
 	for _, key := range keys {
 		keySet.PublicKeys = append(keySet.PublicKeys, key.Key)
 	}
-	config := &oidc.Config{ClientID: v.config.ClientID, Now: v.readTime}
+	config := &oidc.Config{ClientID: v.config.ClientID, Now: readTime}
 	for _, algorithm := range signatureAlgorithms {
 		config.SupportedSigningAlgs = append(config.SupportedSigningAlgs, string(algorithm))
 	}

@@ -63,16 +63,27 @@ func (p Providers) SelectByOrganization(organization string) *Verifier {
 	return p.findVerifier(func(v *Verifier) bool { return v.config.Organization == organization })
 }
 
-func (p Providers) selectByIssuer(rawToken string) *Verifier {
-	var claims struct {
-		Issuer string `json:"iss"`
-	}
-	if len(p) > 1 && len(rawToken) <= MaxTokenBytes {
+// readUnverifiedClaims returns no claims for a malformed token, which the Verifier reports.
+func readUnverifiedClaims(rawToken string) (claims jwt.Claims) {
+	if len(rawToken) <= MaxTokenBytes {
 		if token, err := jwt.ParseSigned(rawToken, signatureAlgorithms); err == nil {
-			_ = token.UnsafeClaimsWithoutVerification(&claims) // The Verifier reports a malformed token.
+			_ = token.UnsafeClaimsWithoutVerification(&claims)
 		}
 	}
-	return p.findVerifier(func(v *Verifier) bool { return v.config.IssuerURL == claims.Issuer })
+	return claims
+}
+
+func (p Providers) selectByIssuer(rawToken string) *Verifier {
+	if len(p) == 1 {
+		return p[0]
+	}
+	issuerURL := readUnverifiedClaims(rawToken).Issuer
+	return p.findVerifier(func(v *Verifier) bool { return v.config.IssuerURL == issuerURL })
+}
+
+// VerifyTokenOfAge is Verifier.VerifyTokenOfAge of the token's issuer.
+func (p Providers) VerifyTokenOfAge(ctx context.Context, rawToken string, age time.Duration) (*Identity, error) {
+	return p.selectByIssuer(rawToken).VerifyTokenOfAge(ctx, rawToken, age)
 }
 
 // VerifyToken is Verifier.VerifyToken of the token's issuer.

@@ -171,7 +171,20 @@ func (v *Verifier) readTime() time.Time {
 
 // VerifyToken verifies a token that proves a fresh authentication. The caller checks the nonce.
 func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity, error) {
-	identity, claims, err := v.verifyClaims(ctx, rawToken)
+	return v.verifyFreshToken(ctx, rawToken, v.readTime)
+}
+
+// VerifyTokenOfAge is VerifyToken without the node's clock, for a caller who knows that the token was issued at most age ago.
+func (v *Verifier) VerifyTokenOfAge(ctx context.Context, rawToken string, age time.Duration) (*Identity, error) {
+	issueTime := readUnverifiedClaims(rawToken).IssuedAt // The signature covers it.
+	if issueTime == nil {
+		return nil, fmt.Errorf("%w: claim iat is missing", ErrInvalidToken)
+	}
+	return v.verifyFreshToken(ctx, rawToken, func() time.Time { return issueTime.Time().Add(age) })
+}
+
+func (v *Verifier) verifyFreshToken(ctx context.Context, rawToken string, readTime func() time.Time) (*Identity, error) {
+	identity, claims, err := v.verifyClaims(ctx, rawToken, readTime)
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +192,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, rawToken string) (*Identity,
 	if !found {
 		return nil, fmt.Errorf("%w: claim auth_time is missing", ErrStaleSignIn)
 	}
-	if age := v.readTime().Sub(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
+	if age := readTime().Sub(time.Unix(int64(authTime), 0)); age > v.config.MaxAge || age < -maxClockSkew {
 		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s",
 			ErrStaleSignIn, age.Round(time.Second), v.config.MaxAge)
 	}
@@ -191,7 +204,7 @@ func (v *Verifier) VerifyAdministrator(ctx context.Context, rawToken string) (*I
 	if cached, found := v.administrators.Get(rawToken); found && time.Now().Before(cached.expiry) {
 		return &cached.identity, nil
 	}
-	identity, claims, err := v.verifyClaims(ctx, rawToken)
+	identity, claims, err := v.verifyClaims(ctx, rawToken, v.readTime)
 	if err != nil {
 		return nil, err
 	}
@@ -223,11 +236,11 @@ func containsValue(claim any, expected ...string) bool {
 	return slices.ContainsFunc(expected, func(value string) bool { return claim == value || slices.Contains(values, any(value)) })
 }
 
-func (v *Verifier) verifyClaims(ctx context.Context, rawToken string) (*Identity, map[string]any, error) {
+func (v *Verifier) verifyClaims(ctx context.Context, rawToken string, readTime func() time.Time) (*Identity, map[string]any, error) {
 	if len(rawToken) == 0 || len(rawToken) > MaxTokenBytes {
 		return nil, nil, fmt.Errorf("%w: token has %d bytes, expected 1 to %d", ErrInvalidToken, len(rawToken), MaxTokenBytes)
 	}
-	token, err := v.verifySignedToken(ctx, rawToken)
+	token, err := v.verifySignedToken(ctx, rawToken, readTime)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -168,6 +168,9 @@ type Error struct {
 	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	// The account's revocation count, with STALE_SIGN_IN.
 	RevocationCount uint64 `protobuf:"varint,5,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	// With PERMISSION_DENIED for a revocation: only the token's age is refused, perhaps by a wrong clock. Sign in again with
+	// a SignIn.salt that starts with this.
+	SignInChallenge []byte `protobuf:"bytes,70,opt,name=sign_in_challenge,json=signInChallenge,proto3" json:"sign_in_challenge,omitempty"`
 	// With WRONG_EPOCH or GROUP_SEALED for a message: the group's head. With WRONG_EPOCH also the records
 	// after the request's after_sequence, if they are few. It may be absent under load.
 	Missed *FetchResponse `protobuf:"bytes,6,opt,name=missed,proto3" json:"missed,omitempty"`
@@ -248,6 +251,13 @@ func (x *Error) GetRevocationCount() uint64 {
 	return 0
 }
 
+func (x *Error) GetSignInChallenge() []byte {
+	if x != nil {
+		return x.SignInChallenge
+	}
+	return nil
+}
+
 func (x *Error) GetMissed() *FetchResponse {
 	if x != nil {
 		return x.Missed
@@ -287,13 +297,14 @@ var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xe6\a\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\x92\b\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12)\n" +
-	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x120\n" +
+	"\x10revocation_count\x18\x05 \x01(\x04R\x0frevocationCount\x12*\n" +
+	"\x11sign_in_challenge\x18F \x01(\fR\x0fsignInChallenge\x120\n" +
 	"\x06missed\x18\x06 \x01(\v2\x18.korvel.v1.FetchResponseR\x06missed\x12H\n" +
 	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\x12\"\n" +
 	"\ris_byte_quota\x18\x1e \x01(\bR\visByteQuota\x124\n" +

@@ -34,6 +34,11 @@ func (m *Error) CloneVT() *Error {
 	r.IsByteQuota = m.IsByteQuota
 	r.IsSegmentUnavailable = m.IsSegmentUnavailable
 	r.IsAcknowledged = m.IsAcknowledged
+	if rhs := m.SignInChallenge; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SignInChallenge = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -74,6 +79,15 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SignInChallenge) > 0 {
+		i -= len(m.SignInChallenge)
+		copy(dAtA[i:], m.SignInChallenge)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignInChallenge)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.IsAcknowledged {
 		i--
@@ -202,6 +216,10 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.IsAcknowledged {
 		n += 3
+	}
+	l = len(m.SignInChallenge)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -489,6 +507,40 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAcknowledged = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignInChallenge", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignInChallenge = append(m.SignInChallenge[:0], dAtA[iNdEx:postIndex]...)
+			if m.SignInChallenge == nil {
+				m.SignInChallenge = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

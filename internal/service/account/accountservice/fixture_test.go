@@ -85,7 +85,8 @@ func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture), wra
 		issuer := mustSucceed(credential.NewIssuer(newTestDevice().privateKey))
 		factory := NewFactory(Config{
 			Issuer: issuer, KeySet: mustSucceed(credential.NewKeySet(issuer.PublicKey())), SignIn: &f.verifier, Metrics: f.metrics,
-			IsOnline: func(shard.ID, string) bool { return !f.isOffline.Load() }, GetPresence: f.getPresence,
+			ChallengeKey: []byte("key"),
+			IsOnline:     func(shard.ID, string) bool { return !f.isOffline.Load() }, GetPresence: f.getPresence,
 			PublishUpdate: func(_ shard.ID, _ string, update *korvelv1.AccountUpdate) { f.updates.recordValue(update) },
 		})
 		for _, wrapFactory := range wrappers {
@@ -120,6 +121,14 @@ func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*sign
 		return nil, signin.ErrInvalidToken
 	}
 	return &signin.Identity{User: user, Subject: user, BindingVersion: 1, Nonce: nonce, Organization: v.organization}, nil
+}
+
+// VerifyTokenOfAge also accepts a token with a tab instead of the space, which VerifyToken takes for an expired one.
+func (v *plainTokenVerifier) VerifyTokenOfAge(ctx context.Context, token string, age time.Duration) (*signin.Identity, error) {
+	if age > 5*time.Minute {
+		return nil, signin.ErrStaleSignIn
+	}
+	return v.VerifyToken(ctx, strings.Replace(token, "\t", " ", 1))
 }
 
 // groupStub reports every attempt as fenced and records evictions and seals. It applies no command.

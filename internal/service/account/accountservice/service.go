@@ -30,6 +30,7 @@ const (
 // TokenVerifier is implemented by signin.Providers.
 type TokenVerifier interface {
 	VerifyToken(ctx context.Context, rawToken string) (*signin.Identity, error)
+	VerifyTokenOfAge(ctx context.Context, rawToken string, age time.Duration) (*signin.Identity, error)
 }
 
 // Config is shared by all account shards of a node. Issuer, KeySet and SignIn are required. The
@@ -38,6 +39,8 @@ type Config struct {
 	Issuer account.CredentialIssuer
 	KeySet account.CredentialVerifier
 	SignIn TokenVerifier
+	// ChallengeKey authenticates the challenges of sign-ins. It must be equal on all nodes. Without it there are none.
+	ChallengeKey []byte
 	// AuthenticateAdministrator returns the administrator whose proof permits request, which is nil for a deactivation.
 	// It may block, and is needed only with gateway-only nodes.
 	AuthenticateAdministrator func(context.Context, *servicepb.AdministratorProof, *korvelv1.Request) (*signin.Identity, error)

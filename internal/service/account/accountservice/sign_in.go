@@ -18,11 +18,17 @@ func (c deviceCall) verifySignIn(
 	signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte,
 ) (*servicepb.VerifiedSignIn, error) {
 	identity, err := c.config.SignIn.VerifyToken(c.ctx, signIn.GetIdToken())
+	var challenge []byte
+	if errors.Is(err, signin.ErrInvalidToken) && action == korvelv1.SignIn_REVOKE {
+		identity, challenge, err = c.verifyDespiteClock(signIn, err)
+	}
 	switch {
 	case errors.Is(err, signin.ErrProviderUnavailable):
 		return nil, &korvelv1.Error{Code: korvelv1.Error_UNAVAILABLE, Message: err.Error(), RetryAfterMs: 1000}
 	case err != nil:
-		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in: %v", err)
+		refusal := korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "sign_in: %v", err)
+		refusal.SignInChallenge = challenge
+		return nil, refusal
 	case identity.Nonce != korvelv1.ComputeSignInNonce(action, deviceKey, signIn.GetRevocationCount(), signIn.GetSalt()):
 		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
 			"sign_in has a token whose nonce does not bind action %s on device %x", action, deviceKey)

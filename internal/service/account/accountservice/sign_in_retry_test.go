@@ -88,3 +88,20 @@ func TestRetryWithAnExpiredTokenWaitsForTheLedger(t *testing.T) {
 		requireTimeouts(&korvelv1.Request{Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: approval}}, approval.SignIn)
 	}, archive.WrapFactory)
 }
+
+func TestOnlyARecentChallengeReplacesTheClock(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		revoke := func(nonceSalt, salt []byte, expected korvelv1.Error_Code) (challenge []byte) {
+			token := testUser + "\t" + korvelv1.ComputeSignInNonce(korvelv1.SignIn_REVOKE, f.laptop.key, 0, nonceSalt)
+			return f.revokeLaptop(&korvelv1.RevokeRequest{SignIn: &korvelv1.SignIn{IdToken: token, Salt: salt}}, expected).GetError().GetSignInChallenge()
+		}
+		oldChallenge := revoke(nil, nil, korvelv1.Error_PERMISSION_DENIED)
+		advanceClock(6 * time.Minute)
+		revoke(oldChallenge, oldChallenge, korvelv1.Error_PERMISSION_DENIED)
+		challenge := revoke(nil, nil, korvelv1.Error_PERMISSION_DENIED)
+		revoke(oldChallenge, challenge, korvelv1.Error_PERMISSION_DENIED)
+		redated := append(challenge[:8:8], oldChallenge[8:]...)
+		revoke(redated, redated, korvelv1.Error_PERMISSION_DENIED)
+		revoke(challenge, challenge, 0)
+	})
+}
