@@ -65,7 +65,14 @@ func encodeVectors(bodies ...[]byte) (encoded []byte) {
 
 // transferEpoch sends the siblings, in an inner_message, a derivation epoch that no inner commit has started.
 func (s *stolenDevice) transferEpoch(leafCount uint32, rootSecret, identity []byte) (epochID []byte) {
-	suite, epochID, secret := ciphersuite.Default(), generateBytes(32), generateBytes(32)
+	epochID = generateBytes(32)
+	s.transferEpochWithSeed(epochID, generateBytes(32), leafCount, rootSecret, identity)
+	return epochID
+}
+
+// transferEpochWithSeed takes secret as the seed of the epoch's signing key.
+func (s *stolenDevice) transferEpochWithSeed(epochID, secret []byte, leafCount uint32, rootSecret, identity []byte) {
+	suite := ciphersuite.Default()
 	root := wire.AppendVector(wire.AppendUint32(nil, leafCount-1), rootSecret)
 	epoch := slices.Concat(make([]byte, 8), encodeVectors(epochID, root, nil, secret, secret, secret), wire.AppendUint64(nil, uint64(leafCount)))
 	plaintext := encodeVectors(append([]byte{1}, encodeVectors(nil, secret, identity)...), nil, nil, nil, epoch, nil)
@@ -77,7 +84,6 @@ func (s *stolenDevice) transferEpoch(leafCount uint32, rootSecret, identity []by
 	message := append(wire.AppendUint64([]byte{1}, s.Inner.Group().Epoch()), encodeVectors(salt, ciphertext)...)
 	_, err = s.sendRequest(&korvelv1.Request{Body: &korvelv1.Request_InnerMessage{InnerMessage: &korvelv1.InnerMessageRequest{Message: message}}})
 	harness.RequireSuccess(s.t, "inner_message", err)
-	return epochID
 }
 
 // createKeyPackages returns count valid KeyPackages.
