@@ -7,8 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"korvel.example/korvel/credential"
+	"korvel.example/korvel/device"
 	"korvel.example/korvel/faulttest/internal/harness"
 	"korvel.example/korvel/internal/service/group/grouptest"
+	"korvel.example/korvel/mls"
+	"korvel.example/korvel/mls/ciphersuite"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // A user whom the thief has added forges her own leaf, and the distrust removes and reinstates her. The review must
@@ -38,5 +43,44 @@ func TestFaultDistrustHidesAnAddedUserFromTheUndo(t *testing.T) {
 			mallory.expectMessages(s.group, texts...)
 			t.Errorf("mallory reads after undo --all, which printed:\n%s", output)
 		}
+	})
+}
+
+// raiseRevocationCount commits a leaf that no revocation makes stale.
+func (f *forger) raiseRevocationCount(group device.GroupID, revocationCount uint64) {
+	held, key := f.secrets.Groups[group], ciphersuite.Default().GenerateSigningKey()
+	claims := grouptest.Must(credential.Parse(f.secrets.Keyring.Current().Credential()))
+	claims.Epoch, claims.RevocationCount, claims.SigningKey, claims.EscrowKey = claims.Epoch+1, revocationCount, key.Public, nil
+	leaf := mls.LeafOptions{Credential: mls.NewBasicCredential(grouptest.Must(f.issuer.Issue(*claims)).Marshal()), SignatureKey: key}
+	result := grouptest.Must(held.Group.Commit(mls.CommitOptions{Leaf: leaf}))
+	request := &korvelv1.CommitRequest{Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), AfterSequence: held.Sequence}
+	response, err := f.callService(group, &korvelv1.Request{Body: &korvelv1.Request_Commit{Commit: request}})
+	if response.GetCommit().GetSequence() == 0 {
+		f.t.Fatalf("commit returned {%v}, error %v", response, err)
+	}
+}
+
+// The thief forges a leaf with a high revocation count, and the distrust removes it. A later restore must not take that
+// count as the proof of a lost revocation. In the control the forged leaf has the true count.
+func TestFaultForgedRevocationCountRevokesAllDevicesAtARestore(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t, clusterOptions{nodeCount: 1, shardCount: 1, replicationFactor: 1})
+		ama, phone := c.enrolUser("ama", "phone"), c.enrolUser("kofi", "phone")
+		laptop := phone.linkDevice("laptop")
+		group := ama.createGroup("kofi")
+		harness.RequireSuccess(t, "sync", laptop.SyncGroup(laptop.createContext(), group))
+		laptop.closeDevice()
+		phone.closeDevice()
+		var revocationCount uint64
+		if hasTrigger {
+			revocationCount = 1000
+		}
+		c.startForger(c.readIssuerKey(), "kofi-laptop").raiseRevocationCount(group, revocationCount)
+		c.distrustKeys("1 forged")
+		c.requireAdmin("revoke", "kofi", "laptop")
+		ama.sendMessages(group, "without the forged leaf")
+
+		c.restoreCluster(c.createBackup("backup"))
+		harness.ExpectSuccess(t, "the phone's Sync after the restore", phone.openDevice().Sync(phone.createContext()))
 	})
 }
