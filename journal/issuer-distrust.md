@@ -22,8 +22,9 @@ An epoch ID is public, so it alone proves nothing. A credential without a record
 Such a leaf is evicted with escrow. A forger can aim for that verdict, but the outer layer of a deposit is for the account's real devices.
 
 The audit's first command raises a count in the shard, and `Apply` refuses a commit that was admitted under a lower one. Without it, a commit in flight, or a leader with an old list, could put a
-forged leaf into a group that the audit has passed. A forged leaf is removed by an undo's two commands in one entry: the expulsion seals the group and
-marks the leaf's commits for a repair, and the reinstatement lets the real user rejoin without a deposit.
+forged leaf into a group that the audit has passed. A forged leaf's user gets the state of a reinstated one: the group is sealed, the leaf's commits are marked for a repair, and the real user may rejoin without a deposit.
+
+The audit sees only leaves. One that was evicted earlier keeps its escrow key in the members' deposits until the real user rejoins, which only a gateway that also lists its own device keys can use.
 
 ## Devices
 
@@ -38,3 +39,12 @@ A voucher covers the hash of a tree that the service has accepted, at any retain
   that secret. The key itself stays: replacing it takes a commit in every group, and gains only against a gateway that already splits a device from its group.
 - The store of an upgraded device kept the *next* issuer key of 0.3.0, which the gateways had held too, for as long as its first process ran. A list now replaces the stored keys.
 - An old copy of the operator's directory could rotate twice, and so sign a higher version that trusts the leaked key again. A list must not have fewer distrusted keys than the one that it replaces.
+
+An independent model tester of the first version found four more:
+
+- I removed a forged leaf by an undo's two commands. Their entries in the change log read as an undo, so a user whom a thief had added could forge her own leaf, and vanish from the review. Nothing is logged now.
+- A forged revocation count stayed in the member's row, where a restore took it as proof of a lost revocation, and revoked the honest devices. It also refused the real user's rejoin. Both now ignore a count from before the distrust.
+- The leaked key still certified the derivation epochs that a thief transfers, which then never went stale. I had checked the credentials of other users only.
+- Nodes that had lost the new keys reported their shards as healthy, while the fence refused every commit.
+
+The first audit of a derived population judged most leaves forged: its accounts had logged a credential without the escrow key that their leaves have. It also showed that each removal read all the group's earlier ones.

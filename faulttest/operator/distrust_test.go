@@ -220,9 +220,10 @@ func TestHeldRestoreKeepsTheDistrust(t *testing.T) {
 	harness.RequireSuccess(t, "forge a leaf with the retired key", asBob.replaceLeaf(group))
 	backup := c.createBackup("backup")
 	c.distrustKeys("1 forged, 0 unverifiable")
+	ama.closeDevice()
 	c.restoreCluster(backup)
-	c.distrustKeys("0 unverifiable", "--resume")
-	ama.sendMessages(group, "after")
+	c.distrustKeys("1 forged, 0 unverifiable", "--resume")
+	ama.openDevice().sendMessages(group, "after")
 	if members := grouptest.Must(ama.ListMembers(group)); slices.Contains(members, "bob") {
 		t.Errorf("the first message went to %q, expected no leaf of bob", members)
 	}

@@ -195,7 +195,7 @@ func (a *account) listUnusedEpochs(now time.Time) (ids [][]byte) {
 	for index, epoch := range epochs[:max(len(epochs)-1, 0)] {
 		// An epoch without a credential was never used. Format version 2 stored transferred epochs without verifying them.
 		issued, err := credential.Parse(epoch.Credential())
-		if err == nil && (issued.Epoch <= a.credential.Epoch || d.isEpochCertified(epoch)) {
+		if err == nil && (issued.Epoch <= a.credential.Epoch || d.isEpochCertified(epoch)) && !a.isEpochForged(epoch, issued) {
 			hasKeyPackages := a.getEpochAge(epochs[index+1].ID(), now) < keyPackageRetention && !issued.IsStale(a.doneCount)
 			if hasKeyPackages || issued.Epoch >= oldestInUse {
 				continue

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"time"
 
+	"korvel.example/korvel/credential"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -23,6 +24,13 @@ func (d *Device) isEpochCertified(epoch *virtualclient.Epoch) bool {
 	return err == nil
 }
 
+// isEpochForged reports that issued, the credential of epoch, has a distrusted key and cannot precede the account's
+// newest. The caller holds the mutex.
+func (a *account) isEpochForged(epoch *virtualclient.Epoch, issued *credential.Credential) bool {
+	return a.device.trust.isDistrusted(epoch.Credential()) && a.hasCurrentCredential() && !a.stored.InnerIsLost &&
+		credential.CheckSuccessor(issued, a.credential) != nil
+}
+
 // applyTransferRecord adopts a sibling's transfer, and deletes its key from the store: the record stays in the log, and
 // has secrets that the device will consume. The caller holds the mutex.
 func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
@@ -30,6 +38,10 @@ func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
 	if transfer == nil { // One that was sealed in an earlier inner epoch is sent again.
 		return nil
 	}
+	transfer.DeleteEpochs(func(epoch *virtualclient.Epoch) bool { // A forged count would outlast the sender's revocation.
+		issued, err := credential.Parse(epoch.Credential())
+		return err == nil && issued.RevocationCount > record.RevocationCount && a.device.trust.isDistrusted(epoch.Credential())
+	})
 	a.stored.OwesEpochs = a.stored.OwesEpochs && !bytes.Equal(record.DeviceKey, a.device.getPublicKey()) &&
 		(a.holdsOmittedEscrowKey(transfer) || a.holdsOmittedLeaf(transfer))
 	if a.stored.OwesEpochs {

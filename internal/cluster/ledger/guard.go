@@ -69,6 +69,8 @@ type guard struct {
 	archiveRequests chan struct{}
 	// awaitedStep describes what this replica, as a leader, waits for before it serves. It may be nil.
 	awaitedStep atomic.Pointer[string]
+	// serviceWait is from ReportWait.
+	serviceWait atomic.Pointer[string]
 	// archival belongs to the latest period in which this replica has led without a fence.
 	archival atomic.Pointer[archival]
 	// run is nil until this process applies the start of one. indexBuffer belongs to Apply.
@@ -177,8 +179,17 @@ func (g *guard) ExplainFence() string {
 func (g *guard) ExplainWait() string {
 	if step := g.awaitedStep.Load(); step != nil {
 		return *step
+	} else if reason := g.serviceWait.Load(); reason != nil {
+		return *reason
 	}
 	return ""
+}
+
+// ReportWait makes the cluster's status name why the service of replica refuses requests. An empty reason ends that.
+func ReportWait(replica shard.Replica, reason string) {
+	if guarded, isGuarded := replica.(*guardedReplica); isGuarded {
+		guarded.guard.serviceWait.Store(&reason)
+	}
 }
 
 // releaseRequests sets refusal, which may be empty, and handles the held requests again.

@@ -34,6 +34,11 @@ func (a *Admitter) ImportAccount(store shard.Store, source *Import) error {
 	if err != nil {
 		return err
 	}
+	if len(source.Devices) > 1 { // As after links, the credential has the escrow key.
+		for _, device := range source.Devices {
+			snapshot.devices[string(device.Key)] = &accountpb.DeviceRow{EscrowKey: source.Credential.SigningKey}
+		}
+	}
 	if err := a.issueCredential(snapshot, creation, source.Credential); err != nil {
 		return err
 	}

@@ -167,6 +167,9 @@ func (t *transaction) changeCommitter(
 			EvictionSequence: evictionSequence, IsReplacement: isReplacement(change),
 		})
 	}
+	if isMember {
+		member.DistrustedKeyCount = t.loadCounters().DistrustedKeyCount
+	}
 	member.Organization = cmp.Or(change.Organization, member.Organization)
 	member.IsDelegated, member.IsReinstated, member.EscrowKey, member.FallbackKey = change.IsDelegated, change.IsReinstated, nil, nil
 	if isEvicted(member) {

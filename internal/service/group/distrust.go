@@ -62,32 +62,35 @@ func (t *transaction) checkAuditFence(commit *grouppb.Commit) error {
 }
 
 // BuildForgedLeafRemoval returns the command that ends the membership of user, and gives no deposit to the leaf. pending
-// is the user's removal or nil, and leftovers is from [View.ListLeftoverLeaves].
-func (a *Admitter) BuildForgedLeafRemoval(
-	epoch *Epoch, user string, pending *grouppb.Removal, leftovers []*grouppb.Removal,
-) (command *grouppb.RemoveForgedLeaf, err error) {
-	command = &grouppb.RemoveForgedLeaf{}
-	command.Expel, err = a.BuildExpulsion(epoch, []string{user})
-	if err == nil && (pending == nil || mayRejoin(pending)) {
-		command.Reinstate, err = a.BuildReinstatement(epoch, []string{user}, slices.Concat(command.Expel.Removals, leftovers))
-	}
-	return command, err
+// is the user's removal or nil.
+func (a *Admitter) BuildForgedLeafRemoval(epoch *Epoch, user string, pending *grouppb.Removal) (*grouppb.RemoveForgedLeaf, error) {
+	expel, err := a.BuildExpulsion(epoch, []string{user})
+	return &grouppb.RemoveForgedLeaf{Expel: expel, MayRejoin: pending == nil || mayRejoin(pending)}, err
 }
 
-// applyRemoveForgedLeaf queues two reports for a reinstated user, of which the result has only the later one.
+// applyRemoveForgedLeaf logs no change for a user who may rejoin, so an undo still traces the membership to its origin.
+// Nor does the ledger need it: a restore that brings the leaf back also repeats the audit.
 func (t *transaction) applyRemoveForgedLeaf(id ID, command *grouppb.RemoveForgedLeaf) error {
-	if err := t.applyExpel(id, command.Expel); err != nil {
-		return err
+	group, user := t.loadGroup(id), command.Expel.Users[0]
+	if group == nil || group.Epoch != command.Expel.Epoch || !t.HasLeaf(id, user) {
+		return ErrConflict
 	}
 	audit := t.GetLeafAudit()
 	if audit.ForgedCount++; len(audit.Findings) < maxAuditFindings {
-		audit.Findings = append(audit.Findings, &servicepb.LeafAudit_Finding{GroupId: id[:], User: command.Expel.Users[0]})
+		audit.Findings = append(audit.Findings, &servicepb.LeafAudit_Finding{GroupId: id[:], User: user})
 	}
 	t.saveRow(buildAuditKey(), audit)
-	if command.Reinstate == nil {
-		return nil
+	if !command.MayRejoin {
+		return t.applyExpel(id, command.Expel)
 	}
-	return t.applyReinstate(id, command.Reinstate)
+	t.proposeRemovals(group, command.Expel.Removals)
+	t.markSuspectCommits(group, command.Expel.Users)
+	member := t.changeMember(group, &grouppb.MemberChange{
+		User: user, State: korvelv1.Membership_EVICTED, IsReinstated: true, RevocationCount: t.GetMinimum(user).GetRevocationCount(),
+	})
+	t.queueReports(buildReport(id, user, member))
+	t.saveGroup(group)
+	return nil
 }
 
 // isStillUnverifiable reports whether removal stays because of the credential of leaf.
@@ -117,7 +120,7 @@ func (a *Admission) ListNewCredentials(removals []*grouppb.Removal) (credentials
 	for _, change := range a.summary.Updated {
 		identity := change.New.Credential.Identity
 		isUnverifiable := func(removal *grouppb.Removal) bool { return bytes.Equal(removal.UnverifiableCredential, identity) }
-		if !bytes.Equal(change.Old.Credential.Identity, identity) ||
+		if a.summary.External || !bytes.Equal(change.Old.Credential.Identity, identity) ||
 			change.Index == a.summary.Committer && slices.ContainsFunc(removals, isUnverifiable) {
 			credentials = append(credentials, NewCredential{Encoded: identity})
 		}

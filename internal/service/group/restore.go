@@ -135,7 +135,8 @@ func (t *transaction) restoreGroup(group *groupState, start uint64) {
 
 // ListRestoredMembers answers LIST_MEMBERS. In a restored group, each statement is dated at the RESTORE
 // record, so it replaces any that an account has from the lost history.
-func (v *View) ListRestoredMembers(cursor []byte) *servicepb.RestoreResult {
+// A leaf's count proves no revocation if one of the distrustedKeyCount keys may have forged it.
+func (v *View) ListRestoredMembers(cursor []byte, distrustedKeyCount int) *servicepb.RestoreResult {
 	result, start := &servicepb.RestoreResult{}, korvelv1.ComputeIncarnationStart(v.readCounters().Incarnation)
 	result.NextCursor = v.visitGroups(cursor, func(id ID) (rowCount int) {
 		prefix := memberTable.buildPrefix(id)
@@ -144,7 +145,10 @@ func (v *View) ListRestoredMembers(cursor []byte) *servicepb.RestoreResult {
 			report := buildReport(id, string(key[len(prefix):]), member)
 			report.Organization = member.Organization
 			report.Membership.Sequence = max(report.Membership.Sequence, start)
-			report.KnownRevocationCount = max(report.Membership.RevocationCount, v.GetMinimum(report.User).GetRevocationCount())
+			report.KnownRevocationCount = v.GetMinimum(report.User).GetRevocationCount()
+			if int(member.DistrustedKeyCount) >= distrustedKeyCount {
+				report.KnownRevocationCount = max(report.KnownRevocationCount, member.RevocationCount)
+			}
 			result.Reports = append(result.Reports, report)
 			rowCount++
 		})

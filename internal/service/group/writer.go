@@ -15,7 +15,11 @@ func (t *transaction) checkWriters(id ID, command *grouppb.Command) error {
 	// A refresh can precede the seal, and does not name the revoked device. So the refusal is not final: the gateway
 	// forwards a surviving device's retry with a higher count.
 	minimum := t.GetMinimum(writer.User)
-	revocationCount := max(minimum.GetRevocationCount(), t.GetMember(id, writer.User).GetRevocationCount())
+	revocationCount, member := minimum.GetRevocationCount(), t.GetMember(id, writer.User)
+	// The count of a former leaf from before a distrust may be forged, and must not keep the real user out.
+	if member.GetState() == korvelv1.Membership_MEMBER || member.GetDistrustedKeyCount() >= t.loadCounters().DistrustedKeyCount {
+		revocationCount = max(revocationCount, member.GetRevocationCount())
+	}
 	isListed := minimum.GetRevocationCount() == revocationCount && findKey(minimum.GetDeviceKeys(), writer.DeviceKey) >= 0
 	if writer.ActiveRevocationCount < revocationCount && !isListed {
 		return korvelv1.Errorf(korvelv1.Error_UNAVAILABLE,

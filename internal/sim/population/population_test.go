@@ -10,6 +10,8 @@ import (
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/operator/pki"
+	"korvel.example/korvel/internal/service/account"
+	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/sim/plan"
 	"korvel.example/korvel/internal/sim/workload"
 	"korvel.example/korvel/mls"
@@ -70,6 +72,19 @@ func TestReplicasAreEqualAndDependOnTheServiceKeys(t *testing.T) {
 	key, otherKey := requireValue(first.getClients[0]()).firstDevice, requireValue(other.getClients[0]()).firstDevice
 	if key.Equal(otherKey) || first.FormatID() == other.FormatID() {
 		t.Errorf("two clusters have device key %x or population %s in common", key, first.FormatID())
+	}
+}
+
+func TestAccountsHaveIssuedTheCredentialsOfTheirLeaves(t *testing.T) {
+	b, store, users := newBuilder(createSecrets(t)), shard.NewMemoryStore(), []int{0, 1, 2, 3, 4, 5, 6, 7}
+	if err := b.writeAccounts(store, users); err != nil {
+		t.Fatal(err)
+	}
+	for _, user := range users {
+		verdict := account.JudgeCredential(store, requireValue(b.getClients[user]()).epoch.Credential())
+		if verdict != servicepb.CredentialVerdicts_ISSUED {
+			t.Errorf("the credential of user %d is %s", user, verdict)
+		}
 	}
 }
 

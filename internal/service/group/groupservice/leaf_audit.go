@@ -3,9 +3,11 @@ package groupservice
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
 	"korvel.example/korvel/internal/service/group"
@@ -16,6 +18,9 @@ import (
 
 // auditPollInterval is the period at which a leader compares its issuer list with the audit, and retries a page.
 const auditPollInterval = 500 * time.Millisecond
+
+var errOldIssuerKeys = errors.New(
+	`accepting no commit: the leader's issuer keys precede a distrust; run "korvel cluster distrust-issuer-keys --resume"`)
 
 func (s *service) readLeafAudit() (audit *servicepb.LeafAudit, err error) {
 	err = s.readSnapshot(func(view *group.View) error { audit = view.GetLeafAudit(); return nil })
@@ -32,10 +37,16 @@ func (s *service) getLeafAudit(ctx context.Context, _ *servicepb.Empty) (*servic
 // runLeafAudit removes the forged leaves of each key that the node's list distrusts. A restore to an earlier state
 // repeats that.
 func (s *service) runLeafAudit(ctx context.Context) {
+	defer ledger.ReportWait(s.replica, "")
 	for doneCount := -1; ctx.Err() == nil; {
 		keyCount := s.config.IssuerKeys.CountDistrustedKeys()
 		if keyCount != doneCount {
 			isDone, err := s.advanceAudit(ctx, uint32(keyCount))
+			if errors.Is(err, errOldIssuerKeys) {
+				ledger.ReportWait(s.replica, err.Error())
+			} else {
+				ledger.ReportWait(s.replica, "")
+			}
 			if err != nil && ctx.Err() == nil {
 				s.config.Logger.Warn("the audit of leaves waits", "shard", s.replica.ShardID(), "error", err)
 			} else if isDone {
@@ -59,8 +70,7 @@ func (s *service) advanceAudit(ctx context.Context, keyCount uint32) (isDone boo
 		if s.config.RequestIssuerKeys != nil {
 			s.config.RequestIssuerKeys()
 		}
-		return false, fmt.Errorf("the node distrusts %d issuer keys, and accepts no commit until it has the list with %d",
-			keyCount, audit.DistrustedKeyCount)
+		return false, errOldIssuerKeys
 	case keyCount == 0 || audit.DistrustedKeyCount == keyCount && audit.IsDone:
 		return true, nil
 	case audit.DistrustedKeyCount == keyCount:
@@ -127,9 +137,8 @@ func (c *call) removeAuditedLeaf(encoded []byte, verdict servicepb.CredentialVer
 	user := group.ReadUser(encoded)
 	var isMember bool
 	var pending *grouppb.Removal
-	var leftovers []*grouppb.Removal
 	err := c.readSnapshot(func(view *group.View) error {
-		isMember, pending, leftovers = view.HasLeaf(c.id, user), view.GetRemoval(c.id, user), view.ListLeftoverLeaves(c.id)
+		isMember, pending = view.HasLeaf(c.id, user), view.GetRemoval(c.id, user)
 		return nil
 	})
 	if err != nil || !isMember {
@@ -151,7 +160,7 @@ func (c *call) removeAuditedLeaf(encoded []byte, verdict servicepb.CredentialVer
 		removal.UnverifiableCredential = encoded
 		return c.proposeRemoval(removal, nil)
 	}
-	command, err := c.admitter.BuildForgedLeafRemoval(epoch, user, pending, leftovers)
+	command, err := c.admitter.BuildForgedLeafRemoval(epoch, user, pending)
 	if err == nil {
 		_, err = c.proposeWrite(&grouppb.Command{Body: &grouppb.Command_RemoveForgedLeaf{RemoveForgedLeaf: command}})
 	}

@@ -31,7 +31,7 @@ func (s *service) executeRestoreStep(
 		return nil, err
 	}
 	err = s.readSnapshot(func(view *group.View) error {
-		answer = view.ListRestoredMembers(step.Cursor)
+		answer = view.ListRestoredMembers(step.Cursor, s.config.IssuerKeys.CountDistrustedKeys())
 		return nil
 	})
 	return answer, err
