@@ -610,6 +610,8 @@ type Member struct {
 	EscrowKey []byte `protobuf:"bytes,63,opt,name=escrow_key,json=escrowKey,proto3" json:"escrow_key,omitempty"`
 	// With EVICTED: as in korvel.escrow.Eviction. It is empty after an eviction by an earlier version.
 	FallbackKey []byte `protobuf:"bytes,140,opt,name=fallback_key,json=fallbackKey,proto3" json:"fallback_key,omitempty"`
+	// That of the shard when it accepted the credential with revocation_count. A key that is distrusted later may have forged it.
+	DistrustedKeyCount uint32 `protobuf:"varint,170,opt,name=distrusted_key_count,json=distrustedKeyCount,proto3" json:"distrusted_key_count,omitempty"`
 	// That of the user's account. It is empty if the user's latest join preceded release 0.4.0.
 	Organization  string `protobuf:"bytes,45,opt,name=organization,proto3" json:"organization,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -756,6 +758,13 @@ func (x *Member) GetFallbackKey() []byte {
 		return x.FallbackKey
 	}
 	return nil
+}
+
+func (x *Member) GetDistrustedKeyCount() uint32 {
+	if x != nil {
+		return x.DistrustedKeyCount
+	}
+	return 0
 }
 
 func (x *Member) GetOrganization() string {
@@ -2399,11 +2408,12 @@ func (x *Reinstate) GetRemovals() []*Removal {
 	return nil
 }
 
-// RemoveForgedLeaf expels one user. With reinstate, the real user may rejoin.
+// RemoveForgedLeaf ends the membership of the one user of expel.
 type RemoveForgedLeaf struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Expel         *Expel                 `protobuf:"bytes,1,opt,name=expel,proto3" json:"expel,omitempty"`
-	Reinstate     *Reinstate             `protobuf:"bytes,2,opt,name=reinstate,proto3" json:"reinstate,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Expel *Expel                 `protobuf:"bytes,1,opt,name=expel,proto3" json:"expel,omitempty"`
+	// The real user may rejoin, as after a Reinstate.
+	MayRejoin     bool `protobuf:"varint,3,opt,name=may_rejoin,json=mayRejoin,proto3" json:"may_rejoin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2445,11 +2455,11 @@ func (x *RemoveForgedLeaf) GetExpel() *Expel {
 	return nil
 }
 
-func (x *RemoveForgedLeaf) GetReinstate() *Reinstate {
+func (x *RemoveForgedLeaf) GetMayRejoin() bool {
 	if x != nil {
-		return x.Reinstate
+		return x.MayRejoin
 	}
-	return nil
+	return false
 }
 
 // DepositEscrow stores escrow, unless the epoch has one or the group has another recipients_version.
@@ -3557,7 +3567,7 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x122\n" +
 	"\x15eviction_end_sequence\x18\x05 \x01(\x04R\x13evictionEndSequence\x12\x1b\n" +
 	"\tis_undone\x18\x06 \x01(\bR\bisUndone\x122\n" +
-	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\xfd\x05\n" +
+	"\x15first_undone_sequence\x18\a \x01(\x04R\x13firstUndoneSequence\"\xb0\x06\n" +
 	"\x06Member\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.korvel.v1.Membership.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x1a\n" +
@@ -3575,7 +3585,8 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\x14readmission_sequence\x18> \x01(\x04R\x13readmissionSequence\x12\x1d\n" +
 	"\n" +
 	"escrow_key\x18? \x01(\fR\tescrowKey\x12\"\n" +
-	"\ffallback_key\x18\x8c\x01 \x01(\fR\vfallbackKey\x12\"\n" +
+	"\ffallback_key\x18\x8c\x01 \x01(\fR\vfallbackKey\x121\n" +
+	"\x14distrusted_key_count\x18\xaa\x01 \x01(\rR\x12distrustedKeyCount\x12\"\n" +
 	"\forganization\x18- \x01(\tR\forganization\"\xf0\x04\n" +
 	"\rDeviceCommits\x12\x1d\n" +
 	"\n" +
@@ -3736,10 +3747,11 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\tReinstate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x121\n" +
-	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"t\n" +
+	"\bremovals\x18\x03 \x03(\v2\x15.korvel.group.RemovalR\bremovals\"\\\n" +
 	"\x10RemoveForgedLeaf\x12)\n" +
-	"\x05expel\x18\x01 \x01(\v2\x13.korvel.group.ExpelR\x05expel\x125\n" +
-	"\treinstate\x18\x02 \x01(\v2\x17.korvel.group.ReinstateR\treinstate\"\xc4\x01\n" +
+	"\x05expel\x18\x01 \x01(\v2\x13.korvel.group.ExpelR\x05expel\x12\x1d\n" +
+	"\n" +
+	"may_rejoin\x18\x03 \x01(\bR\tmayRejoin\"\xc4\x01\n" +
 	"\rDepositEscrow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12recipients_version\x18\x02 \x01(\x04R\x11recipientsVersion\x12,\n" +
@@ -3898,38 +3910,37 @@ var file_internal_service_group_grouppb_group_proto_depIdxs = []int32{
 	41, // 23: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
 	11, // 24: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
 	21, // 25: korvel.group.RemoveForgedLeaf.expel:type_name -> korvel.group.Expel
-	23, // 26: korvel.group.RemoveForgedLeaf.reinstate:type_name -> korvel.group.Reinstate
-	13, // 27: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	42, // 28: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	40, // 29: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	32, // 30: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	34, // 31: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	43, // 32: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
-	17, // 33: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	20, // 34: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	44, // 35: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	28, // 36: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	29, // 37: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	30, // 38: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	31, // 39: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	45, // 40: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	46, // 41: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	25, // 42: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	14, // 43: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	27, // 44: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 45: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	7,  // 46: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	9,  // 47: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	21, // 48: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	23, // 49: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	22, // 50: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
-	47, // 51: korvel.group.Command.advance_audit:type_name -> korvel.service.LeafAudit
-	24, // 52: korvel.group.Command.remove_forged_leaf:type_name -> korvel.group.RemoveForgedLeaf
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	13, // 26: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	42, // 27: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	40, // 28: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	32, // 29: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	34, // 30: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	43, // 31: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	17, // 32: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	20, // 33: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	44, // 34: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	28, // 35: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	29, // 36: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	30, // 37: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	31, // 38: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	45, // 39: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	46, // 40: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	25, // 41: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	14, // 42: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	27, // 43: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 44: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	7,  // 45: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	9,  // 46: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	21, // 47: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	23, // 48: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	22, // 49: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	47, // 50: korvel.group.Command.advance_audit:type_name -> korvel.service.LeafAudit
+	24, // 51: korvel.group.Command.remove_forged_leaf:type_name -> korvel.group.RemoveForgedLeaf
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_group_grouppb_group_proto_init() }

@@ -169,6 +169,7 @@ func (m *Member) CloneVT() *Member {
 	r.VerifiedWelcomeEpoch = m.VerifiedWelcomeEpoch
 	r.LeafHolders = m.LeafHolders.CloneVT()
 	r.ReadmissionSequence = m.ReadmissionSequence
+	r.DistrustedKeyCount = m.DistrustedKeyCount
 	r.Organization = m.Organization
 	if rhs := m.Joins; rhs != nil {
 		tmpContainer := make([]*Join, len(rhs))
@@ -866,7 +867,7 @@ func (m *RemoveForgedLeaf) CloneVT() *RemoveForgedLeaf {
 	}
 	r := new(RemoveForgedLeaf)
 	r.Expel = m.Expel.CloneVT()
-	r.Reinstate = m.Reinstate.CloneVT()
+	r.MayRejoin = m.MayRejoin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1825,6 +1826,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DistrustedKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistrustedKeyCount))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.FallbackKey) > 0 {
 		i -= len(m.FallbackKey)
@@ -3603,15 +3611,15 @@ func (m *RemoveForgedLeaf) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Reinstate != nil {
-		size, err := m.Reinstate.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.MayRejoin {
 		i--
-		dAtA[i] = 0x12
+		if m.MayRejoin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Expel != nil {
 		size, err := m.Expel.MarshalToSizedBufferVT(dAtA[:i])
@@ -4956,6 +4964,9 @@ func (m *Member) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DistrustedKeyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DistrustedKeyCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5631,9 +5642,8 @@ func (m *RemoveForgedLeaf) SizeVT() (n int) {
 		l = m.Expel.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reinstate != nil {
-		l = m.Reinstate.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.MayRejoin {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7823,6 +7833,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				m.FallbackKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DistrustedKeyCount", wireType)
+			}
+			m.DistrustedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DistrustedKeyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11920,11 +11949,11 @@ func (m *RemoveForgedLeaf) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reinstate", wireType)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRejoin", wireType)
 			}
-			var msglen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11934,28 +11963,12 @@ func (m *RemoveForgedLeaf) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Reinstate == nil {
-				m.Reinstate = &Reinstate{}
-			}
-			if err := m.Reinstate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
+			m.MayRejoin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
