@@ -92,8 +92,11 @@ func newClusterCreateCommand() *cobra.Command {
 			if provider == "" {
 				return nil
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Import %s into Keycloak.\n", directory.GetKeycloakRealmPath())
-			return directory.WriteKeycloakRealm(hosts, template.SignIn)
+			realmPath, err := directory.WriteKeycloakRealm(hosts, template.SignIn)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Import %s into Keycloak.\n", realmPath)
+			}
+			return err
 		},
 	}
 	flags := command.Flags()

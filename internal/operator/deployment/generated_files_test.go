@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +29,7 @@ func TestKeycloakRealmMatchesTheNodes(t *testing.T) {
 	directory := Directory(t.TempDir())
 	if err := ApplyKeycloakDefaults(&config); err != nil {
 		t.Fatal(err)
-	} else if err := directory.WriteKeycloakRealm([]Host{{Name: "a.example.com", Port: DefaultPort}}, config); err != nil {
+	} else if _, err := directory.WriteKeycloakRealm([]Host{{Name: "a.example.com", Port: DefaultPort}}, config); err != nil {
 		t.Fatal(err)
 	}
 	var realm struct {
@@ -40,8 +41,8 @@ func TestKeycloakRealmMatchesTheNodes(t *testing.T) {
 			Attributes   map[string]string
 		}
 	}
-	text, _ := os.ReadFile(directory.GetKeycloakRealmPath())
-	if err := json.Unmarshal(text, &realm); err != nil {
+	text, err := os.ReadFile(directory.joinPath("chat-realm.json")) // --import-realm needs this name
+	if err := errors.Join(err, json.Unmarshal(text, &realm)); err != nil {
 		t.Fatal(err)
 	}
 	if client := realm.Clients[0]; realm.Realm != "chat" || realm.Groups[0].Name != config.AdministratorValue || client.ClientID != config.ClientID ||

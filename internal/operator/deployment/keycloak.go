@@ -16,9 +16,6 @@ import (
 
 var realmPattern = regexp.MustCompile(`/realms/([^/]+)$`)
 
-// GetKeycloakRealmPath returns the path of the file that WriteKeycloakRealm writes.
-func (d Directory) GetKeycloakRealmPath() string { return d.joinPath("keycloak-realm.json") }
-
 // ApplyKeycloakDefaults sets the unset keys of config to those of the realm that WriteKeycloakRealm writes.
 func ApplyKeycloakDefaults(config *node.SignInConfig) error {
 	if !realmPattern.MatchString(config.IssuerURL) {
@@ -33,7 +30,9 @@ func ApplyKeycloakDefaults(config *node.SignInConfig) error {
 }
 
 // WriteKeycloakRealm writes a realm for Keycloak's import, with the client of config and the consoles of hosts.
-func (d Directory) WriteKeycloakRealm(hosts []Host, config node.SignInConfig) error {
+// The file is REALM-realm.json, because Keycloak's --import-realm refuses another name before that suffix.
+func (d Directory) WriteKeycloakRealm(hosts []Host, config node.SignInConfig) (path string, _ error) {
+	name := realmPattern.FindStringSubmatch(config.IssuerURL)[1]
 	redirectURLs, levels := []string{"http://127.0.0.1/callback"}, map[string]int{}
 	for _, host := range hosts {
 		redirectURLs = append(redirectURLs, "https://"+host.formatAddress(host.Name, 2)+"/")
@@ -45,13 +44,14 @@ func (d Directory) WriteKeycloakRealm(hosts []Host, config node.SignInConfig) er
 	}
 	encodedLevels, _ := encodeJSON(levels) // A map of strings encodes.
 	realm, err := executeTemplate(deploy.KeycloakTemplate, map[string]any{
-		"Realm": realmPattern.FindStringSubmatch(config.IssuerURL)[1], "ClientID": config.ClientID,
+		"Realm": name, "ClientID": config.ClientID,
 		"AdministratorGroup": config.AdministratorValue, "RedirectURLs": redirectURLs, "Levels": encodedLevels,
 	})
 	if err != nil {
-		return err
+		return "", err
 	}
-	return os.WriteFile(d.GetKeycloakRealmPath(), realm, 0o600)
+	path = d.joinPath(name + "-realm.json")
+	return path, os.WriteFile(path, realm, 0o600)
 }
 
 func encodeJSON(value any) (string, error) {
