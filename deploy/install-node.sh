@@ -1,4 +1,5 @@
 # Installs the node $1 from a tar archive on the standard input, and starts it or reloads its secrets.
+# If $2 is "true", it also replaces an existing node.toml.
 # "korvel cluster install" runs this as root through ssh. DESTDIR precedes each path.
 set -eu
 root=${DESTDIR:-}
@@ -20,7 +21,9 @@ chown korvel "$directory" "$staging"/*.pem "$staging/node.toml"
 sync "$staging"/*
 mv "$staging"/*.pem "$directory"
 # The operator may have edited these two.
-[ -e "$directory/node.toml" ] || mv "$staging/node.toml" "$directory"
+if [ ! -e "$directory/node.toml" ] || { [ "${2:-}" = true ] && ! cmp -s "$staging/node.toml" "$directory/node.toml"; }; then
+	mv --backup=numbered "$staging/node.toml" "$directory"
+fi
 if [ ! -e "$root/etc/systemd/system/korvel.service" ]; then
 	install -D -m 644 "$staging/korvel.service" "$root/etc/systemd/system/korvel.service"
 	systemctl daemon-reload

@@ -27,6 +27,7 @@ func newClusterCommand() *cobra.Command {
 		newKubernetesCommand(),
 		newAddNodeCommand(),
 		newRemoveNodeCommand(),
+		newSetAddressCommand(),
 		newSetInitialMembersCommand(),
 		newClusterUpgradeCommand(),
 		newRotateCommand("renew-certificates", "Issue a new certificate for every node", nil),

@@ -12,8 +12,9 @@ import (
 
 // installOptions holds the flags of the commands that can install the files that they write.
 type installOptions struct {
-	isEnabled  bool
-	sshCommand string
+	isEnabled      bool
+	sshCommand     string
+	replacesConfig bool
 }
 
 func (o *installOptions) addSSHFlag(command *cobra.Command) {
@@ -32,7 +33,8 @@ func (o *installOptions) installNodes(command *cobra.Command, directory deployme
 	if len(sshCommand) == 0 {
 		return errors.New("--ssh is empty")
 	}
-	return directory.InstallNodes(command.Context(), sshCommand, ids, command.OutOrStdout())
+	options := deployment.InstallOptions{SSHCommand: sshCommand, ReplacesConfig: o.replacesConfig}
+	return directory.InstallNodes(command.Context(), options, ids, command.OutOrStdout())
 }
 
 func newClusterInstallCommand() *cobra.Command {
@@ -42,6 +44,8 @@ func newClusterInstallCommand() *cobra.Command {
 	}
 	options := &installOptions{}
 	options.addSSHFlag(command)
+	command.Flags().BoolVar(&options.replacesConfig, "replace-config", false,
+		"also replace each host's node.toml, which a running node reads at its next start; the former one stays as a numbered backup")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		ids, err := parseNodeIDs(arguments[1:])
 		if err != nil {

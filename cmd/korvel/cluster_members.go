@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,26 @@ func newRemoveNodeCommand() *cobra.Command {
 				err = deployment.Directory(arguments[0]).RemoveNode(id)
 			}
 			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), "Distribute profile.json. Install each node.toml before that node's next start.")
+				fmt.Fprintln(command.OutOrStdout(), `Distribute profile.json, and run "korvel cluster install --replace-config" before the nodes' next start.`)
+			}
+			return err
+		},
+	}
+}
+
+func newSetAddressCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "set-address DIRECTORY NODE_ID HOST[:PORT]", Args: cobra.ExactArgs(3),
+		Short: "Move a node to another host name or port, in its certificate, the seed members and the profile",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, idErr := parseNodeID(arguments[1])
+			host, hostErr := deployment.ParseHost(arguments[2])
+			if err := errors.Join(idErr, hostErr); err != nil {
+				return err
+			}
+			err := deployment.Directory(arguments[0]).SetAddress(id, host)
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), `Stop the node, run "korvel cluster install --replace-config", and distribute profile.json.`)
 			}
 			return err
 		},
@@ -36,7 +56,7 @@ func newSetInitialMembersCommand() *cobra.Command {
 			}
 			err = deployment.Directory(arguments[0]).SetInitialMembers(ids)
 			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), `Install each node.toml, start these nodes empty, and then run "korvel recover".`)
+				fmt.Fprintln(command.OutOrStdout(), `Start these nodes empty with "korvel cluster install --replace-config", and then run "korvel recover".`)
 			}
 			return err
 		},

@@ -31,6 +31,13 @@ var mockHostPrograms = map[string]string{
 		echo $! >"$DESTDIR/pid"`,
 }
 
+func killHostNode(root string) {
+	text, _ := os.ReadFile(root + "/pid")
+	if pid, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
+		_ = syscall.Kill(pid, syscall.SIGKILL)
+	}
+}
+
 func TestNodesAreInstalledAndRotatedWithOneCommand(t *testing.T) {
 	c := &cluster{t: t, binary: os.Getenv("KORVEL_BINARY"), directory: t.TempDir(), provider: harness.StartProvider(t)}
 	harness.RequireSuccess(t, "create a directory", os.Mkdir(c.buildPath("bin"), 0o700))
@@ -43,12 +50,7 @@ func TestNodesAreInstalledAndRotatedWithOneCommand(t *testing.T) {
 		root := c.buildPath("hosts/127.0.0.%d", id)
 		harness.RequireSuccess(t, "create a host", os.MkdirAll(root+"/usr/local/bin", 0o700))
 		harness.RequireSuccess(t, "install the program", os.Symlink(c.binary, root+"/usr/local/bin/korvel"))
-		t.Cleanup(func() {
-			text, _ := os.ReadFile(root + "/pid")
-			if pid, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
-				_ = syscall.Kill(pid, syscall.SIGKILL)
-			}
-		})
+		t.Cleanup(func() { killHostNode(root) })
 		return strings.Replace(reserveAddress(t), "127.0.0.1", filepath.Base(root), 1)
 	}
 	directory, ssh := c.buildPath("config"), "--ssh="+c.buildPath("bin/ssh")
@@ -80,6 +82,19 @@ func TestNodesAreInstalledAndRotatedWithOneCommand(t *testing.T) {
 	if string(harness.ReadFile(t, installedConfig)) != editedConfig {
 		t.Error("a rotation has replaced an edited node.toml")
 	}
+
+	// Node 2 moves, with its disk, to another host name and port.
+	formerHost, newAddress := c.buildPath("hosts/127.0.0.2"), strings.Replace(reserveAddress(t), "127.0.0.1", "127.0.0.9", 1)
+	killHostNode(formerHost)
+	harness.RequireSuccess(t, "remove the process ID", os.Remove(formerHost+"/pid"))
+	harness.RequireSuccess(t, "rename the host", os.Symlink(formerHost, c.buildPath("hosts/127.0.0.9")))
+	c.requireCommand("cluster", "set-address", directory, "2", newAddress)
+	c.requireCommand("cluster", "install", directory, "--replace-config", ssh)
+	waitForStatus(`2 +127.0.0.9:\d+ +live`)
+	if string(harness.ReadFile(t, installedConfig+".~1~")) != editedConfig {
+		t.Error("the replaced node.toml has no backup")
+	}
+
 	output, err := c.runCommand("cluster", "add-node", directory, strings.Replace(reserveAddress(t), ".1:", ".2:", 1), "--install", ssh)
 	if err == nil || !strings.Contains(output, "belongs to another node than 5") {
 		t.Errorf("the installation over another node printed %q with error %v, expected a refusal", output, err)

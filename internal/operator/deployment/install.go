@@ -40,9 +40,16 @@ func (d Directory) readNodeFiles(id shard.NodeID) (map[string][]byte, error) {
 	return files, nil
 }
 
-// InstallNodes copies the files of the nodes ids, or of all, to their hosts with sshCommand, and starts or reloads each
+// InstallOptions are the settings of InstallNodes.
+type InstallOptions struct {
+	SSHCommand []string
+	// ReplacesConfig overwrites a host's node.toml, which the operator may have edited there.
+	ReplacesConfig bool
+}
+
+// InstallNodes copies the files of the nodes ids, or of all, to their hosts, and starts or reloads each
 // node. It continues after a failure, and can be repeated. progress gets a line for each node that uses its files.
-func (d Directory) InstallNodes(ctx context.Context, sshCommand []string, ids []shard.NodeID, progress io.Writer) error {
+func (d Directory) InstallNodes(ctx context.Context, options InstallOptions, ids []shard.NodeID, progress io.Writer) error {
 	configs, err := d.loadConfigs()
 	if err != nil {
 		return err
@@ -57,12 +64,16 @@ func (d Directory) InstallNodes(ctx context.Context, sshCommand []string, ids []
 		if len(ids) > 0 && !slices.Contains(ids, config.NodeID) {
 			continue
 		}
-		err := d.copyNodeFiles(ctx, sshCommand, config)
+		err := d.copyNodeFiles(ctx, options, config)
 		if err == nil {
 			err = d.waitForCertificate(ctx, config)
 		}
 		if err != nil {
-			failures = append(failures, fmt.Errorf("node %d: %w; repeat with \"korvel cluster install %s %[1]d\"", config.NodeID, err, d))
+			arguments := fmt.Sprintf("%s %d", d, config.NodeID)
+			if options.ReplacesConfig {
+				arguments += " --replace-config"
+			}
+			failures = append(failures, fmt.Errorf("node %d: %w; repeat with \"korvel cluster install %s\"", config.NodeID, err, arguments))
 			continue
 		}
 		fmt.Fprintf(progress, "Node %d runs with its current certificate and keys\n", config.NodeID)
@@ -70,7 +81,7 @@ func (d Directory) InstallNodes(ctx context.Context, sshCommand []string, ids []
 	return errors.Join(failures...)
 }
 
-func (d Directory) copyNodeFiles(ctx context.Context, sshCommand []string, config *node.Config) error {
+func (d Directory) copyNodeFiles(ctx context.Context, options InstallOptions, config *node.Config) error {
 	host, _, err := net.SplitHostPort(config.Cluster.AdvertiseAddress)
 	if err != nil {
 		return fmt.Errorf("cluster.advertise_address: %w", err)
@@ -91,7 +102,8 @@ func (d Directory) copyNodeFiles(ctx context.Context, sshCommand []string, confi
 		return err
 	}
 	script := "'" + strings.ReplaceAll(deploy.InstallScript, "'", `'\''`) + "'"
-	remoteCommand := fmt.Sprintf(`$([ "$(id -u)" = 0 ] || echo sudo -n) sh -c %s sh %d`, script, config.NodeID)
+	remoteCommand := fmt.Sprintf(`$([ "$(id -u)" = 0 ] || echo sudo -n) sh -c %s sh %d %t`, script, config.NodeID, options.ReplacesConfig)
+	sshCommand := options.SSHCommand
 	command := exec.CommandContext(ctx, sshCommand[0], slices.Concat(sshCommand[1:], []string{"--", host, remoteCommand})...)
 	command.Stdin = &input
 	output, err := command.CombinedOutput()

@@ -111,6 +111,42 @@ func (d Directory) SetInitialMembers(ids []shard.NodeID) error {
 	return d.saveConfigs(configs)
 }
 
+// SetAddress moves node id to host: in its configuration and certificate, the seed members and the profile.
+// The initial members stay, because they identify the cluster.
+func (d Directory) SetAddress(id shard.NodeID, host Host) error {
+	configs, err := d.loadConfigs()
+	if err != nil {
+		return err
+	}
+	config, err := d.findConfig(configs, id)
+	if err != nil {
+		return err
+	} else if host.Zone != "" && host.Zone != config.Zone {
+		return fmt.Errorf("node %d is in zone %q, not %q: to change a zone, add a new node and remove this one", id, config.Zone, host.Zone)
+	}
+	previousAddress := config.GetClientAddress()
+	listen := host.buildListenConfig()
+	if listen.Peer != config.Listen.Peer { // With the same ports, the operator's edits of [listen] stay.
+		config.Listen = listen
+	}
+	config.Cluster.AdvertiseAddress = host.formatAddress(host.Name, 1)
+	if err := d.checkRootKey(); err != nil {
+		return err
+	}
+	if err := d.GetSecrets().ExportNodeSecrets(filepath.Dir(d.GetConfigPath(id)), config.GetPrincipal(), []string{host.Name}); err != nil {
+		return err
+	}
+	err = d.editProfile(func(client *profile.Profile) {
+		if index := slices.Index(client.Addresses, previousAddress); index >= 0 {
+			client.Addresses[index] = config.GetClientAddress()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return d.saveConfigs(configs) // This is last, so that an interrupted call can be repeated.
+}
+
 // addToProfile lists address, unless the profile has no node's own address and so names a load balancer.
 func (d Directory) addToProfile(configs []*node.Config, address string) error {
 	return d.editProfile(func(client *profile.Profile) {

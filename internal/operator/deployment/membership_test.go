@@ -52,3 +52,27 @@ func TestNodeAddedAfterARestoreHasTheNewFounders(t *testing.T) {
 		t.Errorf("the profile is %+v, expected the addresses %v and a relative ca_file", client, expected)
 	}
 }
+
+func TestMovedNodeHasItsNewNameEverywhere(t *testing.T) {
+	directory := createDirectory(t)
+	if directory.SetAddress(1, Host{"new.example.com", 9000, "2"}) == nil {
+		t.Error("another zone was accepted")
+	}
+	if err := errors.Join(directory.SetAddress(1, Host{"new.example.com", 9000, ""}), directory.RenewSecrets(nil)); err != nil {
+		t.Fatal(err)
+	}
+	config, configError := node.ReadConfig(directory.GetConfigPath(1))
+	operator, operatorError := node.LoadOperatorConfig(directory.GetOperatorConfigPath())
+	client, profileError := profile.Read(directory.GetProfilePath())
+	hostError := loadNodeSecrets(t, directory, 1).identity.Certificate.Leaf.VerifyHostname("new.example.com")
+	if err := errors.Join(configError, operatorError, profileError, hostError); err != nil {
+		t.Fatal(err)
+	}
+	if config.Listen.Peer != ":9001" || config.Zone != "1" || config.Cluster.InitialMembers[0].Address != "a.example.com:7401" ||
+		operator.Cluster.SeedMembers[0].Address != "new.example.com:9001" {
+		t.Errorf("the node has %+v and the operator %+v, expected the new address except in the initial members", config, operator.Cluster)
+	}
+	if expected := []string{"new.example.com:9000", "[::1]:8000"}; !slices.Equal(client.Addresses, expected) {
+		t.Errorf("the profile lists %v, expected %v", client.Addresses, expected)
+	}
+}
