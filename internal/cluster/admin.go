@@ -32,7 +32,7 @@ func Connect(ctx context.Context, tlsConfig *tls.Config, initialMembers []Member
 	n, err := discoverAsClient(ctx, config)
 	// The topology's addresses replace those of the seeds. A seed that has just moved has yet to record its new one.
 	for attempt := 1; err == nil && attempt < maxConnectAttempts; attempt++ {
-		if topology, _ := n.discoverNodes(ctx, n.listSeedNodes(), 0); topology != nil {
+		if topology, _, _ := n.discoverNodes(ctx, n.listSeedNodes(), 0); topology != nil {
 			break
 		}
 		_ = n.Close() // It stores nothing.

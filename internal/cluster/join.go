@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -48,16 +50,18 @@ func (n *Node) handleDiscover(_ shard.NodeID, message peer.Message, reply peer.R
 
 // discoverNodes returns the newest topology beyond version that one of nodes
 // has, and the replica IDs offered by those that belong to no cluster and have this node's origin.
+// failures has the error of each node's call, in the order of nodes.
 func (n *Node) discoverNodes(
 	ctx context.Context, nodes []shard.NodeID, version uint64,
-) (*Topology, map[shard.NodeID]rafthost.ReplicaID) {
+) (_ *Topology, _ map[shard.NodeID]rafthost.ReplicaID, failures []error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	results := make([]discovery, len(nodes))
+	results, failures := make([]discovery, len(nodes)), make([]error, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
 			reply, err := rafthost.CallPeer(ctx, n.transport, node, peer.LaneRequest, peer.Message{Method: methodDiscover, Tag: version})
+			failures[index] = err
 			if err != nil || json.Unmarshal(reply, &results[index]) != nil || n.isForeignTopology(results[index].Topology) {
 				results[index] = discovery{}
 			} else if results[index].Topology != nil {
@@ -76,7 +80,7 @@ func (n *Node) discoverNodes(
 			newest, version = result.Topology, result.Topology.Version
 		}
 	}
-	return newest, offers
+	return newest, offers, failures
 }
 
 // isForeignTopology reports whether topology, which may be nil, is that of another cluster. A retired machine stays in
@@ -118,14 +122,20 @@ func (n *Node) listSeedNodes() []shard.NodeID {
 func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 	members, seeds := n.config.InitialMembers, n.listSeedNodes()
 	isCreator, lastRefusal := n.config.NodeID == members[0].ID, ""
+	lastFailures := map[shard.NodeID]error{}
 	for attempt := 1; ; attempt++ {
 		nodes := seeds
 		if !isCreator { // two nodes at a time, so that connections grow linearly
 			nodes = []shard.NodeID{seeds[0], seeds[attempt%len(seeds)]}
 		}
-		topology, offers := n.discoverNodes(ctx, nodes, 0)
+		topology, offers, failures := n.discoverNodes(ctx, nodes, 0)
 		if topology != nil {
 			return topology, nil
+		}
+		for index, node := range nodes {
+			if _, isKnown := lastFailures[node]; !isKnown || ctx.Err() == nil && !errors.Is(failures[index], context.DeadlineExceeded) {
+				lastFailures[node] = failures[index]
+			}
 		}
 		hasAllOffers := isCreator && !slices.ContainsFunc(members, func(member Member) bool { return offers[member.ID] == 0 })
 		var refusal error
@@ -151,10 +161,23 @@ func (n *Node) discoverTopology(ctx context.Context) (*Topology, error) {
 				"and one of its seed_members if there are any", "nodes", seeds)
 		}
 		if !shard.SleepContext(ctx, discoveryInterval*time.Duration(min(1+attempt/10, 10))) {
-			return nil, fmt.Errorf("none of nodes %v supplied the topology; they are down, or empty and wait for the archive or for korvel recover, "+
-				"as the first initial member's log shows: %w", seeds, ctx.Err())
+			return nil, fmt.Errorf("no node supplied the topology: %w%s", ctx.Err(), describeDiscoveryFailures(lastFailures))
 		}
 	}
+}
+
+// describeDiscoveryFailures returns a line for each node. A nil error is a reply without a usable topology.
+func describeDiscoveryFailures(failures map[shard.NodeID]error) string {
+	var text strings.Builder
+	for _, node := range slices.Sorted(maps.Keys(failures)) {
+		if err := failures[node]; err != nil {
+			fmt.Fprintf(&text, "\nnode %d: %v", node, err)
+		} else {
+			fmt.Fprintf(&text, "\nnode %d is in another cluster, or is empty and waits for the other nodes, for the archive or for korvel recover, "+
+				"as the first initial member's log shows", node)
+		}
+	}
+	return text.String()
 }
 
 func (n *Node) getTopologyPath() string {
@@ -327,7 +350,7 @@ func (n *Node) sampleNewerTopology() *Topology {
 	if len(nodes) == 0 {
 		nodes = seeds
 	}
-	newer, _ := n.discoverNodes(n.ctx, []shard.NodeID{nodes[rand.IntN(len(nodes))], seeds[rand.IntN(len(seeds))]}, current.Version)
+	newer, _, _ := n.discoverNodes(n.ctx, []shard.NodeID{nodes[rand.IntN(len(nodes))], seeds[rand.IntN(len(seeds))]}, current.Version)
 	return newer
 }
 

@@ -52,7 +52,7 @@ func (n *Node) isListedAddress(topology *Topology, address string) bool {
 // stopUnlessMoved first asks the node's own cluster for a newer topology.
 func (n *Node) stopUnlessMoved(address string, restoreUnixMs int64) {
 	current := n.topology.Load()
-	newer, _ := n.discoverNodes(n.ctx, n.ListDataNodes(), current.Version)
+	newer, _, _ := n.discoverNodes(n.ctx, n.ListDataNodes(), current.Version)
 	if n.ctx.Err() != nil || !n.isListedAddress(cmp.Or(newer, current), address) {
 		return
 	}
