@@ -89,7 +89,7 @@ func newClusterCreateCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Install each %s as /etc/korvel on its host, as \"korvel cluster install\" does. Back up %s.\n",
-				filepath.Join(arguments[0], "node-N"), directory.GetSecrets())
+				filepath.Join(arguments[0], "node-N"), directory)
 			if provider == "" {
 				return nil
 			}

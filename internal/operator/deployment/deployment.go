@@ -174,6 +174,11 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 	if err := d.checkRootKey(); err != nil {
 		return 0, err
 	}
+	// Placement would count a node without a zone as a zone of its own, and could put two replicas in its real one.
+	hasNoZone := func(config *node.Config) bool { return !config.GatewayOnly && config.Zone == "" }
+	if !gatewayOnly && host.Zone == "" && !slices.ContainsFunc(configs, hasNoZone) {
+		return 0, fmt.Errorf("node %s has no zone, but the other data nodes do: expected %[1]s@ZONE", host.Name)
+	}
 	template := *configs[len(configs)-1]
 	template.GatewayOnly, template.Cluster.SeedMembers, template.Cluster.ClientAddress = gatewayOnly, nil, ""
 	for _, config := range configs {
@@ -184,8 +189,8 @@ func (d Directory) AddNode(host Host, gatewayOnly bool) (shard.NodeID, error) {
 		}
 	}
 	id, err := d.allocateNodeID(template.NodeID)
-	if err == nil && gatewayOnly {
-		err = d.addToProfile(configs, host.formatAddress(host.Name, 0))
+	if err == nil {
+		err = d.addToProfile(configs, host.formatAddress(host.Name, 0), gatewayOnly)
 	}
 	if err != nil {
 		return 0, err

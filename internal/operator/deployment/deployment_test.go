@@ -114,7 +114,7 @@ func TestCreateKeepsExistingClusterAndLeavesNoPartialOne(t *testing.T) {
 	if err := directory.Create(testHosts, testTemplate); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("the second Create returned %v, expected fs.ErrExist", err)
 	}
-	if id, err := directory.AddNode(Host{Name: "c.example.com", Port: DefaultPort}, false); id != 3 || err != nil {
+	if id, err := directory.AddNode(Host{"c.example.com", DefaultPort, "3"}, false); id != 3 || err != nil {
 		t.Fatalf("AddNode returned %d, %v, expected 3", id, err)
 	}
 	if !loadNodeSecrets(t, directory, 2).acceptsCertificate(loadNodeSecrets(t, directory, 3)) {
@@ -144,7 +144,7 @@ func TestAddNodeKeepsRelativePaths(t *testing.T) {
 	if err := directory.Create(testHosts, template); err != nil {
 		t.Fatal(err)
 	}
-	id, err := directory.AddNode(Host{Name: "c.example.com", Port: DefaultPort}, false)
+	id, err := directory.AddNode(Host{"c.example.com", DefaultPort, "3"}, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -163,7 +163,7 @@ func TestAddNodeCopiesNoClientAddress(t *testing.T) {
 	if err := newest.Save(directory.GetConfigPath(2)); err != nil {
 		t.Fatal(err)
 	}
-	id, err := directory.AddNode(Host{Name: "c.example.com", Port: DefaultPort}, false)
+	id, err := directory.AddNode(Host{"c.example.com", DefaultPort, "3"}, false)
 	if err != nil {
 		t.Fatal(err)
 	}

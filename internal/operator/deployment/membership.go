@@ -148,9 +148,12 @@ func (d Directory) SetAddress(id shard.NodeID, host Host) error {
 }
 
 // addToProfile lists address, unless the profile has no node's own address and so names a load balancer.
-func (d Directory) addToProfile(configs []*node.Config, address string) error {
+// It lists a data node only beside another, since clients may be meant to dial only the gateways.
+func (d Directory) addToProfile(configs []*node.Config, address string, isGateway bool) error {
 	return d.editProfile(func(client *profile.Profile) {
-		isListed := func(config *node.Config) bool { return slices.Contains(client.Addresses, config.GetClientAddress()) }
+		isListed := func(config *node.Config) bool {
+			return (isGateway || !config.GatewayOnly) && slices.Contains(client.Addresses, config.GetClientAddress())
+		}
 		if slices.ContainsFunc(configs, isListed) && !slices.Contains(client.Addresses, address) {
 			client.Addresses = append(client.Addresses, address)
 		}

@@ -48,7 +48,7 @@ func TestNodeAddedAfterARestoreHasTheNewFounders(t *testing.T) {
 		!slices.Equal(listMemberIDs(config.Cluster.SeedMembers), founders) {
 		t.Errorf("node %d has %+v, expected ID %d and the members %v", id, config.Cluster, newest+1, founders)
 	}
-	if expected := []string{"[::1]:8000", "g.example.com:7400"}; !slices.Equal(client.Addresses, expected) || client.CAFile != "ca.pem" {
+	if expected := []string{"[::1]:8000", "c.example.com:7400", "g.example.com:7400", "d.example.com:7400"}; !slices.Equal(client.Addresses, expected) || client.CAFile != "ca.pem" {
 		t.Errorf("the profile is %+v, expected the addresses %v and a relative ca_file", client, expected)
 	}
 }
@@ -74,5 +74,21 @@ func TestMovedNodeHasItsNewNameEverywhere(t *testing.T) {
 	}
 	if expected := []string{"new.example.com:9000", "[::1]:8000"}; !slices.Equal(client.Addresses, expected) {
 		t.Errorf("the profile lists %v, expected %v", client.Addresses, expected)
+	}
+}
+
+func TestAddedDataNodeNeedsAZoneAndStaysOutOfAProfileOfGateways(t *testing.T) {
+	directory := createDirectory(t)
+	if _, err := directory.AddNode(Host{Name: "c.example.com", Port: DefaultPort}, false); err == nil {
+		t.Error("a data node without a zone was added to a cluster with zones")
+	}
+	addNode(t, directory, "g.example.com", true)
+	expected := []string{"g.example.com:7400"}
+	if err := directory.editProfile(func(client *profile.Profile) { client.Addresses = expected }); err != nil {
+		t.Fatal(err)
+	}
+	addNode(t, directory, "d.example.com", false)
+	if client, err := profile.Read(directory.GetProfilePath()); err != nil || !slices.Equal(client.Addresses, expected) {
+		t.Errorf("the profile lists %v with error %v, expected %v", client.Addresses, err, expected)
 	}
 }
