@@ -209,3 +209,29 @@ func TestNodeIsUnhealthyAndUndrainedUntilItsSegmentsAreInTheArchive(t *testing.T
 	c.killNode(1)
 	c.requireSegments(2)
 }
+
+// A tool such as cp does not sync the files that it restores, and until their migration they are the only copies.
+func TestCopiedSegmentsSurviveAPowerLossBeforeTheirMigration(t *testing.T) {
+	source, _ := startClusterWithSegments(t, 1).createBackup()
+	c := newTestCluster(t, 1, useOneGroupShard)
+	c.archive.RefusedPrefix.Store(new("segments/"))
+	requireNoError(t, c.restoreNode(1, source))
+	copied := vfs.NewCrashableMem()
+	_, err := vfs.Clone(c.machines[1].disk, copied, "/data", "/data")
+	requireNoError(t, err)
+	c.machines[1].disk = copied
+	c.startNode(1)
+	c.gateway = c.startNode(gatewayID)
+	c.waitUntilStatus("a failed migration", func(status Status) bool {
+		return strings.Contains(fmt.Sprint(status.Shards), "segments to the archive: archive: create segments/")
+	})
+	paths, syncedDisk := c.listFiles(1, segmentPattern), copied.CrashClone(vfs.CrashCloneCfg{})
+	if len(paths) != testSegmentCount {
+		t.Fatalf("the node has the files %v, expected %d", paths, testSegmentCount)
+	}
+	for _, path := range paths {
+		if info, err := syncedDisk.Stat(path); err != nil || info.Size() == 0 {
+			t.Errorf("%s is empty or absent after a power loss; error %v", path, err)
+		}
+	}
+}

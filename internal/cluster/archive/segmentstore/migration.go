@@ -110,6 +110,10 @@ func (s *Store) listLocalFiles() error {
 }
 
 func (s *Store) runMigration() {
+	// A copied directory may exist only in the page cache, and the migration can take hours.
+	if err := durable.SyncRecursively(s.config.FS, s.config.LocalDirectory); err != nil {
+		s.config.Logger.Warn("a segment could not be synced", "error", err)
+	}
 	for len(s.ListLocalShards()) > 0 && !s.config.IsArchiveConfirmed() {
 		if !shard.SleepContext(s.ctx, confirmationPollInterval) {
 			return
