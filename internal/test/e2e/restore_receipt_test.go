@@ -102,6 +102,22 @@ func TestReceiptFencesAClusterRolledBackWithItsLedgers(t *testing.T) {
 	s.revokeAllDevicesAndRecover()
 }
 
+// The data and the right archive each have entries that the other lacks, so the operator's word is not enough.
+func TestNewArchiveOptionIsRefusedAfterWritesOnRolledBackVolumes(t *testing.T) {
+	s := newRestoreScenario(t)
+	phone, rollBack := s.revokeAfterVolumeCopy()
+	restoreArchive := s.copyArchive("")
+	rollBack()
+	s.enrolUsers(40) // Each account shard gets an entry.
+
+	s.reopenClosed(phone)
+	s.waitForLostHistory()
+	// With a backup, a shard could instead continue from the right history.
+	s.requireNoError(s.Cluster.RestartDataNodes(restoreArchive, (*localcluster.Node).EraseContinuousBackup))
+	s.requireUnverifiedLedger(restore.Options{Policy: restore.TrustNewestCopy})
+	s.resumeAndVerifyLockout(restore.Options{Policy: restore.RevokeAllDevices})
+}
+
 // revokeAllDevicesAndRecover resumes the cluster, and checks that only recovered devices are served.
 func (s *restoreScenario) revokeAllDevicesAndRecover() {
 	s.resumeShards(restore.Options{Policy: restore.RevokeAllDevices})
