@@ -1,0 +1,71 @@
+//go:build faulttest
+
+package stress
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	de "korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/protocol/pendingchange"
+	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/mls"
+	kv "korvel.example/korvel/proto/korvel/v1"
+)
+
+// omitReplacements makes a device ignore the invited Replacements of user.
+func (e *env) omitReplacements(user string) option {
+	isOmitted := func(replacement *kv.Replacement) bool {
+		keyPackage, err := mls.ParseKeyPackage(replacement.KeyPackage)
+		return err == nil && pendingchange.ReadUser(keyPackage.Leaf) == user
+	}
+	return e.withFrames(func(frame *kv.ServerFrame) {
+		for _, update := range frame.GroupUpdates {
+			if invitation := update.CommitInvitation; invitation != nil {
+				invitation.Replacements = slices.DeleteFunc(invitation.Replacements, isOmitted)
+			}
+		}
+		for _, response := range frame.Responses {
+			if conflict := response.GetCommit().GetConflict(); conflict != nil {
+				conflict.Replacements = slices.DeleteFunc(conflict.Replacements, isOmitted)
+			}
+		}
+	})
+}
+
+// The thief has added two users. One revokes a device every 700 ms, within its quota, and the other commits only that
+// user's Replacements. The distant phone's refresh must still end in 60 s (P3). In the control, every Replacement is committed.
+func TestFaultOtherUsersReplacementsBlockARefresh(t *testing.T) {
+	run := func(t *testing.T, omitsReplacement bool) {
+		e := newEnv(t, 3*time.Minute, localcluster.Options{})
+		laptop := e.enrol("laptop")
+		phone, omittedUser := e.link(laptop, "phone", e.withRoundTrip(time.Second, 8)), ""
+		if omitsReplacement {
+			omittedUser = laptop.User()
+		}
+		committer := e.enrol("committer", e.omitReplacements(omittedUser))
+		revoker := e.enrol("revoker", e.omitReplacements(omittedUser), func(c *de.Config) {
+			c.Hooks.DisableHedging, c.Hooks.IgnoreUnattendedGroups = true, true
+		})
+		e.group(laptop, phone, committer, revoker)
+		phone.Disconnect()
+		e.revokeUntilSealed(laptop)
+
+		stop := e.churn(revoker.User(), 700*time.Millisecond, func(ctx context.Context, id de.ID) error {
+			_, err := revoker.Revoke(ctx, id)
+			return err
+		})
+		ctx, cancel := context.WithTimeout(e.ctx, time.Minute)
+		defer cancel()
+		start := time.Now()
+		phone.Connect()
+		if _, err := e.awaitStatus(ctx, laptop.User(), laptop.ID(), isDone); err != nil {
+			t.Error("the revocation is not done 60 s after the phone has connected")
+		}
+		t.Logf("the wait took %v, during %d revocations of the other user", time.Since(start), stop())
+	}
+	t.Run("fault", func(t *testing.T) { run(t, true) })
+	t.Run("control", func(t *testing.T) { run(t, false) })
+}
