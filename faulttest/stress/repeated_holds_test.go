@@ -95,6 +95,16 @@ func TestFaultAddedUsersCommitsBlockAnEviction(t *testing.T) {
 		defer commits.Wait()
 		defer cancel()
 		if hasCommits {
+			for range 4 { // She asks for a short pause in each epoch before the sender can ask for its own.
+				session, pause := e.OpenSession(secrets.User, secrets.DeviceKey), &kv.AwaitUnsealRequest{AfterSequence: secrets.Groups[id].Sequence, CommitPauseMs: 1}
+				commits.Go(func() {
+					for ctx.Err() == nil {
+						response, _ := session.Call(ctx, &kv.Request{GroupId: id[:], Body: &kv.Request_AwaitUnseal{AwaitUnseal: pause}})
+						pause.AfterSequence = max(pause.AfterSequence, response.GetUnseal().GetMissed().GetHeadSequence())
+						time.Sleep(time.Millisecond)
+					}
+				})
+			}
 			commits.Go(func() { t.Logf("%d commits of mallory were accepted", e.commitRepeatedly(ctx, secrets, id, 0)) })
 		}
 		start := time.Now()

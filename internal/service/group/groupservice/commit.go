@@ -43,8 +43,8 @@ type handshakeCall struct {
 
 	ordinaryWait
 	carriedEdits
-	// carriesReplacement is set for a commit that refreshes another user's leaf.
-	carriesReplacement bool
+	// replacedUsers are those whose Replacements the commit carries.
+	replacedUsers []string
 	// awaitsOtherAccount is set for a refresh that only its removal of a leaving user has delayed.
 	awaitsOtherAccount bool
 
@@ -196,7 +196,7 @@ func (c *handshakeCall) tryCommit() (err error) {
 func (c *handshakeCall) acquireTurn() (err error) {
 	if err := c.readGroup(); err != nil {
 		return err
-	} else if c.carriesReplacement, err = c.coordinator.Offers.CheckReplacements(c.handshake); err != nil {
+	} else if c.replacedUsers, err = c.coordinator.Offers.CheckReplacements(c.handshake); err != nil {
 		return err
 	}
 	c.yieldToInvitation()
@@ -219,7 +219,7 @@ func (c *handshakeCall) acquireTurn() (err error) {
 }
 
 func (c *handshakeCall) isBlockedByRefresh() bool {
-	return c.coordinator.IsBlockedByRefresh(c.caller.User, c.carriesReplacement, time.Now())
+	return c.coordinator.IsBlockedByRefresh(c.caller.User, c.replacedUsers, time.Now())
 }
 
 func (c *handshakeCall) checkTurn() error {
@@ -288,7 +288,9 @@ func (c *handshakeCall) replacesStaleLeaf() bool {
 }
 
 // isRefreshCommit reports whether the handshake replaces any user's stale leaf.
-func (c *handshakeCall) isRefreshCommit() bool { return c.carriesReplacement || c.replacesStaleLeaf() }
+func (c *handshakeCall) isRefreshCommit() bool {
+	return len(c.replacedUsers) > 0 || c.replacesStaleLeaf()
+}
 
 // coversRemoval reports whether the commit removes the leaf of removal. Before its validation, it is expected to.
 func (c *handshakeCall) coversRemoval(removal *grouppb.Removal) bool {
@@ -307,7 +309,7 @@ func (c *handshakeCall) isEviction() bool {
 }
 
 // isUrgent is isRefreshCommit, or the return of an evicted user.
-func (c *handshakeCall) isUrgent() bool { return c.carriesReplacement || c.isRefresh() }
+func (c *handshakeCall) isUrgent() bool { return len(c.replacedUsers) > 0 || c.isRefresh() }
 
 // consultAccounts records the commit's joins (I5). It returns the devices of the leaving users whom the commit
 // affects, and of the users whom it evicts for a repair.

@@ -203,7 +203,7 @@ func (c *handshakeCall) getCommitDelay() time.Duration {
 // getInvitationDelay returns for how long the handshake would make an invited member lose its epoch.
 func (c *handshakeCall) getInvitationDelay() time.Duration {
 	offers, refreshedUser := &c.coordinator.Offers, ""
-	if c.carriesReplacement || !offers.HasOffers() {
+	if len(c.replacedUsers) > 0 || !offers.HasOffers() {
 		return 0
 	} else if c.isRefresh() {
 		refreshedUser = c.caller.User

@@ -118,7 +118,7 @@ func (m *groupModel) tryCommit(c *modelCall) bool {
 	isInvited := c.kind == "invited"
 	var delay time.Duration
 	switch {
-	case c.Epoch != m.epoch || m.IsBlockedByRefresh(c.User, isInvited, m.now):
+	case c.Epoch != m.epoch || m.IsBlockedByRefresh(c.User, c.replacedUsers, m.now):
 		return false
 	case isInvited:
 		delay = m.GetRefreshDelay(m.now)

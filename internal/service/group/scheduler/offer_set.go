@@ -85,17 +85,17 @@ func (s *OfferSet) HasOtherOffer(user string) bool {
 // HasNewOffer reports an AddOffer, other than a repetition, since the last ListOffers.
 func (s *OfferSet) HasNewOffer() bool { return s.hasNewOffer }
 
-// CheckReplacements reports whether commit carries a Replacement. Only accounts verify a KeyPackage, so it returns
+// CheckReplacements returns the users whose Replacements commit carries. Only accounts verify a KeyPackage, so it returns
 // group.ErrConflict for one that is not offered, or was offered to an earlier leader.
-func (s *OfferSet) CheckReplacements(commit *group.Handshake) (hasReplacement bool, _ error) {
-	keyPackages := commit.ListReplacements()
-	for _, keyPackage := range keyPackages {
+func (s *OfferSet) CheckReplacements(commit *group.Handshake) (users []string, _ error) {
+	for _, keyPackage := range commit.ListReplacements() {
 		user := pendingchange.ReadUser(keyPackage.Leaf)
 		if offer := s.offers[user]; offer == nil || !bytes.Equal(offer.Replacement.GetKeyPackage(), keyPackage.Marshal()) {
-			return false, group.ErrConflict
+			return nil, group.ErrConflict
 		}
+		users = append(users, user)
 	}
-	return len(keyPackages) > 0, nil
+	return users, nil
 }
 
 // StartInviter returns true if the caller must now invite members, and later call StopInviter.

@@ -30,7 +30,7 @@ type pause struct {
 	start   time.Time
 	sends   []pausedSend
 	// Until removalEnd, a commit that omits a proposed removal waits for one that covers it.
-	removalEnd time.Time
+	removalStart, removalEnd time.Time
 }
 
 type pausedSend struct {
@@ -83,11 +83,13 @@ func (s *Scheduler) GetPause(isSealed, isEviction bool, now time.Time) time.Dura
 	return remaining
 }
 
-// RequestRemovalPause takes a sender that needs duration to commit the service's proposals. Only the epoch's first counts.
+// RequestRemovalPause takes a sender that needs duration to commit the service's proposals.
 func (s *Scheduler) RequestRemovalPause(duration time.Duration, now time.Time) {
-	if s.lastRefusalTime = now; s.pause.removalEnd.IsZero() {
-		s.pause.removalEnd = now.Add(min(duration+baseTurnTerm, maxPause))
+	p := &s.pause
+	if s.lastRefusalTime = now; p.removalStart.IsZero() {
+		p.removalStart = now
 	}
+	p.removalEnd = selectLater(p.removalEnd, selectEarlier(now.Add(duration+baseTurnTerm), p.removalStart.Add(maxPause)))
 }
 
 // GetRemovalPause returns how long a commit that is no refresh, and omits a proposed removal, must still wait.

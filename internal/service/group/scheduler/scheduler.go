@@ -149,7 +149,7 @@ func (s *Scheduler) advanceRefreshes(now time.Time) {
 	s.refreshes.advance(now)
 	w := s.refreshes.holder
 	if w != nil && !w.isExclusive && w.turnStart.Equal(now) && now.Sub(w.arrivalTime) >= editStarvationTime &&
-		s.Offers.offers[w.User] == nil && s.exclusiveTurn.canStart(now) {
+		s.exclusiveTurn.canStart(now) {
 		w.isExclusive, w.deadline = true, selectEarlier(w.deadline, now.Add(maxHold))
 		s.exclusiveTurn = hold{cooldownEnd: w.deadline.Add(w.deadline.Sub(now)), awaitsRefresh: true}
 	}
@@ -201,10 +201,12 @@ func (s *Scheduler) CopyHeldProposals() group.HeldProposals {
 	return maps.Clone(s.ordinary.held)
 }
 
-// IsBlockedByRefresh reports whether a commit of user must yield to the refreshes that have lost an epoch.
-func (s *Scheduler) IsBlockedByRefresh(user string, carriesReplacement bool, now time.Time) bool {
+// IsBlockedByRefresh reports whether a commit of user must yield to the refreshes that have lost an epoch. One that
+// carries the Replacements of replacedUsers yields only to a starved refresh which it does not make unnecessary.
+func (s *Scheduler) IsBlockedByRefresh(user string, replacedUsers []string, now time.Time) bool {
 	s.advanceRefreshes(now)
-	return s.refreshes.blocks(user) && (!carriesReplacement || s.refreshes.holder.isExclusive)
+	w := s.refreshes.holder
+	return s.refreshes.blocks(user) && (len(replacedUsers) == 0 || w.isExclusive && !slices.Contains(replacedUsers, w.User))
 }
 
 // IsRefreshAwaited reports whether a sender waits, or a refresh has the turn, which an urgent commit then uses.

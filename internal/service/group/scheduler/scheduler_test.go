@@ -94,7 +94,7 @@ func (s *schedulerScript) pollRequest(name string) string {
 
 func (s *schedulerScript) appendCommit(name string, items []string) string {
 	commit := Commit{Key: name, IsRefresh: s.requests[name].IsRefresh, IsExternal: s.requests[name].IsExternal}
-	if s.IsBlockedByRefresh(name[:1], false, s.now) || !commit.IsRefresh && s.NeedsTurn(name, s.now) {
+	if s.IsBlockedByRefresh(name[:1], nil, s.now) || !commit.IsRefresh && s.NeedsTurn(name, s.now) {
 		return "blocked"
 	} else if commit.IsRefresh {
 		commit.Changes = []*grouppb.MemberChange{{User: name, State: korvelv1.Membership_MEMBER, RevocationCount: 1}}
