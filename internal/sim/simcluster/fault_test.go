@@ -22,6 +22,16 @@ func TestFaultRevocationsInEachRoundTripBlockSends(t *testing.T) {
 	}
 }
 
+// TestFaultRevocationsBlockSendsThatCannotBeWrapped has one of the reasons in docs/seals.md.
+func TestFaultRevocationsBlockSendsThatCannotBeWrapped(t *testing.T) {
+	for name, roundTrip := range map[string]time.Duration{"fault": time.Second, "control": 100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			stream := revocationStream{roundTrip: roundTrip, interval: 500 * time.Millisecond, callKind: "send", hasOlderSDK: true}
+			stream.checkDurations(t, maxSealedSendMs*time.Millisecond)
+		})
+	}
+}
+
 // runLoneRefresh has one phone upload 1.3 MB of commits. It fails for a violation of any promise but P3's bound.
 func runLoneRefresh(t *testing.T, phoneMbitPerSecond float64, schedule ...ScheduledFault) report.Revocation {
 	w := loadWorkload(t, "testdata/lone-phone.toml", 1, 1)

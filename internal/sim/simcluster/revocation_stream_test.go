@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // revocationStream revokes a device of another member of one group in each interval, for streamDuration.
@@ -21,6 +22,8 @@ type revocationStream struct {
 	callKind string
 	// duration replaces streamDuration, and callerRoundTrip the callers' roundTrip, unless they are zero.
 	duration, callerRoundTrip time.Duration
+	// hasOlderSDK adds an offline member who cannot read wrapped messages.
+	hasOlderSDK bool
 }
 
 const streamDuration = 25 * time.Second
@@ -66,6 +69,14 @@ func (s revocationStream) runCalls(t *testing.T, directory string) (result strea
 	var users []string
 	for _, member := range members[1:] {
 		users = append(users, member.User())
+	}
+	if s.hasOlderSDK {
+		config := engine.Config{User: "outdated", Name: "phone", SignIn: g.Cluster.SignIn("outdated"), Client: g.observer.Config.Client}
+		config.Hooks.ClientVersion = korvelv1.ClientVersion3
+		outdated, err := g.StartDevice(t.Context(), engine.Enrol, config)
+		requireSuccess(t, err)
+		requireSuccess(t, outdated.Close())
+		users = append(users, config.User)
 	}
 	var err error
 	g.id, err = callers[0].CreateGroupWith(t.Context(), users...)
