@@ -40,3 +40,7 @@ The bounds then held in 1,200 seeds. The first version of the test ran for ten m
 | She also blocked the eviction | A commit with `only_ends_epoch` never got a turn | Commits that omit the proposals wait one round trip for it |
 
 An independent model tester found the last two.
+It also shortened the pause for a removal by asking first, and passed a starved refresh with other users' Replacements. Each request now extends that pause, and only the holder's own Replacement passes its turn.
+
+In `crashing_leaders` at round trips of 1 s, the shared update took the failed updates from 571 or more to 35. Those devices missed each collection between the faults; we infer that they were reconnecting.
+With a revocation each second beside 25 updates a second at round trips of 0.8 s, 18 of 25 revocations took under 130 ms and the slowest 1.7 s, against 4.5 s with the suspension.

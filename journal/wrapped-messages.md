@@ -43,3 +43,14 @@ the next stale user, and a deposit for all members would let the service and any
 | A repair gets a hold at once, and a reported Replacement needs no new leaf | 27 s |
 
 We expected thieves' commits to cause the repairs. They rarely win an epoch there. The cause was the Welcomes of Replacements that a later victim had been invited to commit.
+
+## Results
+Round trips of 1 s, one run of seed 1 each.
+
+| | Failed calls, before; after | Revocation, median and maximum, before; after |
+|---|---|---|
+| `shared_revocations` | 49; 0 | 0.28 and 5.3 s; **1.2** and 3.6 s |
+| `audit_stream` | 136; 0 | 6.0 and 11.3 s; 6.5 and 9.9 s |
+| The same with a population built through the API, whose offline siblings have reported no leaf | Not run; 0 | 6.4 and 10.3 s |
+
+Holds raise the median revocation in a continuous stream by about one round trip of the senders. Without the exclusion of stale leaves, the checker found 248 violations of P8 in `shared_thefts`.
