@@ -20,7 +20,8 @@ import (
 const auditPollInterval = 500 * time.Millisecond
 
 var errOldIssuerKeys = errors.New(
-	`accepting no commit: the leader's issuer keys precede a distrust; run "korvel cluster distrust-issuer-keys --resume"`)
+	`accepting no commit: the leader's issuer keys precede a distrust; run "korvel cluster distrust-issuer-keys", ` +
+		`with --resume unless the cluster's directory precedes it too`)
 
 func (s *service) readLeafAudit() (audit *servicepb.LeafAudit, err error) {
 	err = s.readSnapshot(func(view *group.View) error { audit = view.GetLeafAudit(); return nil })
