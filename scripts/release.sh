@@ -12,7 +12,7 @@ mkdir -p "$staging_directory/$name" "$output_directory"
 (
 	cd "$repository"
 	CGO_ENABLED=0 go build -buildvcs=true -trimpath -ldflags=-w -o "$staging_directory/$name/bin/" ./cmd/...
-	cp -R README.md CHANGELOG.md deploy docs workloads "$staging_directory/$name"
+	cp -R README.md CHANGELOG.md CONTRIBUTING.md deploy docs workloads "$staging_directory/$name"
 )
 tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 (cd "$output_directory" && shasum -a 256 "$name.tar.gz" >"$name.tar.gz.sha256")
