@@ -57,3 +57,5 @@ reboot, that empty cluster could be recovered in place of the real one. They now
 
 Two more came from a second pass. A former quorum that took its chain back lowered the number of recoveries, so the single replica of the abandoned recovery outranked it on its return; it is now restarted too.
 And production's nodes served on a clone's volumes, as if they had moved; a clone's volume now refuses another address.
+
+Nodes that had loaded the archive in an abandoned run were recovered from that state days later, so the origin now has the time of the load. And only the first shard's chain was asked whether the archive has a history.

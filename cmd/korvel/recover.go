@@ -35,7 +35,7 @@ const unverifiedLedgerAdvice = `No shard was opened. If the nodes have the wrong
   --new-archive         Trusts the disks and the ledgers above. A device that was revoked after them GETS ITS ACCESS BACK.`
 
 const otherClusterAdvice = `Nothing was changed. Revocations and removals are kept either way. Choose whose messages and groups to keep:
-  that cluster's  Stop these nodes, move their data directories aside, start them, and run korvel recover.
+  that cluster's  Stop it and these nodes, move these data directories aside, start the nodes, and run korvel recover.
   these nodes'    Pass --keep-disks, for example after a trial that lacked --clone.`
 
 type recoverOptions struct {

@@ -80,6 +80,7 @@ func TestFaultCloneOfTheArchiveLeavesProductionServing(t *testing.T) {
 	clone := c.addNode()
 	c.addNode() // Its configuration serves the operator's commands.
 	c.retireNodes(nil, []int{1, 2, 3})
+	c.waitForBackup()
 	s.revokeLaptop()
 	c.startEmptyNodeAlone(clone)
 	t.Log(c.requireCommand("recover", "--clone", "--config", c.getConfigPath(clone)))

@@ -16,6 +16,8 @@ import (
 
 const (
 	chainCallTimeout = 10 * time.Second
+	// maxProbedChains is the number of chains of each kind in which an empty node looks for a history.
+	maxProbedChains = 4
 	// cloneOriginPrefix starts the Topology.Origin of a clone.
 	cloneOriginPrefix = "clone-"
 )
@@ -46,11 +48,25 @@ func (n *Node) checkArchiveIsEmpty(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, chainCallTimeout)
 	defer cancel()
-	head, err := n.config.Archive.OpenChain(0, shard.NewID(shard.KindAccount, 0)).ReadHeadForRecovery(ctx)
-	if head.GetLedger().GetPosition() != 0 || head.GetFollowsLoss() {
+	owners, err := n.findArchiveOwners(ctx)
+	if len(owners) > 0 {
 		return errArchivedHistory
 	}
 	return err
+}
+
+// findArchiveOwners returns the clusters that have served with the archive, newest first. Any one chain may be lost.
+func (n *Node) findArchiveOwners(ctx context.Context) ([]uint64, error) {
+	for _, kind := range []shard.Kind{shard.KindAccount, shard.KindGroup} {
+		ids := n.config.Layout.ListShards(kind)
+		for _, id := range ids[:min(len(ids), maxProbedChains)] {
+			head, err := n.config.Archive.OpenChain(0, id).ReadHeadForRecovery(ctx)
+			if err != nil || head.GetLedger().GetPosition() != 0 {
+				return head.ListOwners(), err
+			}
+		}
+	}
+	return nil, nil
 }
 
 // OpenChainReader reads a shard's archive through the data nodes, so the caller needs no credentials for the store.

@@ -43,7 +43,20 @@ func (r *LoadRequest) Error() string {
 }
 
 func (r *LoadRequest) isLoadedAs(origin string) bool {
-	return strings.HasPrefix(origin, RestoreOptions{IsClone: r.IsClone}.buildOrigin(r.Point.ID))
+	return strings.HasPrefix(origin, RestoreOptions{IsClone: r.IsClone}.buildOrigin(identifyPoint(r.Point)))
+}
+
+// identifyPoint returns the ID that an origin starts with. It includes the time of the latest write.
+func identifyPoint(point *continuous.RecoveryPoint) string {
+	return fmt.Sprintf("%s@%d", point.ID, point.Time.UnixMilli())
+}
+
+// isLoadOutdated reports whether origin is that of a recovery point which precedes a write at unixMs.
+func isLoadOutdated(origin string, unixMs int64) bool {
+	var loadedUnixMs int64
+	_, text, _ := strings.Cut(origin, "@")
+	_, err := fmt.Sscanf(text, "%d", &loadedUnixMs)
+	return err == nil && loadedUnixMs < unixMs
 }
 
 // LoadFailure is the result of a LoadRequest that has failed.
@@ -178,10 +191,10 @@ func (n *Node) requestLoads(ctx context.Context, request *LoadRequest, options L
 // handleFindRecoveryPoint follows the owners of a chain. So it ignores clones, and clusters that never replaced production.
 func (n *Node) handleFindRecoveryPoint(_ shard.NodeID, _ peer.Message, reply peer.ReplyFunc) {
 	go func() {
-		head, err := n.config.Archive.OpenChain(0, shard.NewID(shard.KindAccount, 0)).ReadHeadForRecovery(n.ctx)
+		owners, err := n.findArchiveOwners(n.ctx)
 		var point *continuous.RecoveryPoint
 		if err == nil {
-			point, err = continuous.FindRecoveryPoint(n.ctx, n.config.Archive.GetBulkStore(), head.ListOwners()...)
+			point, err = continuous.FindRecoveryPoint(n.ctx, n.config.Archive.GetBulkStore(), owners...)
 		}
 		if err != nil {
 			reply(nil, err)

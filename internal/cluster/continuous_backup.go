@@ -30,7 +30,7 @@ func RestoreNodeFromArchive(
 		readers[id] = point.OpenShard(config.Archive.GetBulkStore(), id)
 	}
 	source := rafthost.Import{
-		Origin: options.buildOrigin(point.ID), NewMachine: options.NewMachine,
+		Origin: options.buildOrigin(identifyPoint(point)), NewMachine: options.NewMachine,
 		ReadRows:    func(id shard.ID, visit shard.RowFunc) error { return readers[id].ReadRows(ctx, visit) },
 		ReadEntries: func(id shard.ID, visit rafthost.EntryFunc) error { return readers[id].ReadEntries(ctx, visit) },
 		FinishShard: func(id shard.ID, store shard.Store) {

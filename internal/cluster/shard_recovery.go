@@ -185,7 +185,7 @@ func (n *Node) readArchiveForRestart(ctx context.Context, restart *ShardRestart)
 	found, topology := point.Shards[restart.ID], n.topology.Load()
 	last := rafthost.EntryID{Term: found.Head.LastTerm, Index: found.Head.LastIndex} // Start numbers order the terms of one cluster.
 	ownIndex := slices.Index(owners, topology.ClusterID)
-	isJustRestored := ownIndex < 0 && topology.Origin != ""
+	isJustRestored := ownIndex < 0 && topology.Origin != "" && !isLoadOutdated(topology.Origin, found.Head.UnixMs)
 	if restart.Source == 0 || found.ClusterID == topology.ClusterID && last.Compare(restart.Tail) > 0 {
 		restart.Point, restart.LastIndex, restart.MaxTerm = point, max(restart.LastIndex, last.Index), max(restart.MaxTerm, last.Term)
 	} else if !isJustRestored && (ownIndex < 0 || slices.Index(owners, found.ClusterID) < ownIndex) {
