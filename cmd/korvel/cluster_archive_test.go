@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"korvel.example/korvel/internal/cluster/env"
 	"korvel.example/korvel/internal/service/node"
 )
 
@@ -80,7 +81,10 @@ func TestDataNodeWithoutAnArchiveNamesTheUpgradeStep(t *testing.T) {
 	if err := config.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	err = runRootCommand(t, "node", "--config", path)
+	// The command would replace gRPC's global logger, which the connections of other tests read.
+	if config, err = node.LoadConfig(path); err == nil {
+		err = node.Run(t.Context(), config, env.System)
+	}
 	if _, statErr := os.Stat(dataDirectory); err == nil || !strings.Contains(err.Error(), "cluster upgrade --archive") || statErr == nil {
 		t.Errorf("the node returned %v, expected the upgrade step and no data directory", err)
 	}
