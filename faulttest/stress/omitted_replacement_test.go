@@ -35,9 +35,10 @@ func (e *env) omitReplacements(user string) option {
 	})
 }
 
-// The thief has added two users. One revokes a device every 700 ms, within its quota, and the other commits only that
-// user's Replacements. The distant phone's refresh must still end in 60 s (P3). In the control, every Replacement is committed.
+// The thief has added three users. Two revoke a device every 700 ms, within their quotas, and the third commits only
+// their Replacements. The distant phone's refresh must still end in 60 s (P3). In the control, every Replacement is committed.
 func TestFaultOtherUsersReplacementsBlockARefresh(t *testing.T) {
+	const period = 700 * time.Millisecond
 	run := func(t *testing.T, omitsReplacement bool) {
 		e := newEnv(t, 3*time.Minute, localcluster.Options{})
 		laptop := e.enrol("laptop")
@@ -46,17 +47,22 @@ func TestFaultOtherUsersReplacementsBlockARefresh(t *testing.T) {
 			omittedUser = laptop.User()
 		}
 		committer := e.enrol("committer", e.omitReplacements(omittedUser))
-		revoker := e.enrol("revoker", e.omitReplacements(omittedUser), func(c *de.Config) {
-			c.Hooks.DisableHedging, c.Hooks.IgnoreUnattendedGroups = true, true
-		})
-		e.group(laptop, phone, committer, revoker)
+		waitForMembers := func(c *de.Config) { c.Hooks.DisableHedging, c.Hooks.IgnoreUnattendedGroups = true, true }
+		var revokers []*dev
+		for range 2 {
+			revokers = append(revokers, e.enrol("revoker", e.omitReplacements(omittedUser), waitForMembers))
+		}
+		e.group(laptop, append(revokers, phone, committer)...)
 		phone.Disconnect()
 		e.revokeUntilSealed(laptop)
 
-		stop := e.churn(revoker.User(), 700*time.Millisecond, func(ctx context.Context, id de.ID) error {
-			_, err := revoker.Revoke(ctx, id)
-			return err
-		})
+		for _, revoker := range revokers {
+			defer e.churn(revoker.User(), period, func(ctx context.Context, id de.ID) error {
+				_, err := revoker.Revoke(ctx, id)
+				return err
+			})()
+			time.Sleep(period / 2)
+		}
 		ctx, cancel := context.WithTimeout(e.ctx, time.Minute)
 		defer cancel()
 		start := time.Now()
@@ -64,7 +70,7 @@ func TestFaultOtherUsersReplacementsBlockARefresh(t *testing.T) {
 		if _, err := e.awaitStatus(ctx, laptop.User(), laptop.ID(), isDone); err != nil {
 			t.Error("the revocation is not done 60 s after the phone has connected")
 		}
-		t.Logf("the wait took %v, during %d revocations of the other user", time.Since(start), stop())
+		t.Logf("the wait took %v", time.Since(start))
 	}
 	t.Run("fault", func(t *testing.T) { run(t, true) })
 	t.Run("control", func(t *testing.T) { run(t, false) })

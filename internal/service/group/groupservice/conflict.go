@@ -76,7 +76,7 @@ func (c *handshakeCall) expectsRetry() bool {
 func (c *handshakeCall) buildConflict(turn scheduler.Turn) (conflict *korvelv1.Conflict, err error) {
 	turnEpoch := c.coordinator.GetEpoch()
 	var replacements []*korvelv1.Replacement
-	if turn.CommitLease > 0 && c.isRefresh() && !c.handshake.IsExternal() && !c.awaitsOtherAccount {
+	if turn.CommitLease > 0 && !turn.IsExclusive && c.isRefresh() && !c.handshake.IsExternal() && !c.awaitsOtherAccount {
 		replacements = c.listReplacements()
 	}
 	if turn.CommitLease > 0 && c.proposal != nil && c.handshake.Epoch == turnEpoch && len(c.removals) == 0 {

@@ -153,7 +153,7 @@ func (q *refreshQueue) poll(user string, now time.Time) Turn {
 	case nil:
 		return Turn{}
 	case q.holder:
-		return Turn{CommitLease: w.deadline.Sub(now)}
+		return Turn{CommitLease: w.deadline.Sub(now), IsExclusive: w.isExclusive}
 	}
 	return Turn{PollAt: q.getDeadline()}
 }

@@ -43,6 +43,8 @@ type Turn struct {
 	CommitLease time.Duration
 	Proposals   []*korvelv1.Record
 	Changes     []*korvelv1.OfferedChange
+	// IsExclusive marks the turn of a starved refresh. It should carry nothing that another user could void.
+	IsExclusive bool
 	// SubmitProposal asks for an Update proposal for the epoch.
 	SubmitProposal bool
 	// PollAt is set when the request must keep waiting: until then, or until the version changes.
