@@ -47,6 +47,22 @@ func (c *testCluster) recoverOnNewMachines(point *continuous.RecoveryPoint, node
 	return recovered
 }
 
+// The test's service neither reports nor clears a fence, so its backup stays paused.
+func TestPausedBackupIsNotReportedAsAnUpload(t *testing.T) {
+	t.Parallel()
+	source, _ := startTestCluster(t, 1, useOneGroupShard).createBackup()
+	c := newTestCluster(t, 1, useOneGroupShard)
+	_, err := RestoreNode(t.Context(), c.buildConfig(1), source, RestoreOptions{
+		PrepareShard: func(_ shard.ID, store shard.Store) { shard.MarkRolledBack(store, shard.CauseRestore) },
+	})
+	requireNoError(t, err)
+	c.startInitialMembers()
+	waitUntil(t, "a healthy cluster with a long lag", func() (bool, any) {
+		lag := c.machines[1].node.host.GetStatistics().BackupLag
+		return lag > 120*c.template.Tuning.TickInterval && c.gateway.GetStatus(t.Context()).Healthy, lazyStatus{c}
+	})
+}
+
 // The first outage fits in the retained log, also of a leader that takes over. The second does not.
 func TestArchiveHasEveryEntryAfterOutagesAndLeaderChanges(t *testing.T) {
 	t.Parallel()

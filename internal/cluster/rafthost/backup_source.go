@@ -40,9 +40,10 @@ func (l *leadership) getBackedUpIndex() uint64 {
 	return l.backup.GetLastIndex()
 }
 
+// explainBackupWait leaves a fence to the service, and an unconfirmed archive to explainArchiveWait.
 func (r *replica) explainBackupWait() string {
 	l := r.leadership.Load()
-	if l == nil || l.backup == nil || l.backup.GetLag() < backupLagTicks*r.host.config.TickInterval {
+	if l == nil || l.backup == nil || l.backup.IsPaused() || l.backup.GetLag() < backupLagTicks*r.host.config.TickInterval {
 		return ""
 	}
 	lag := l.backup.GetLag().Round(time.Second)

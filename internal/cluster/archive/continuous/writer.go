@@ -95,6 +95,7 @@ type Writer struct {
 	currentTime atomic.Pointer[time.Time]
 	failure     atomic.Pointer[error]
 	lastIndex   atomic.Uint64
+	isPaused    atomic.Bool
 
 	// Run owns the remaining fields. head has no entries, and is nil until it has been read.
 	head *continuouspb.LogObject
@@ -122,6 +123,9 @@ func (w *Writer) GetFailure() error {
 	return nil
 }
 
+// IsPaused reports whether the latest attempt has found the source fenced.
+func (w *Writer) IsPaused() bool { return w.isPaused.Load() }
+
 // GetLastIndex returns an index after which the writer needs every entry. It is 0 at first.
 func (w *Writer) GetLastIndex() uint64 { return w.lastIndex.Load() }
 
@@ -131,6 +135,7 @@ func (w *Writer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		isComplete, err := w.extendLog(ctx)
+		w.isPaused.Store(errors.Is(err, errFenced))
 		if err == nil && isComplete {
 			if getContinuedSnapshot(w.head) != nil {
 				w.currentTime.Store(&startTime)
