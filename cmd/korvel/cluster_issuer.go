@@ -85,7 +85,7 @@ func reportLeafAudits(command *cobra.Command, client *cluster.Node, list *creden
 	}
 	audit, err := node.WaitForLeafAudits(command.Context(), client, list, command.ErrOrStderr())
 	if err != nil {
-		return fmt.Errorf("%w; the audit continues, and --resume waits for it", err)
+		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Checked %d leaves in %d groups: %d forged, %d unverifiable.\n",
 		audit.LeafCount, audit.GroupCount, audit.ForgedCount, audit.UnverifiableCount)

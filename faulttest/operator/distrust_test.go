@@ -129,7 +129,7 @@ func (a *application) expectNoGap(group device.GroupID) {
 
 // The key leaks from 0.3.0, and forges a leaf and KeyPackages there. Kofi's phone is offline throughout, and his laptop
 // keeps the SDK of 0.3.0.
-func TestHeldDistrustOfTheThirdReleasesIssuerKey(t *testing.T) {
+func TestDistrustOfTheThirdReleasesIssuerKey(t *testing.T) {
 	c, previous, groupText := startRelease(t, "KORVEL_THIRD_RELEASE_BINARY", clusterOptions{})
 	group, leakedKey := grouptest.Must(device.ParseGroupID(groupText)), c.readIssuerKey()
 	for _, user := range []string{"efua", "esi", "yaw"} {
@@ -187,7 +187,7 @@ func TestHeldDistrustOfTheThirdReleasesIssuerKey(t *testing.T) {
 }
 
 // Release 0.3.0 has trimmed the record of Bob's credential from his account's log.
-func TestHeldDistrustEvictsAnUnverifiableLeafWithEscrow(t *testing.T) {
+func TestDistrustEvictsAnUnverifiableLeafWithEscrow(t *testing.T) {
 	c, _, groupText := startRelease(t, "KORVEL_THIRD_RELEASE_BINARY", clusterOptions{nodeCount: 1, shardCount: 1, replicationFactor: 1})
 	group, session := grouptest.Must(device.ParseGroupID(groupText)), c.startForger(nil, "bob-phone").session
 	harness.RequireSuccess(t, "fill the log", fixture.RunParallel(harness.CreateContext(t, 4*callTimeout), 4100, func(ctx context.Context, index int) error {
@@ -210,7 +210,7 @@ func TestHeldDistrustEvictsAnUnverifiableLeafWithEscrow(t *testing.T) {
 }
 
 // The backup has the forged leaf, and precedes the distrust.
-func TestHeldRestoreKeepsTheDistrust(t *testing.T) {
+func TestRestoreKeepsTheDistrust(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 1})
 	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
 	group := ama.createGroup("bob")

@@ -84,3 +84,27 @@ func TestFaultForgedRevocationCountRevokesAllDevicesAtARestore(t *testing.T) {
 		harness.ExpectSuccess(t, "the phone's Sync after the restore", phone.openDevice().Sync(phone.createContext()))
 	})
 }
+
+// The thief forges the leaf and asks to leave, and no member commits that before the revocation. The distrust must then
+// let the owner rejoin, as the revocation would. In the control the leaf is genuine.
+func TestFaultDistrustCompletesARevokedDevicesLeave(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasTrigger bool) {
+		c := startCluster(t, clusterOptions{nodeCount: 1, shardCount: 1, replicationFactor: 1})
+		s := c.prepareTheft("kofi")
+		s.phone.closeDevice()
+		s.colleague.closeDevice()
+		thief := c.startForger(c.readIssuerKey(), "kofi-laptop")
+		if hasTrigger {
+			harness.RequireSuccess(t, "forge a leaf", thief.replaceLeaf(s.group))
+		}
+		_, err := thief.callService(s.group, &korvelv1.Request{Body: &korvelv1.Request_Leave{Leave: &korvelv1.LeaveRequest{}}})
+		harness.RequireSuccess(t, "leave", err)
+		c.requireAdmin("revoke", "kofi", "laptop")
+		c.distrustKeys("0 unverifiable")
+		s.colleague.openDevice().sendMessages(s.group, "without the stale leaf")
+		harness.RequireSuccess(t, "sync", s.phone.openDevice().Sync(s.phone.createContext()))
+		if _, err := s.phone.Send(s.phone.createContext(), s.group, []byte("from the owner")); err != nil {
+			t.Errorf("the owner has lost the membership: %v\n%s", err, c.requireAdmin("changes", "kofi", "laptop"))
+		}
+	})
+}

@@ -62,10 +62,10 @@ func (t *transaction) checkAuditFence(commit *grouppb.Commit) error {
 }
 
 // BuildForgedLeafRemoval returns the command that ends the membership of user, and gives no deposit to the leaf. pending
-// is the user's removal or nil.
+// is the user's removal or nil. A request to leave does not count, because the forger may have made it.
 func (a *Admitter) BuildForgedLeafRemoval(epoch *Epoch, user string, pending *grouppb.Removal) (*grouppb.RemoveForgedLeaf, error) {
 	expel, err := a.BuildExpulsion(epoch, []string{user})
-	return &grouppb.RemoveForgedLeaf{Expel: expel, MayRejoin: pending == nil || mayRejoin(pending)}, err
+	return &grouppb.RemoveForgedLeaf{Expel: expel, MayRejoin: !pending.GetIsDeactivated()}, err
 }
 
 // applyRemoveForgedLeaf logs no change for a user who may rejoin, so an undo still traces the membership to its origin.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,6 +82,9 @@ func WaitForLeafAudits(ctx context.Context, client *cluster.Node, list *credenti
 		}
 		calls.Wait()
 		cancel()
+		if slices.ContainsFunc(audits, func(audit *servicepb.LeafAudit) bool { return audit.GetDistrustedKeyCount() > keyCount }) {
+			return nil, errors.New("the groups know of a later distrust than this directory, and accept no commit: repeat the command without --resume")
+		}
 		total, pendingShards := sumAudits(ids, audits)
 		if len(pendingShards) == 0 {
 			return total, nil
@@ -89,7 +93,7 @@ func WaitForLeafAudits(ctx context.Context, client *cluster.Node, list *credenti
 			fmt.Fprintf(progress, "Checked %d leaves in %d groups. Waiting for %v.\n", total.LeafCount, total.GroupCount, pendingShards)
 		}
 		if !shard.SleepContext(ctx, auditStatusInterval) {
-			return nil, context.Cause(ctx)
+			return nil, fmt.Errorf("%w; the audit continues, and --resume waits for it", context.Cause(ctx))
 		}
 	}
 }
