@@ -83,7 +83,7 @@ func TestFieldSizes(t *testing.T) {
 	for body, field := range map[proto.Message]string{
 		&korvelv1.SendRequest{Message: exceedSize(256 << 10)}:                                         "message",
 		&korvelv1.SendRequest{GenerationId: exceedSize(64)}:                                           "generation_id",
-		&korvelv1.CommitRequest{Commit: exceedSize(8 << 20)}:                                          "commit",
+		&korvelv1.CommitRequest{Commit: exceedSize(10 << 20)}:                                         "commit",
 		&korvelv1.ProposeUpdateRequest{Proposal: exceedSize(4 << 10)}:                                 "proposal",
 		&korvelv1.CreateGroupRequest{GroupInfo: exceedSize(2 << 10)}:                                  "group_info",
 		&korvelv1.CancelRejoinRequest{User: strings.Repeat("x", 256)}:                                 "user",
