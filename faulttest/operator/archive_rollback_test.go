@@ -88,6 +88,14 @@ func TestFaultSnapshotFromBeforeARestoreReadmitsADevice(t *testing.T) {
 		c.waitUntilHealthy()
 		c.requireAdmin("revoke", "kofi", "laptop")
 		c.bootSnapshot("snapshot")
+		if !hasRestore {
+			c.expectLockoutAfterRollback(s)
+			return
+		}
+		c.waitUntilHealthyOrFenced()
+		if output, err := c.runOperator("recover"); err == nil || !strings.Contains(output, "--keep-disks") {
+			t.Fatalf("recover printed %q, expected a refusal that names --keep-disks", output)
+		}
 		c.expectLockoutAfterRollback(s, "--keep-disks")
 	})
 }

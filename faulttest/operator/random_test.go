@@ -148,8 +148,13 @@ func (m *model) recordRemoval(group device.GroupID, user string) {
 	m.deliveries = slices.DeleteFunc(m.deliveries, isEnded)
 }
 
+func (m *model) copyFile(source, destination string) {
+	harness.RequireSuccess(m.t, "copy "+source, os.WriteFile(destination, harness.ReadFile(m.t, source), 0o600))
+}
+
 func (m *model) recordRevocation(a *application) {
 	a.closeDevice()
+	m.copyFile(m.buildPath("%s.db", a), m.buildPath("%s.revoked", a))
 	m.active, m.revoked = excludeElement(m.active, a), append(m.revoked, a)
 }
 
@@ -345,13 +350,9 @@ func (m *model) verifyState() {
 	}
 	var calls sync.WaitGroup
 	for _, a := range m.revoked {
-		closedDevice := a.Device
-		err := a.startDevice(harness.OpenStoredDevice)
-		if errors.Is(err, device.ErrRevoked) || errors.Is(err, device.ErrDeactivated) {
-			a.Device = closedDevice // An earlier verification has stored the revocation.
-			continue
-		}
-		harness.RequireSuccess(m.t, "open "+a.String(), err)
+		// A store that has recorded its revocation refuses to open, and so would not try the service.
+		m.copyFile(m.buildPath("%s.revoked", a), m.buildPath("%s.db", a))
+		a.openDevice()
 		calls.Go(func() {
 			if err := a.Sync(a.createContext()); !errors.Is(err, device.ErrRevoked) && !errors.Is(err, device.ErrDeactivated) {
 				m.t.Errorf("Sync of %s returned %v, expected ErrRevoked", a, err)

@@ -226,6 +226,7 @@ func TestFaultReturnToReplacedMachinesContinuesTheArchive(t *testing.T) {
 			c.site = "emptied"
 			c.startNodes(1, 2, 3)
 			c.recoverShards()
+			c.waitUntilHealthy()
 			s.phone.openDevice().expectMessages(s.group, texts...)
 		})
 	}
