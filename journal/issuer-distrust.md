@@ -24,7 +24,21 @@ Such a leaf is evicted with escrow. A forger can aim for that verdict, but the o
 The audit's first command raises a count in the shard, and `Apply` refuses a commit that was admitted under a lower one. Without it, a commit in flight, or a leader with an old list, could put a
 forged leaf into a group that the audit has passed. A forged leaf's user gets the state of a reinstated one: the group is sealed, the leaf's commits are marked for a repair, and the real user may rejoin without a deposit.
 
-The audit sees only leaves. One that was evicted earlier keeps its escrow key in the members' deposits until the real user rejoins, which only a gateway that also lists its own device keys can use.
+## Evicted leaves
+
+The first audit saw only the current trees. Senders kept encrypting deposits to the keys of a forged leaf that a revocation had evicted earlier, and the command did not list its group.
+
+| Option | Verdict |
+|---|---|
+| Store the credential in the member's row at the eviction | The evictions of 0.3.0 lack it, and that is the release whose key has leaked. Not built |
+| Compare the row's escrow key with the account's | The forger can copy that key, and keep the fallback key. Not built |
+| End every eviction | Each honest evicted user gets a gap. Not built |
+| **Read the leaf from the tree before the eviction** | Chosen. The service holds that tree for as long as the user has a recipient |
+
+A forged one ends as a forged leaf does: the epoch closes, no deposit is released, and the real user may rejoin. A tree can have expired only if 0.2.0 made the eviction or the user had no device. That leaf counts as unverifiable.
+
+Devices see the service's removal of any forged leaf as an eviction. A gateway that has the leaked key can therefore still list that user as a recipient, with device keys of its own, as it can a user who has left.
+The sender then reports `MemberEvicted`, and a member's removal of the user ends it.
 
 ## Devices
 

@@ -232,3 +232,28 @@ func TestRestoreKeepsTheDistrust(t *testing.T) {
 	c.expectForgeryRefusal("an external commit", asBob.replaceLeaf(group))
 	ama.expectMessage(group, bob.sendMessages(group, "from the real user")[0])
 }
+
+// A revocation evicts the forged leaf before the distrust. Its credential has the escrow key to which Ama deposits.
+func TestDistrustEndsTheEvictionOfAForgedLeaf(t *testing.T) {
+	c := startCluster(t, clusterOptions{nodeCount: 1, shardCount: 1, replicationFactor: 1})
+	ama, phone := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
+	laptop := phone.linkDevice("laptop")
+	group := ama.createGroup("bob")
+	phone.closeDevice()
+	laptop.closeDevice()
+	harness.RequireSuccess(t, "forge a leaf", c.startForger(c.readIssuerKey(), "bob-laptop").replaceLeaf(group))
+	c.requireAdmin("revoke", "bob", "laptop")
+	ama.sendMessages(group, "evicted")
+
+	c.distrustKeys("1 forged, 0 unverifiable")
+	ama.sendMessages(group, "after")
+	ama.expectCondition(callTimeout, group, "the end of bob's eviction", func() bool {
+		return slices.ContainsFunc(ama.copyEvents(), func(event device.Event) bool {
+			return len(event.Changes) > 0 && event.Changes[0].Kind == device.MemberRemovedByService
+		})
+	})
+	phone.openDevice()
+	harness.RequireSuccess(t, "rejoin", phone.Sync(phone.createContext()))
+	ama.expectMessage(group, phone.sendMessages(group, "from the real user")[0])
+	phone.expectCondition(callTimeout, group, "a gap", func() bool { return len(phone.listEvents(group, device.EventGap)) > 0 })
+}

@@ -13,7 +13,7 @@ import (
 
 // The signature of a distrusted issuer key proves nothing, so a credential with one counts only if its account has
 // issued it. The leader asks the account about each such leaf that enters a group, and an audit asks about those that
-// are there. The audit's first command fences the commits that were admitted without the question.
+// are there or evicted. The audit's first command fences the commits that were admitted without the question.
 // See journal/issuer-distrust.md.
 
 const maxAuditFindings = 1000
@@ -35,6 +35,15 @@ func (v *View) ListAuditPage(cursor []byte) (ids []ID, nextCursor []byte) {
 		return int(v.GetGroup(id).MemberCount)
 	})
 	return ids, nextCursor
+}
+
+// FindEvictedLeafEpoch returns the last epoch with the leaf of user, if senders encrypt deposits to that leaf's keys.
+func (v *View) FindEvictedLeafEpoch(id ID, user string) (epoch uint64, found bool) {
+	member := v.GetMember(id, user)
+	if !isEvicted(member) {
+		return 0, false
+	}
+	return member.Spans[len(member.Spans)-1].LastEpoch, true
 }
 
 // applyAdvanceAudit starts again if step has more distrusted keys.
@@ -72,7 +81,8 @@ func (a *Admitter) BuildForgedLeafRemoval(epoch *Epoch, user string, pending *gr
 // Nor does the ledger need it: a restore that brings the leaf back also repeats the audit.
 func (t *transaction) applyRemoveForgedLeaf(id ID, command *grouppb.RemoveForgedLeaf) error {
 	group, user := t.loadGroup(id), command.Expel.Users[0]
-	if group == nil || group.Epoch != command.Expel.Epoch || !t.HasLeaf(id, user) {
+	member := t.GetMember(id, user)
+	if group == nil || group.Epoch != command.Expel.Epoch || !t.HasLeaf(id, user) && !isEvicted(member) {
 		return ErrConflict
 	}
 	audit := t.GetLeafAudit()
@@ -83,9 +93,12 @@ func (t *transaction) applyRemoveForgedLeaf(id ID, command *grouppb.RemoveForged
 	if !command.MayRejoin {
 		return t.applyExpel(id, command.Expel)
 	}
+	if isEvicted(member) { // This ends the deposits, and closes an epoch that may have one. The account gets only the final state.
+		t.endMembership(group, user, member)
+	}
 	t.proposeRemovals(group, command.Expel.Removals)
 	t.markSuspectCommits(group, command.Expel.Users)
-	member := t.changeMember(group, &grouppb.MemberChange{
+	member = t.changeMember(group, &grouppb.MemberChange{
 		User: user, State: korvelv1.Membership_EVICTED, IsReinstated: true, RevocationCount: t.GetMinimum(user).GetRevocationCount(),
 	})
 	t.queueReports(buildReport(id, user, member))

@@ -45,6 +45,7 @@ type fakeAccounts struct {
 	organizations    map[string]string
 	undoReports      []*servicepb.MembershipReport
 	outdatedUsers    []string
+	forgedCredential []byte
 }
 
 func (*fakeAccounts) ObserveApplied([]any)      {}
@@ -62,6 +63,8 @@ func (a *fakeAccounts) HandleRequest(request shard.Request) {
 		servicepb.Charge.ServeInGoroutine(request, a.chargeQuota)
 	case servicepb.FindOutdatedUsers.Method:
 		servicepb.FindOutdatedUsers.ServeInGoroutine(request, a.findOutdatedUsers)
+	case servicepb.JudgeCredentials.Method:
+		servicepb.JudgeCredentials.ServeInGoroutine(request, a.judgeCredentials)
 	case servicepb.MethodExpedite:
 		servicepb.Expedite.ServeInGoroutine(request, a.expediteRefreshes)
 	case servicepb.MethodReportUnattended:

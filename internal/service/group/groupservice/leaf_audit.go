@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"korvel.example/korvel/internal/cluster/ledger"
@@ -93,18 +94,15 @@ func (s *service) auditPage(ctx context.Context, cursor []byte, step *servicepb.
 	var credentials [][]byte
 	var groupIDs []group.ID
 	for _, id := range ids {
-		epoch, err := s.readCurrentEpoch(id)
-		if err == nil {
-			err = epoch.Public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
-				credentials, groupIDs = append(credentials, leaf.Credential.Identity), append(groupIDs, id)
-				return nil
-			})
-		}
+		listed, expiredCount, err := s.listAuditedCredentials(id)
 		if err != nil {
 			return err
 		}
+		credentials, groupIDs = append(credentials, listed...), append(groupIDs, slices.Repeat([]group.ID{id}, len(listed))...)
+		step.LeafCount += uint64(len(listed) + expiredCount)
+		step.UnverifiableCount += uint64(expiredCount)
 	}
-	step.IsDone, step.GroupCount, step.LeafCount = step.Cursor == nil, uint64(len(ids)), uint64(len(credentials))
+	step.IsDone, step.GroupCount = step.Cursor == nil, uint64(len(ids))
 	verdicts, err := s.judgeCredentials(traffic.WithClass(ctx, traffic.Bulk), credentials)
 	for index := 0; err == nil && len(verdicts) > 0 && index < len(credentials); index++ {
 		if verdict, isRefused := verdicts[string(credentials[index])]; isRefused {
@@ -117,17 +115,64 @@ func (s *service) auditPage(ctx context.Context, cursor []byte, step *servicepb.
 	return err
 }
 
-// readCurrentEpoch leaves the cache to the active groups.
-func (s *service) readCurrentEpoch(id group.ID) (*group.Epoch, error) {
+// listAuditedCredentials returns those of a group's leaves and of its evicted leaves, and the number of evicted leaves
+// whose trees have expired. It leaves the cache to the active groups.
+func (s *service) listAuditedCredentials(id group.ID) (credentials [][]byte, expiredCount int, _ error) {
 	var stored *group.StoredEpoch
+	var usersByEpoch map[uint64][]string
 	err := s.readSnapshot(func(view *group.View) (err error) {
+		usersByEpoch = map[uint64][]string{}
+		for _, user := range view.ListRejoiningUsers(id) {
+			if number, found := view.FindEvictedLeafEpoch(id, user); found {
+				usersByEpoch[number] = append(usersByEpoch[number], user)
+			}
+		}
 		stored, err = view.ReadEpoch(id, view.GetGroup(id).GetEpoch())
 		return err
 	})
 	if err != nil {
+		return nil, 0, err
+	}
+	for number, users := range usersByEpoch {
+		evicted, err := s.readPastCredentials(id, number, users)
+		if err != nil {
+			return nil, 0, err
+		}
+		credentials, expiredCount = append(credentials, evicted...), expiredCount+len(users)-len(evicted)
+	}
+	epoch, err := s.admitter.DecodeEpoch(stored)
+	if err == nil {
+		err = epoch.Public.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
+			credentials = append(credentials, leaf.Credential.Identity)
+			return nil
+		})
+	}
+	return credentials, expiredCount, err
+}
+
+// readPastCredentials returns those of the leaves that users had in epoch number, or nil if its tree has expired.
+func (s *service) readPastCredentials(id group.ID, number uint64, users []string) (credentials [][]byte, _ error) {
+	var stored *group.StoredEpoch
+	err := s.readSnapshot(func(view *group.View) error {
+		stored, _ = view.ReadEpoch(id, number) // It fails only for an absent row. readSnapshot returns a failed read.
+		return nil
+	})
+	if err != nil || stored == nil {
 		return nil, err
 	}
-	return s.admitter.DecodeEpoch(stored)
+	epoch, err := s.admitter.DecodeEpoch(stored)
+	if err != nil {
+		return nil, err
+	}
+	for _, user := range users {
+		_, leaf, err := epoch.Public.Tree().FindLeaf([]byte(user))
+		if err != nil {
+			return nil, err
+		} else if leaf != nil {
+			credentials = append(credentials, leaf.Credential.Identity)
+		}
+	}
+	return credentials, nil
 }
 
 // removeAuditedLeaf seals the group if a member still has the credential. An unverifiable leaf may be an honest user's,
@@ -142,8 +187,10 @@ func (c *call) removeAuditedLeaf(encoded []byte, verdict servicepb.CredentialVer
 		isMember, pending = view.HasLeaf(c.id, user), view.GetRemoval(c.id, user)
 		return nil
 	})
-	if err != nil || !isMember {
+	if err != nil || !isMember && verdict == servicepb.CredentialVerdicts_UNVERIFIABLE {
 		return err
+	} else if !isMember {
+		return c.endForgedEviction(user, encoded)
 	}
 	_, epoch, err := c.loadMembership(user)
 	if err != nil {
@@ -165,5 +212,27 @@ func (c *call) removeAuditedLeaf(encoded []byte, verdict servicepb.CredentialVer
 	if err == nil {
 		_, err = c.proposeWrite(&grouppb.Command{Body: &grouppb.Command_RemoveForgedLeaf{RemoveForgedLeaf: command}})
 	}
+	return err
+}
+
+// endForgedEviction stops the deposits for user if the evicted leaf has the credential encoded. The real user may rejoin.
+func (c *call) endForgedEviction(user string, encoded []byte) error {
+	var currentEpoch, leafEpoch uint64
+	var isEvicted bool
+	err := c.readSnapshot(func(view *group.View) error {
+		currentEpoch = view.GetGroup(c.id).GetEpoch()
+		leafEpoch, isEvicted = view.FindEvictedLeafEpoch(c.id, user)
+		return nil
+	})
+	if err != nil || !isEvicted {
+		return err
+	}
+	credentials, err := c.readPastCredentials(c.id, leafEpoch, []string{user})
+	if err != nil || len(credentials) > 0 && !bytes.Equal(credentials[0], encoded) {
+		return err
+	}
+	c.config.Logger.Warn("ending the eviction of a forged leaf", "group", fmt.Sprintf("%x", c.id), "user", user)
+	command := &grouppb.RemoveForgedLeaf{Expel: &grouppb.Expel{Epoch: currentEpoch, Users: []string{user}}, MayRejoin: true}
+	_, err = c.proposeWrite(&grouppb.Command{Body: &grouppb.Command_RemoveForgedLeaf{RemoveForgedLeaf: command}})
 	return err
 }
