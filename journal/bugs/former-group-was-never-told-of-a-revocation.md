@@ -19,6 +19,7 @@ That repeats the call for the groups that were refreshed before a change of lead
 
 **After a restore.** A replayed revocation set no count if the backup preceded the user's first group, and the restored account lacked each group that was joined and left since the backup.
 A rolled-back account now stores those removals, and the restore seals every group of an account that has had a revocation, which costs one row read and written for each.
-An account whose creation is lost stores only the removals that are reported after its first membership.
+An account whose creation is lost first stored only the removals that were reported after its first membership, so the order of the shards' reports decided which former groups were told.
+A removal now proves the account as a membership does. A user who had left every group therefore needs an approval too; before, anybody with that name could enrol under the former member's ID.
 
-**Tests.** `TestRevocationIsDoneOnlyAfterFormerGroupsAreTold`, `TestRestoreTellsAFormerGroupOfAReplayedRevocation` and `TestFaultLeaderChangeLosesTheRepairOfAFormerGroup`.
+**Tests.** `TestRevocationIsDoneOnlyAfterFormerGroupsAreTold`, `TestRestoreTellsAFormerGroupOfAReplayedRevocation`, `TestRestoreTellsTheFormerGroupsOfAnAccountWhoseCreationIsLost` and `TestFaultLeaderChangeLosesTheRepairOfAFormerGroup`.

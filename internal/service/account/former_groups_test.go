@@ -3,6 +3,7 @@ package account
 import (
 	"testing"
 
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/servicepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -43,6 +44,28 @@ func TestRestoreTellsAFormerGroupOfAReplayedRevocation(t *testing.T) {
 			requireEqual(t, "the number of seals", len(seals), 1)
 			requireEqual(t, "the sealed group", string(seals[0].GroupIds[0]), string(buildGroupID(1)))
 			requireEqual(t, "the seal's revocation count", seals[0].RevocationCount, 1)
+		})
+	}
+}
+
+// The groups report in any order. A removal is all that shows which group may have a commit of a lost device.
+func TestRestoreTellsTheFormerGroupsOfAnAccountWhoseCreationIsLost(t *testing.T) {
+	removal, membership := buildReport(1, korvelv1.Membership_REMOVED, 0, 2), buildReport(2, korvelv1.Membership_MEMBER, 0, 1)
+	for name, reports := range map[string][]*servicepb.MembershipReport{
+		"control": {membership, removal}, "removal first": {removal, membership}, "only a removal": {removal},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.store = shard.NewMemoryStore()
+			f.applyRestoreStep(servicepb.RestoreStep_BEGIN)
+			f.applyRestoreStep(servicepb.RestoreStep_APPLY_MEMBERS, reports...)
+			f.applyRestoreStep(servicepb.RestoreStep_RESTORE_ACCOUNTS)
+			requireEqual(t, "IsCreationLost", IsCreationLost(f.getAccount()), true)
+			groupCount := 0
+			for _, seal := range ListSeals(f.store, []*Change{{User: testUser, Account: f.getAccount()}}, testLayout) {
+				groupCount += len(seal.GroupIds)
+			}
+			requireEqual(t, "the number of sealed groups", groupCount, len(reports))
 		})
 	}
 }

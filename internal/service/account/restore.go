@@ -96,8 +96,8 @@ func (t *transaction) getRollbackStart() uint64 {
 func (e *editor) restoreMembership(report *servicepb.MembershipReport) {
 	next := report.Membership
 	row := e.getMembership(next.GroupId)
-	// A revocation must reach a group that its device has joined and left since the backup.
-	keepsRemoval := e.HeadSequence > 0 && e.store.GetCommandVersion() >= shard.Version4 &&
+	// A revocation must reach a group that its device has joined and left since the backup, even if the account's creation is lost.
+	keepsRemoval := e.store.GetCommandVersion() >= shard.Version4 &&
 		e.getRollbackStart() == korvelv1.ComputeIncarnationStart(e.editShardState().Incarnation)
 	if row != nil && isNewer(next, row.Membership) || row == nil && (next.State != korvelv1.Membership_REMOVED || keepsRemoval) {
 		e.replaceMembership(row, next, nil)
