@@ -13,7 +13,9 @@ import (
 
 // revokeSelf succeeds only once no restore can reverse the revocation (P9), because the device cannot watch its status.
 func (d *Device) revokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, error) {
-	revoke := &korvelv1.RevokeRequest{DeviceKey: d.getPublicKey(), Sync: d.account.buildSyncRequest()}
+	revoke := &korvelv1.RevokeRequest{
+		DeviceKey: d.getPublicKey(), Sync: d.account.buildSyncRequest(), Signature: korvelv1.SignSelfRevocation(d.key),
+	}
 	request := &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: revoke}}
 	response, err := d.callDespiteStorageFailure(ctx, request)
 	if err != nil && !errors.Is(err, ErrRevoked) {

@@ -10,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/service/account/accountservice"
 	"korvel.example/korvel/internal/service/node"
@@ -58,6 +60,7 @@ func TestCompromisedGateway(t *testing.T) {
 	requireNoError(t, node.RunWithAnyRole(ctx, f.Cluster.Nodes()[1].ConfigPath, func(client *cluster.Node) error {
 		for name, test := range map[string]func(compromisedGateway){
 			"is no administrator": testGatewayIsNoAdministrator, "gets no credential of an unsigned request": testGatewayGetsNoCredential,
+			"revokes no device in its name": testGatewayRevokesNoDevice,
 		} {
 			t.Run(name, func(t *testing.T) { test(compromisedGateway{t, f, ctx, client.Router()}) })
 		}
@@ -101,6 +104,28 @@ func testGatewayIsNoAdministrator(g compromisedGateway) {
 	}
 	if len(names) != 1 || names[0] != administrator {
 		g.Errorf("the audit log has revocations by %q, expected one by the token's user %q", names, administrator)
+	}
+}
+
+func testGatewayRevokesNoDevice(g compromisedGateway) {
+	config := g.BuildConfig("esi", "laptop")
+	config.Client = g.Dial(transport.Config{Addresses: []string{g.Cluster.Nodes()[1].ClientAddress}})
+	laptop := mustSucceed(g.StartDevice(g.ctx, engine.Enrol, config))
+	deviceKey := new(laptop.ID())[:]
+	_, gatewayKey, _ := ed25519.GenerateKey(nil)
+	for name, signature := range map[string][]byte{"no signature": nil, "the gateway's signature": korvelv1.SignSelfRevocation(gatewayKey)} {
+		for _, version := range []uint32{korvelv1.ClientVersion3, korvelv1.ClientVersion4} {
+			g.expectCode(fmt.Sprintf("a revocation with %s and client version %d", name, version), &servicepb.DeviceRequest{
+				Caller:  &servicepb.Caller{User: "esi", DeviceKey: deviceKey, ClientVersion: version},
+				Request: &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: deviceKey, Signature: signature}}},
+			}, korvelv1.Error_PERMISSION_DENIED)
+		}
+	}
+	if _, err := laptop.ListDevices(g.ctx); err != nil {
+		g.Fatalf("ListDevices returned %v, expected an active device", err)
+	}
+	if _, err := laptop.Revoke(g.ctx, laptop.ID()); err != nil {
+		g.Errorf("the device's own revocation returned %v", err)
 	}
 }
 

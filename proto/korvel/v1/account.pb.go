@@ -2289,7 +2289,10 @@ type RevokeRequest struct {
 	// The optional inner Remove. The revocation is recorded even if this commit loses its epoch.
 	InnerCommit *InnerCommitRequest `protobuf:"bytes,3,opt,name=inner_commit,json=innerCommit,proto3" json:"inner_commit,omitempty"`
 	// The reply is the AccountUpdate for these cursors, read after the revocation.
-	Sync          *SyncAccountRequest `protobuf:"bytes,4,opt,name=sync,proto3" json:"sync,omitempty"`
+	Sync *SyncAccountRequest `protobuf:"bytes,4,opt,name=sync,proto3" json:"sync,omitempty"`
+	// For a device that revokes itself: its Ed25519 signature of "korvel revocation of this device". Through a
+	// gateway-only node, it is required of a device that has ever announced client_version 4.
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2348,6 +2351,13 @@ func (x *RevokeRequest) GetInnerCommit() *InnerCommitRequest {
 func (x *RevokeRequest) GetSync() *SyncAccountRequest {
 	if x != nil {
 		return x.Sync
+	}
+	return nil
+}
+
+func (x *RevokeRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -3288,13 +3298,14 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\rsealed_epochs\x18\xa0\x01 \x03(\v2\x16.korvel.v1.SealedEpochR\fsealedEpochs\"/\n" +
 	"\x13InnerMessageRequest\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\fR\amessage\"\x16\n" +
-	"\x14GetInnerGroupRequest\"\xcf\x01\n" +
+	"\x14GetInnerGroupRequest\"\xed\x01\n" +
 	"\rRevokeRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12@\n" +
 	"\finner_commit\x18\x03 \x01(\v2\x1d.korvel.v1.InnerCommitRequestR\vinnerCommit\x121\n" +
-	"\x04sync\x18\x04 \x01(\v2\x1d.korvel.v1.SyncAccountRequestR\x04sync\"}\n" +
+	"\x04sync\x18\x04 \x01(\v2\x1d.korvel.v1.SyncAccountRequestR\x04sync\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"}\n" +
 	"\x14GetRevocationRequest\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12!\n" +

@@ -194,6 +194,11 @@ func (c deviceCall) revokeDevice(request *korvelv1.RevokeRequest) (*korvelv1.Res
 		if signIn, err = c.verifySignIn(request.SignIn, korvelv1.SignIn_REVOKE, request.DeviceKey); err != nil {
 			return c.answerIfReported(request, err)
 		}
+	} else if c.isFromGateway && c.caller.Administrator == "" {
+		err := c.replica.View(func(reader shard.Reader) error { return account.CheckSelfRevocation(reader, c.caller.User, request) })
+		if err != nil {
+			return nil, err
+		}
 	}
 	command := &accountpb.Revoke{SignInRevocationCount: request.SignIn.GetRevocationCount(), DeviceKey: request.DeviceKey}
 	if request.InnerCommit != nil {
