@@ -197,7 +197,6 @@ func (a *account) sync(ctx context.Context) error {
 			return err
 		} else if isComplete {
 			a.completedSync = number
-			c.backlog.completedSync.Store(number)
 		}
 	}
 	c.markAccountKnown()
@@ -249,7 +248,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 		g.schedule()
 	}
 	if c := d.connection.Load(); c != nil && len(change.joinedGroups) > 0 {
-		c.spawnSubscription(func() { d.subscribe(c.ctx, change.joinedGroups) })
+		c.spawn(func() { d.subscribe(c.ctx, change.joinedGroups) })
 	}
 	if needsInnerWork {
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)

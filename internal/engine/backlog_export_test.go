@@ -1,5 +1,7 @@
 package engine
 
+import "context"
+
 // GetBacklogSequences returns the sequence up to which the device has applied or queued a group's log, and
 // the head that it knows.
 func (d *Device) GetBacklogSequences(id GroupID) (received, head uint64) {
@@ -8,7 +10,7 @@ func (d *Device) GetBacklogSequences(id GroupID) (received, head uint64) {
 }
 
 // MaintainConsumedSecrets is that step of a maintenance run.
-func (d *Device) MaintainConsumedSecrets() { d.maintainConsumedSecrets() }
+func (d *Device) MaintainConsumedSecrets(ctx context.Context) error { return d.dropUnneededSecrets(ctx) }
 
 // HasConsumedSecrets reports whether the keyring keeps a consumed secret of a sibling.
 func (d *Device) HasConsumedSecrets() bool { return !d.keyring.ListConsumedSecrets().IsEmpty() }

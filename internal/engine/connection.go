@@ -35,7 +35,6 @@ type connection struct {
 	markTimeKnown    func()
 	maintenanceTimer *time.Timer
 	backgroundWindow *backgroundWindow
-	backlog          backlogState
 	// minCallTime is the duration of the fastest call, which is about the round trip.
 	minCallTime atomic.Int64
 
@@ -114,8 +113,7 @@ func (d *Device) Connect() {
 			d.history.keepReceipt(d.writer, response.GetHistoryReceipt(), false)
 			c.markTimeKnown()
 			if response.GetState() == korvelv1.Device_ACTIVE && d.isEnrolled.Load() {
-				c.backlog.firstSync.Store(d.account.startedSyncs.Load() + 1)
-				c.spawnSubscription(func() { d.resume(c, hello) })
+				c.spawn(func() { d.resume(c, hello) })
 			}
 		},
 		GroupUpdate:   d.handleGroupUpdate,
@@ -141,6 +139,7 @@ func (a *account) hasPendingRevocation() bool {
 
 // Disconnect closes the session and ends all background work. The state is kept.
 func (d *Device) Disconnect() {
+	d.dropSecretsBeforeDisconnect()
 	waitForWakeRequest := func() {}
 	defer func() { waitForWakeRequest() }()
 	d.lifecycleMutex.Lock()
@@ -152,9 +151,6 @@ func (d *Device) Disconnect() {
 		}
 		c.close(ErrOffline)
 		c.goroutines.Wait()
-		if c.backlog.isKnown() {
-			d.dropUnneededSecrets()
-		}
 		d.refresher.handleEvent(refresh.Disconnected{})
 	}
 }

@@ -1,101 +1,122 @@
 package engine
 
 import (
-	"sync"
-	"sync/atomic"
+	"context"
+	"slices"
+	"time"
 
+	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/virtualclient"
 )
 
 // A thief can repeat the generation of a record that this device has not read. So the siblings' consumed secrets stay in
-// the keyring, and in the store, until every earlier record is read. See journal/bugs/sibling-input-displaced-secrets.md.
+// the keyring, and in the store, until every earlier record is read. Pushes do not show which records those are, because
+// a gateway can hold or delay one. See journal/bugs/sibling-input-displaced-secrets.md.
 
-// backlogState tells whether the groups' views show all unread records. Unlike connection.headsKnown, it has no timeout,
-// and it covers each authentication.
-type backlogState struct {
-	// pendingSubscriptionCount is the number of calls of spawnSubscription that have not succeeded.
-	pendingSubscriptionCount atomic.Int32
-	// firstSync is the number of the first account sync after the latest authentication, or zero before any.
-	// completedSync is that of the latest complete one.
-	firstSync, completedSync atomic.Uint64
-}
-
-func (s *backlogState) isKnown() bool {
-	firstSync := s.firstSync.Load()
-	return firstSync != 0 && s.completedSync.Load() >= firstSync && s.pendingSubscriptionCount.Load() == 0
-}
-
-// spawnSubscription runs subscribe, which returns when it has requested the heads of its groups or c is closed.
-func (c *connection) spawnSubscription(subscribe func()) {
-	c.backlog.pendingSubscriptionCount.Add(1)
-	c.spawn(func() {
-		subscribe()
-		if c.ctx.Err() == nil {
-			c.backlog.pendingSubscriptionCount.Add(-1)
-		}
-	})
-}
+// disconnectTimeout bounds the wait of Disconnect and Close for the groups' heads.
+const disconnectTimeout = 3 * time.Second
 
 // consumedSecretBatch is a list of consumed secrets, and the records that may need them.
 type consumedSecretBatch struct {
 	secrets virtualclient.ConsumedSecrets
-	// heads has the sequence that each unread group must reach. It is zero until a group that needs a join has its head.
+	// heads has the sequence that each unread group must reach. They were read linearizably after secrets was listed.
 	heads map[*group]uint64
 }
 
 // pendingBatch is the oldest batch that awaits unread records. Later secrets wait for the next one, so a device that
 // always has unread records still deletes each secret.
 type pendingBatch struct {
-	mutex sync.Mutex
+	task  task
+	mutex contextMutex
 	batch *consumedSecretBatch
 }
 
-func (d *Device) buildConsumedSecretBatch() *consumedSecretBatch {
+func (d *Device) hasGroupWith(predicate func(groupstate.State) bool) bool {
+	return slices.ContainsFunc(d.getGroups(), func(g *group) bool { return predicate(g.getView()) })
+}
+
+// buildConsumedSecretBatch returns nil if no secret is consumed, or if a group needs a join and so has no head.
+func (d *Device) buildConsumedSecretBatch(ctx context.Context) (*consumedSecretBatch, error) {
 	batch := &consumedSecretBatch{d.keyring.ListConsumedSecrets(), map[*group]uint64{}}
-	if !batch.secrets.IsEmpty() {
-		for _, g := range d.getGroups() {
-			batch.heads[g] = 0
+	if batch.secrets.IsEmpty() {
+		return nil, nil
+	}
+	err := d.account.sync(ctx)
+	if err != nil || d.hasGroupWith(groupstate.State.NeedsJoin) {
+		return nil, err
+	}
+	_, unconfirmed, err := d.compareHeads(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	defer d.scheduleDownloads()
+	err = runParallel(ctx, len(unconfirmed), maxParallelCalls, func(ctx context.Context, index int) error {
+		g := unconfirmed[index]
+		if !g.getView().IsActive() {
+			return nil
+		}
+		defer g.schedule()
+		return g.fetchRecords(ctx, 1)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range d.getGroups() {
+		batch.heads[g] = g.getView().Head
+	}
+	return batch, nil
+}
+
+// dropBatchIfRead deletes the secrets of the pending batch once each group has reached its head.
+func (d *Device) dropBatchIfRead() {
+	batch := d.consumedSecrets.batch
+	if batch == nil {
+		return
+	}
+	for g, head := range batch.heads {
+		if view := g.getView(); !view.NeedsJoin() && (!view.NeedsRecords() || view.Sequence >= head) {
+			delete(batch.heads, g)
 		}
 	}
-	return batch
-}
-
-// dropIfRead deletes the secrets once each group has reached its head, and reports whether it has.
-func (b *consumedSecretBatch) dropIfRead() bool {
-	for g, head := range b.heads {
-		switch view := g.getView(); {
-		case view.NeedsJoin():
-		case !view.NeedsRecords() || head != 0 && view.Sequence >= head:
-			delete(b.heads, g)
-		case head == 0:
-			b.heads[g] = view.Head
-		}
+	if len(batch.heads) > 0 {
+		return
 	}
-	if len(b.heads) > 0 {
-		return false
-	}
-	b.secrets.Drop()
-	return true
-}
-
-func (d *Device) maintainConsumedSecrets() {
-	if c := d.connection.Load(); c != nil && c.backlog.isKnown() {
-		d.dropUnneededSecrets()
-	}
-}
-
-// dropUnneededSecrets deletes the consumed secrets that no unread record can need. The groups' heads must be known.
-func (d *Device) dropUnneededSecrets() {
-	pending := &d.consumedSecrets
-	pending.mutex.Lock()
-	isChanged := pending.batch != nil && pending.batch.dropIfRead()
-	if latest := d.buildConsumedSecretBatch(); latest.dropIfRead() {
-		pending.batch, isChanged = nil, true
-	} else if isChanged || pending.batch == nil {
-		pending.batch = latest
-	}
-	pending.mutex.Unlock()
-	if isChanged && d.writer != nil {
+	batch.secrets.Drop()
+	d.consumedSecrets.batch = nil
+	if d.writer != nil {
 		d.saveKeyring()
+	}
+}
+
+// dropUnneededSecrets deletes the consumed secrets that no unread record can need.
+func (d *Device) dropUnneededSecrets(ctx context.Context) error {
+	pending := &d.consumedSecrets
+	err := pending.mutex.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer pending.mutex.unlock()
+	d.dropBatchIfRead()
+	if pending.batch == nil {
+		pending.batch, err = d.buildConsumedSecretBatch(ctx)
+		d.dropBatchIfRead()
+	}
+	return err
+}
+
+// dropSecretsBeforeDisconnect makes no request while the device has no node or a known backlog. The secrets then
+// stay in the store until a later connection.
+func (d *Device) dropSecretsBeforeDisconnect() {
+	c, err := d.getConnection()
+	hasBacklog := func(view groupstate.State) bool { return view.NeedsJoin() || view.NeedsRecords() }
+	if err != nil || !isClosed(c.accountKnown) || c.session.GetWaitReason() != nil ||
+		d.keyring.ListConsumedSecrets().IsEmpty() || d.hasGroupWith(hasBacklog) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, disconnectTimeout)
+	defer cancel()
+	err = d.dropUnneededSecrets(ctx)
+	if err != nil {
+		d.config.Logger.Warn("deleting consumed secrets before the disconnection failed", "error", err)
 	}
 }

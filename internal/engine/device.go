@@ -221,6 +221,7 @@ func (d *Device) stop(cause error) {
 
 // Close stops the device and waits until its state is durable.
 func (d *Device) Close() error {
+	d.dropSecretsBeforeDisconnect()
 	if d.isClosed.Swap(true) {
 		return nil
 	}

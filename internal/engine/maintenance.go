@@ -60,7 +60,7 @@ func (d *Device) runMaintenance(ctx context.Context) error {
 	if err := d.waitUntilResumed(ctx); err != nil {
 		return err
 	}
-	d.maintainConsumedSecrets()
+	d.scheduleTask(&d.consumedSecrets.task, d.dropUnneededSecrets)
 	return d.maintainKeyring(ctx)
 }
 
@@ -73,7 +73,7 @@ func (d *Device) finishAccountWork(ctx context.Context) error {
 			d.config.Logger.Warn("maintaining the inner group failed", "error", err)
 		}
 	}
-	if err := d.maintainKeyring(ctx); err != nil {
+	if err := errors.Join(d.dropUnneededSecrets(ctx), d.maintainKeyring(ctx)); err != nil {
 		d.config.Logger.Warn("maintaining the keyring failed", "error", err)
 	}
 	d.finishUpload(ctx)

@@ -287,7 +287,6 @@ func (d *Device) Sync(ctx context.Context) error {
 		return cmp.Or(g.skipRefusal(syncGroup(ctx)), d.writer.WaitForCapacity(ctx))
 	})
 	if err == nil {
-		d.dropUnneededSecrets()
 		err = d.finishAccountWork(ctx)
 	}
 	return cmp.Or(err, d.writer.Flush(ctx))

@@ -41,6 +41,18 @@ groups have reached those heads. A group that stays unread therefore keeps the l
 
 The list costs forward secrecy only for secrets consumed since the last deletion. After an interrupted backlog the store has no more of them than it had while the device was offline.
 After a crash online it has those of up to a minute, where it had those of 5 s. A lost message cannot be replaced, so that was accepted.
-At first a disconnection deleted the list only after a `Sync` or a maintenance run, and `TestStoreDoesNotGrowWithTraffic` failed. A connection now tracks whether it knows every head.
+At first a disconnection deleted the list only after a `Sync` or a maintenance run, and `TestStoreDoesNotGrowWithTraffic` failed. A connection then tracked whether it knew every head.
+
+**Pushed heads were not enough.** We took a device that had resumed to know every head. But a gateway [holds](../lazy-commits.md) a colleague's commit, which can carry a sibling's Update, and any push can be late.
+With one commit withheld, a maintenance run or a disconnection deleted its secret, and the next message was a gap. The device now lists the secrets, and then reads the account and the heads linearizably.
+That replaced the connection's tracking. It costs two requests for each deletion, and none without a consumed secret.
+
+| Option | Decision |
+|---|---|
+| Hold no commit that carries a user's Update | Rejected: a stalled stream or a full link has the same effect |
+| Delete after a fixed delay | Rejected: on a full link a hold has no bound |
+| Delete nothing at a disconnection | Rejected: a closed store would keep secrets that it can lose. `Disconnect` waits up to 3 s instead, and not at all without a node or with a known backlog |
+
+By reading, a group that the account does not list yet is still not covered. Its report normally takes one round trip between shards.
 
 **Tests.** `TestFaultTransferredSeedsDisplaceTheEscrowKey`, `TestFaultReturningSiblingDeletesUnreadGenerations`, `false_claim_test.go`, `sibling_generation_test.go`, `displacement_test.go`, `consumed_secrets_test.go`, `retention_limit_test.go`.
