@@ -23,4 +23,13 @@ awaits its eviction and the list is empty, so it no longer matters which commit 
 
 **Cost.** Nothing unless a user has recovered. Then one commit for each 896 bytes of names and keys, about 15 users.
 
-**What remains.** The SDK of 0.3.0 neither commits nor reads a key update, so its deposits have only the old keys.
+**A rebuilder with the SDK of 0.3.0** commits no key update. The service let it finish, so even the messages of newer senders were a gap (`partial_rebuild_test.go`).
+Such a rebuild now stays pending as a *partial rebuild*, for newer SDKs only. The first of them rebuilds the group again, unless no key update is left, as after the user's rejoin.
+
+| Option | Why not |
+|---|---|
+| Refuse the old SDK's finish | A group without a newer member online would accept no message |
+| Prefer a newer rebuilder for the lease | The same gap whenever none is online |
+| A sender commits only the key update | One commit instead of a Welcome for each member, but the service would get a key in without a rebuild. The case is too rare to pay for that |
+
+**What remains.** The SDK of 0.3.0 reads no key update, so its own deposits have only the old keys. Another member could deposit for it only if a key update applied to earlier epochs, which would open them to a compromised node.

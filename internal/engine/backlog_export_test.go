@@ -10,7 +10,9 @@ func (d *Device) GetBacklogSequences(id GroupID) (received, head uint64) {
 }
 
 // MaintainConsumedSecrets is that step of a maintenance run.
-func (d *Device) MaintainConsumedSecrets(ctx context.Context) error { return d.dropUnneededSecrets(ctx) }
+func (d *Device) MaintainConsumedSecrets(ctx context.Context) error {
+	return d.dropUnneededSecrets(ctx)
+}
 
 // HasConsumedSecrets reports whether the keyring keeps a consumed secret of a sibling.
 func (d *Device) HasConsumedSecrets() bool { return !d.keyring.ListConsumedSecrets().IsEmpty() }

@@ -47,7 +47,10 @@ func TestConsumedSecretsStayExactlyUntilEarlierRecordsAreRead(t *testing.T) {
 		h.waitUntil("the phone knows the head", func() bool { _, head := phone.GetBacklogSequences(slowGroup); return head == sequence })
 		return sequence
 	}
-	h.waitUntil("no secret is kept", func() bool { h.requireNoError(phone.MaintainConsumedSecrets(h.ctx)); return !phone.HasConsumedSecrets() })
+	h.waitUntil("no secret is kept", func() bool {
+		h.requireNoError(phone.MaintainConsumedSecrets(h.ctx))
+		return !phone.HasConsumedSecrets()
+	})
 	earlierSequence := withholdMessage()
 	h.requireSuccess(laptop.UpdateLeaf(h.ctx, otherGroup))
 	h.requireNoError(phone.SyncGroup(h.ctx, otherGroup))
@@ -61,7 +64,10 @@ func TestConsumedSecretsStayExactlyUntilEarlierRecordsAreRead(t *testing.T) {
 
 	withholdMessage()
 	lastSequence.Store(earlierSequence)
-	h.waitUntil("the secret is deleted", func() bool { h.requireNoError(phone.MaintainConsumedSecrets(h.ctx)); return !phone.HasConsumedSecrets() })
+	h.waitUntil("the secret is deleted", func() bool {
+		h.requireNoError(phone.MaintainConsumedSecrets(h.ctx))
+		return !phone.HasConsumedSecrets()
+	})
 }
 
 // The proxy withholds the pushes of one group, as a gateway that holds a commit does. A thief repeats that commit's

@@ -47,7 +47,7 @@ func (m *Machine) screenAndUnlock(command []byte, isMember func() bool) []byte {
 	id, _, message := new(View).parseMessageCommand(command) // EncodeMessage has built it.
 	group := m.groups.peekGroup(id)
 	if group == nil || message.epoch > group.Epoch || group.RevokedCommits != nil ||
-		group.checkMessageEpoch(message.epoch) != nil || group.EscrowUserCount > 0 {
+		group.checkMessageEpoch(message.epoch) != nil || group.EscrowUserCount > 0 || group.PartialRebuild != nil {
 		m.cacheMutex.Unlock()
 		return nil
 	}
@@ -73,8 +73,8 @@ type Screening struct {
 	Wrap *WrapPlan
 }
 
-// SenderAbilities are the refusals that a sender handles, and whether it accepts a wrap, which needs both.
-type SenderAbilities struct{ CanDeposit, CanRepair, CanWrap bool }
+// SenderAbilities are the refusals that a sender handles, and whether it accepts a wrap, which needs the first two.
+type SenderAbilities struct{ CanDeposit, CanRepair, CanUpdateKeys, CanWrap bool }
 
 // ScreenMessage returns only refusals that are final, and therefore right even on a deposed leader, or REPAIR_REQUIRED.
 func (v *View) ScreenMessage(command []byte, sender SenderAbilities) (Screening, error) {
@@ -90,6 +90,12 @@ func (v *View) ScreenMessage(command []byte, sender SenderAbilities) (Screening,
 			return Screening{Command: command, IsAhead: true}, nil
 		}
 		needsWrap, refusal = v.checkWrappableEpoch(group, &message)
+	}
+	if rebuild := GetPendingRebuild(&group.Group, sender.CanUpdateKeys); refusal == nil && rebuild != nil {
+		if cursor > group.head { // Apply does not repeat this check.
+			return Screening{Command: command, IsAhead: true}, nil
+		}
+		refusal = NewRebuildError(rebuild)
 	}
 	if refusal == nil && isMember && sender.CanRepair && group.RevokedCommits != nil {
 		refusal = newRepairError(group.RevokedCommits)

@@ -56,14 +56,34 @@ func (v *View) ListSkippedUsers(id ID, restoreSequence uint64) (users []string) 
 	return users
 }
 
+// GetPendingRebuild returns nil, or the rebuild that must precede a device's messages. A device that reads no key update
+// would gain nothing by waiting for one.
+func GetPendingRebuild(row *grouppb.Group, canUpdateKeys bool) *grouppb.Rebuild {
+	if row.GetRebuild() == nil && canUpdateKeys {
+		return row.GetPartialRebuild()
+	}
+	return row.GetRebuild()
+}
+
 // applyFinishRebuild opens the next epoch to messages. The current one may have refused some, and that is final.
 func (t *transaction) applyFinishRebuild(id ID, restoreSequence uint64) error {
 	group := t.loadGroup(id)
-	if group == nil || group.Rebuild.GetRestoreSequence() != restoreSequence {
+	if group == nil {
 		return nil
 	}
-	if len(group.Rebuild.RemovedUsers) > 0 || len(t.ListSkippedUsers(id, restoreSequence)) > 0 {
-		return NewRebuildError(group.Rebuild)
+	rebuild := GetPendingRebuild(&group.Group, true)
+	if rebuild == nil || rebuild.RestoreSequence != restoreSequence {
+		return nil
+	}
+	if len(rebuild.RemovedUsers) > 0 || len(t.ListSkippedUsers(id, restoreSequence)) > 0 {
+		return NewRebuildError(rebuild)
+	}
+	if t.store.GetCommandVersion() < shard.Version4 || t.FindKeyUpdate(id) == nil {
+		group.PartialRebuild = nil
+	} else if group.Rebuild != nil {
+		group.PartialRebuild = rebuild
+	} else {
+		return nil
 	}
 	group.Rebuild, group.FirstMessageEpoch = nil, max(group.FirstMessageEpoch, group.Epoch)
 	if t.rulesVersion > 0 {

@@ -68,8 +68,10 @@ type Group struct {
 	// Rises with each addition to revoked_commits that recovery entries can repair.
 	RecoveryVersion      uint64 `protobuf:"varint,63,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
 	LastKeyTableSequence uint64 `protobuf:"varint,64,opt,name=last_key_table_sequence,json=lastKeyTableSequence,proto3" json:"last_key_table_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A rebuild that has ended without its key updates, as one by the SDK of 0.3.0 does. It is still pending for newer SDKs.
+	PartialRebuild *Rebuild `protobuf:"bytes,85,opt,name=partial_rebuild,json=partialRebuild,proto3" json:"partial_rebuild,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -268,6 +270,13 @@ func (x *Group) GetLastKeyTableSequence() uint64 {
 		return x.LastKeyTableSequence
 	}
 	return 0
+}
+
+func (x *Group) GetPartialRebuild() *Rebuild {
+	if x != nil {
+		return x.PartialRebuild
+	}
+	return nil
 }
 
 // Rebuild is what a restored group needs before it accepts a message.
@@ -3510,7 +3519,7 @@ var File_internal_service_group_grouppb_group_proto protoreflect.FileDescriptor
 
 const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\n" +
-	"*internal/service/group/grouppb/group.proto\x12\fkorvel.group\x1a+internal/service/servicepb/change_log.proto\x1a)internal/service/servicepb/distrust.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\xc1\b\n" +
+	"*internal/service/group/grouppb/group.proto\x12\fkorvel.group\x1a+internal/service/servicepb/change_log.proto\x1a)internal/service/servicepb/distrust.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/group.proto\"\x81\t\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x13first_message_epoch\x18\x02 \x01(\x04R\x11firstMessageEpoch\x12%\n" +
@@ -3538,7 +3547,8 @@ const file_internal_service_group_grouppb_group_proto_rawDesc = "" +
 	"\x10held_epoch_count\x18= \x01(\x04R\x0eheldEpochCount\x12D\n" +
 	"\x0frevoked_commits\x18> \x01(\v2\x1b.korvel.group.DeviceCommitsR\x0erevokedCommits\x12)\n" +
 	"\x10recovery_version\x18? \x01(\x04R\x0frecoveryVersion\x125\n" +
-	"\x17last_key_table_sequence\x18@ \x01(\x04R\x14lastKeyTableSequence\"o\n" +
+	"\x17last_key_table_sequence\x18@ \x01(\x04R\x14lastKeyTableSequence\x12>\n" +
+	"\x0fpartial_rebuild\x18U \x01(\v2\x15.korvel.group.RebuildR\x0epartialRebuild\"o\n" +
 	"\aRebuild\x12)\n" +
 	"\x10restore_sequence\x18\x01 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -3886,61 +3896,62 @@ var file_internal_service_group_grouppb_group_proto_goTypes = []any{
 var file_internal_service_group_grouppb_group_proto_depIdxs = []int32{
 	1,  // 0: korvel.group.Group.rebuild:type_name -> korvel.group.Rebuild
 	5,  // 1: korvel.group.Group.revoked_commits:type_name -> korvel.group.DeviceCommits
-	36, // 2: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
-	10, // 3: korvel.group.Member.joins:type_name -> korvel.group.Join
-	3,  // 4: korvel.group.Member.spans:type_name -> korvel.group.Span
-	5,  // 5: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
-	8,  // 6: korvel.group.Member.leaf_holders:type_name -> korvel.group.LeafHolders
-	6,  // 7: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
-	37, // 8: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	35, // 9: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
-	36, // 10: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
-	37, // 11: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
-	38, // 12: korvel.group.Commit.record:type_name -> korvel.v1.Record
-	2,  // 13: korvel.group.Commit.next:type_name -> korvel.group.Epoch
-	16, // 14: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
-	11, // 15: korvel.group.Commit.removals:type_name -> korvel.group.Removal
-	5,  // 16: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
-	19, // 17: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
-	39, // 18: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
-	18, // 19: korvel.group.Commit.updated_keys:type_name -> korvel.group.UpdatedKey
-	40, // 20: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
-	11, // 21: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
-	11, // 22: korvel.group.Expel.removals:type_name -> korvel.group.Removal
-	41, // 23: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
-	11, // 24: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
-	21, // 25: korvel.group.RemoveForgedLeaf.expel:type_name -> korvel.group.Expel
-	13, // 26: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
-	42, // 27: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
-	40, // 28: korvel.group.Command.actor:type_name -> korvel.service.Actor
-	32, // 29: korvel.group.Command.writer:type_name -> korvel.group.Writer
-	34, // 30: korvel.group.Command.hints:type_name -> korvel.group.Hint
-	43, // 31: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
-	17, // 32: korvel.group.Command.commit:type_name -> korvel.group.Commit
-	20, // 33: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
-	44, // 34: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	28, // 35: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
-	29, // 36: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
-	30, // 37: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
-	31, // 38: korvel.group.Command.expire:type_name -> korvel.group.Expire
-	45, // 39: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
-	46, // 40: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
-	25, // 41: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
-	14, // 42: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
-	27, // 43: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
-	5,  // 44: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
-	7,  // 45: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
-	9,  // 46: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
-	21, // 47: korvel.group.Command.expel:type_name -> korvel.group.Expel
-	23, // 48: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
-	22, // 49: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
-	47, // 50: korvel.group.Command.advance_audit:type_name -> korvel.service.LeafAudit
-	24, // 51: korvel.group.Command.remove_forged_leaf:type_name -> korvel.group.RemoveForgedLeaf
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	1,  // 2: korvel.group.Group.partial_rebuild:type_name -> korvel.group.Rebuild
+	36, // 3: korvel.group.Member.state:type_name -> korvel.v1.Membership.State
+	10, // 4: korvel.group.Member.joins:type_name -> korvel.group.Join
+	3,  // 5: korvel.group.Member.spans:type_name -> korvel.group.Span
+	5,  // 6: korvel.group.Member.device_commits:type_name -> korvel.group.DeviceCommits
+	8,  // 7: korvel.group.Member.leaf_holders:type_name -> korvel.group.LeafHolders
+	6,  // 8: korvel.group.DeviceCommits.chains:type_name -> korvel.group.CommitChain
+	37, // 9: korvel.group.Join.kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	35, // 10: korvel.group.PendingDeposit.users:type_name -> korvel.group.PendingDeposit.User
+	36, // 11: korvel.group.MemberChange.state:type_name -> korvel.v1.Membership.State
+	37, // 12: korvel.group.MemberChange.join_kind:type_name -> korvel.v1.GetJoinResponse.Kind
+	38, // 13: korvel.group.Commit.record:type_name -> korvel.v1.Record
+	2,  // 14: korvel.group.Commit.next:type_name -> korvel.group.Epoch
+	16, // 15: korvel.group.Commit.changes:type_name -> korvel.group.MemberChange
+	11, // 16: korvel.group.Commit.removals:type_name -> korvel.group.Removal
+	5,  // 17: korvel.group.Commit.device_commit:type_name -> korvel.group.DeviceCommits
+	19, // 18: korvel.group.Commit.carried_edits:type_name -> korvel.group.CarriedEdit
+	39, // 19: korvel.group.Commit.key_table:type_name -> korvel.v1.KeyTable
+	18, // 20: korvel.group.Commit.updated_keys:type_name -> korvel.group.UpdatedKey
+	40, // 21: korvel.group.CarriedEdit.actor:type_name -> korvel.service.Actor
+	11, // 22: korvel.group.RequestRemoval.removal:type_name -> korvel.group.Removal
+	11, // 23: korvel.group.Expel.removals:type_name -> korvel.group.Removal
+	41, // 24: korvel.group.SuspectCommits.undone_ranges:type_name -> korvel.service.UndoneRange
+	11, // 25: korvel.group.Reinstate.removals:type_name -> korvel.group.Removal
+	21, // 26: korvel.group.RemoveForgedLeaf.expel:type_name -> korvel.group.Expel
+	13, // 27: korvel.group.DepositEscrow.escrow:type_name -> korvel.group.Escrow
+	42, // 28: korvel.group.Resolve.attempts:type_name -> korvel.service.JoinAttempt
+	40, // 29: korvel.group.Command.actor:type_name -> korvel.service.Actor
+	32, // 30: korvel.group.Command.writer:type_name -> korvel.group.Writer
+	34, // 31: korvel.group.Command.hints:type_name -> korvel.group.Hint
+	43, // 32: korvel.group.Command.undo_report:type_name -> korvel.service.MembershipReport
+	17, // 33: korvel.group.Command.commit:type_name -> korvel.group.Commit
+	20, // 34: korvel.group.Command.request_removal:type_name -> korvel.group.RequestRemoval
+	44, // 35: korvel.group.Command.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	28, // 36: korvel.group.Command.resolve:type_name -> korvel.group.Resolve
+	29, // 37: korvel.group.Command.refuse:type_name -> korvel.group.Refuse
+	30, // 38: korvel.group.Command.acknowledge_reports:type_name -> korvel.group.AcknowledgeReports
+	31, // 39: korvel.group.Command.expire:type_name -> korvel.group.Expire
+	45, // 40: korvel.group.Command.restore:type_name -> korvel.service.RestoreStep
+	46, // 41: korvel.group.Command.seal:type_name -> korvel.service.SealRequest
+	25, // 42: korvel.group.Command.deposit_escrow:type_name -> korvel.group.DepositEscrow
+	14, // 43: korvel.group.Command.defer_deposit:type_name -> korvel.group.PendingDeposit
+	27, // 44: korvel.group.Command.store_attestation:type_name -> korvel.group.StoreAttestation
+	5,  // 45: korvel.group.Command.finish_repair:type_name -> korvel.group.DeviceCommits
+	7,  // 46: korvel.group.Command.verified_epochs:type_name -> korvel.group.VerifiedEpochs
+	9,  // 47: korvel.group.Command.seal_budget:type_name -> korvel.group.SealBudget
+	21, // 48: korvel.group.Command.expel:type_name -> korvel.group.Expel
+	23, // 49: korvel.group.Command.reinstate:type_name -> korvel.group.Reinstate
+	22, // 50: korvel.group.Command.suspect_commits:type_name -> korvel.group.SuspectCommits
+	47, // 51: korvel.group.Command.advance_audit:type_name -> korvel.service.LeafAudit
+	24, // 52: korvel.group.Command.remove_forged_leaf:type_name -> korvel.group.RemoveForgedLeaf
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_group_grouppb_group_proto_init() }

@@ -51,6 +51,7 @@ func (m *Group) CloneVT() *Group {
 	r.RevokedCommits = m.RevokedCommits.CloneVT()
 	r.RecoveryVersion = m.RecoveryVersion
 	r.LastKeyTableSequence = m.LastKeyTableSequence
+	r.PartialRebuild = m.PartialRebuild.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1390,6 +1391,18 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartialRebuild != nil {
+		size, err := m.PartialRebuild.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.LastKeyTableSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastKeyTableSequence))
@@ -4783,6 +4796,10 @@ func (m *Group) SizeVT() (n int) {
 	if m.LastKeyTableSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastKeyTableSequence))
 	}
+	if m.PartialRebuild != nil {
+		l = m.PartialRebuild.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6684,6 +6701,42 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialRebuild", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PartialRebuild == nil {
+				m.PartialRebuild = &Rebuild{}
+			}
+			if err := m.PartialRebuild.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,12 @@ func (c *call) leaseRepair(request *korvelv1.LeaseRepairRequest) (*korvelv1.Leas
 	case listsUsers:
 		return c.listUnjoinedUsers(request)
 	case !request.Release:
+		if request.OnlyForRebuild {
+			err := c.finishPartialRebuild()
+			if err != nil {
+				return nil, err
+			}
+		}
 		return c.acquireRepairLease(request)
 	case request.RebuiltSequence != 0:
 		keyUpdate, err := c.finishRebuild(request.RebuiltSequence)
@@ -98,7 +104,9 @@ func (c *call) acquireRepairLease(request *korvelv1.LeaseRepairRequest) (*korvel
 			isNeeded = isNeeded && response.LastKeyTableSequence <= *request.AfterKeyTable
 		}
 		if request.OnlyForRebuild {
-			response.RestoreSequence, response.RemovedUsers = row.GetRebuild().GetRestoreSequence(), row.GetRebuild().GetRemovedUsers()
+			// An evicted user's rejoin waits for no key update.
+			rebuild := group.GetPendingRebuild(row, canUpdateKeys(c.caller) && member.State == korvelv1.Membership_MEMBER)
+			response.RestoreSequence, response.RemovedUsers = rebuild.GetRestoreSequence(), rebuild.GetRemovedUsers()
 			isNeeded = response.RestoreSequence != 0
 		}
 		response.Granted = isNeeded && coordinator.AcquireRepair(scheduler.RepairClaim{

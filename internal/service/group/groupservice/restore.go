@@ -51,7 +51,7 @@ func (c *call) finishRebuild(restoreSequence uint64) (keyUpdate []byte, err erro
 	var update *escrowpb.KeyUpdate
 	var refusal error
 	err = c.readSnapshot(func(view *group.View) error {
-		caller, rebuild := view.GetMember(c.id, c.caller.User), view.GetGroup(c.id).GetRebuild()
+		caller, rebuild := view.GetMember(c.id, c.caller.User), group.GetPendingRebuild(view.GetGroup(c.id), canUpdateKeys(c.caller))
 		if caller.GetState() != korvelv1.Membership_MEMBER {
 			return group.NewNotMemberError(c.id, c.caller.User)
 		} else if rebuild.GetRestoreSequence() != restoreSequence {
@@ -62,7 +62,7 @@ func (c *call) finishRebuild(restoreSequence uint64) (keyUpdate []byte, err erro
 		}
 		if len(skippedUsers) > 0 { // Their eviction could precede the command, and need a key update.
 			refusal = group.NewRebuildError(rebuild)
-		} else if c.caller.ClientVersion >= korvelv1.ClientVersion4 {
+		} else if canUpdateKeys(c.caller) {
 			update = view.FindKeyUpdate(c.id)
 		}
 		return nil
@@ -75,6 +75,28 @@ func (c *call) finishRebuild(restoreSequence uint64) (keyUpdate []byte, err erro
 	body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
 	_, err = c.proposeWrite(&grouppb.Command{Body: body})
 	return nil, err
+}
+
+func canUpdateKeys(caller *servicepb.Caller) bool {
+	return caller.ClientVersion >= korvelv1.ClientVersion4
+}
+
+// finishPartialRebuild spares the caller a second rebuild if no key update is left, as after the evicted users' rejoins.
+func (c *call) finishPartialRebuild() error {
+	var restoreSequence uint64
+	err := c.readSnapshot(func(view *group.View) error {
+		row := view.GetGroup(c.id)
+		if row.GetRebuild() == nil && row.GetPartialRebuild() != nil && view.FindKeyUpdate(c.id) == nil {
+			restoreSequence = row.PartialRebuild.RestoreSequence
+		}
+		return nil
+	})
+	if err != nil || restoreSequence == 0 {
+		return err
+	}
+	body := &grouppb.Command_FinishRebuild{FinishRebuild: restoreSequence}
+	_, err = c.proposeCommand(c.ctx, &grouppb.Command{GroupId: c.id[:], Body: body})
+	return err
 }
 
 // evictSkippedUser first stores the devices of user, who may have had no revocation, as the recipients of

@@ -173,3 +173,43 @@ func TestRebuildEndsOnlyAfterTheKeyUpdatesOfRecoveredUsers(t *testing.T) {
 		f.requireSuccess(rebuilder, f.buildAttestation(rebuilder, rebuilder.Group.Epoch(), eviction))
 	})
 }
+
+func TestPartialRebuildRefusesOnlyNewSDKsUntilNoKeyUpdateIsLeft(t *testing.T) {
+	runWithGroup(t, 2, func(f *fixture) {
+		member, evicted := f.members[0], f.members[1]
+		f.accounts.verdict, f.clientVersion = servicepb.ExpediteResponse_EVICT, korvelv1.ClientVersion3
+		f.sealMember(evicted, 1)
+		f.awaitEviction(member)
+		f.commitServiceProposals(member)
+		f.restoreGroup()
+		grouptest.Must(servicepb.Seal.Call(f.Context(), f.cluster.Router(2), groupShard, &servicepb.SealRequest{
+			User: evicted.User, RevocationCount: 1, GroupIds: [][]byte{f.id[:]},
+			DeviceKeys: [][]byte{generateDeviceKey()}, EscrowKey: generateDeviceKey(),
+		}))
+		f.syncMembers(member, member)
+		f.resyncMember(member)
+		finish := &korvelv1.LeaseRepairRequest{Release: true, RebuiltSequence: restoreSequence}
+		requirePendingRestore := func(expected uint64) {
+			f.Helper()
+			lease := f.requireSuccess(member, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true}).GetRepairLease()
+			if lease.RestoreSequence != expected {
+				f.Fatalf("client version %d gets restore_sequence %d, expected %d", f.clientVersion, lease.RestoreSequence, expected)
+			}
+		}
+		f.requireSuccess(member, finish)
+		f.commitProposals(member)
+		f.requireSuccess(member, finish) // A delayed copy ends no epoch.
+		requirePendingRestore(0)
+		f.requireError(member, member.BuildMessage("needs only a deposit"), korvelv1.Error_ESCROW_REQUIRED)
+
+		f.clientVersion = korvelv1.ClientVersion4
+		f.requireError(member, member.BuildMessage("early"), korvelv1.Error_REBUILD_REQUIRED)
+		requirePendingRestore(restoreSequence)
+		f.requireSuccess(member, member.BuildCarryingCommit(f.requireSuccess(member, finish).GetRepairLease().GetKeyUpdate()))
+		f.syncMembers(member)
+		refused := member.BuildMessage("refused")
+		f.requireError(member, refused, korvelv1.Error_REBUILD_REQUIRED)
+		requirePendingRestore(0)
+		f.requireError(member, refused, korvelv1.Error_GROUP_SEALED) // A delayed copy.
+	})
+}

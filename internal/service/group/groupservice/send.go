@@ -82,6 +82,7 @@ func (s *service) sendMessage(ctx context.Context, id group.ID, buffer *sendBuff
 		depositor: group.NewDepositor(caller.User, caller.DeviceKey),
 	}
 	c.CanDeposit, c.CanRepair = caller.HandlesDeposits, request.CanRepair
+	c.CanUpdateKeys = canUpdateKeys(caller)
 	if c.CanWrap = request.CanWrap && c.CanDeposit && c.CanRepair; c.CanWrap {
 		c.plainCommand = slices.Clone(command)
 	}
