@@ -30,6 +30,8 @@ type Handler struct {
 	HandlesDeposits bool
 	// ClientVersion is AuthenticateRequest.client_version. It defaults to korvelv1.ClientVersion3.
 	ClientVersion uint32
+	// ErasureConfirmation is AuthenticateRequest.erasure_confirmation.
+	ErasureConfirmation []byte
 	// GetHistory returns AuthenticateRequest.account_sequence and history_receipts. It must not use the Client.
 	GetHistory func() (accountSequence uint64, receipts []*korvelv1.HistoryReceipt)
 	// LogReceipt takes each log_receipt before the response or push that has it is delivered.
@@ -153,6 +155,7 @@ func (s *Session) buildAuthentication(conn *connection) *korvelv1.Request {
 			AcceptsHomeAddresses:   len(s.client.config.Addresses) > 1 && s.client.countSessions() == 1,
 			HandlesDeposits:        s.handler.HandlesDeposits,
 			AcceptsAbridgedCommits: s.handler.AcceptsAbridgedCommits,
+			ErasureConfirmation:    s.handler.ErasureConfirmation,
 			ClientVersion:          cmp.Or(s.handler.ClientVersion, korvelv1.ClientVersion3),
 		},
 	}}

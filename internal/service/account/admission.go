@@ -34,6 +34,7 @@ const (
 // CredentialIssuer is implemented by *credential.Issuer.
 type CredentialIssuer interface {
 	Issue(credential.Credential) (*credential.Credential, error)
+	SignErasureNotice(user string, device credential.DeviceID) ([]byte, error)
 }
 
 // CredentialVerifier is implemented by *credential.KeySet.

@@ -143,6 +143,10 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.editAccount(t.caller.User).approveRecovery(body.ApproveRecovery)
 	case *accountpb.Command_DecideReview:
 		return t.editAccount(t.caller.User).decideReview(body.DecideReview)
+	case *accountpb.Command_RequestErasure:
+		return t.editAccount(t.caller.User).requestErasure(body.RequestErasure)
+	case *accountpb.Command_ConfirmErasure:
+		t.editAccount(t.caller.User).confirmErasure(body.ConfirmErasure)
 	case *accountpb.Command_SaveProviderKeys:
 		t.saveProviderKeys(body.SaveProviderKeys)
 	case *accountpb.Command_ReserveSubject:

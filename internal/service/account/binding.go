@@ -114,7 +114,8 @@ func (t *transaction) checkSignIn(command *accountpb.Command) error {
 		return nil
 	}
 	entry := GetDirectoryEntry(t.store, t.caller.User)
-	if entry != nil && !IsOwner(entry, command.SignIn, command.GetRevoke() != nil || command.GetDecideReview() != nil) {
+	isAboutTheft := command.GetRevoke() != nil || command.GetDecideReview() != nil || command.GetRequestErasure() != nil
+	if entry != nil && !IsOwner(entry, command.SignIn, isAboutTheft) {
 		return NewOtherUserError(command.SignIn, t.caller.User)
 	}
 	if entry != nil && command.SignIn.NeedsApprovalToBind && !isBoundTo(entry, command.SignIn) {

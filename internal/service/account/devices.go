@@ -283,5 +283,6 @@ func ListDevices(reader shard.Reader, user string) (devices []*korvelv1.Device) 
 	})
 	slices.SortStableFunc(devices, func(a, b *korvelv1.Device) int { return cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs) })
 	fillLegacyApprovals(reader, user, devices)
+	fillErasureStates(reader, user, devices)
 	return devices
 }

@@ -22,7 +22,8 @@ func selectLedgerCommand(command *accountpb.Command) *accountpb.Command {
 	reduced := &accountpb.Command{FormatVersion: command.FormatVersion, UnixMs: command.UnixMs, Caller: command.Caller}
 	switch body := command.Body.(type) {
 	case *accountpb.Command_Enrol, *accountpb.Command_RequestLink, *accountpb.Command_Deactivate,
-		*accountpb.Command_ApproveRecovery, *accountpb.Command_ReassignName, *accountpb.Command_DecideReview:
+		*accountpb.Command_ApproveRecovery, *accountpb.Command_ReassignName, *accountpb.Command_DecideReview,
+		*accountpb.Command_RequestErasure, *accountpb.Command_ConfirmErasure:
 		return command
 	case *accountpb.Command_Revoke:
 		if len(body.Revoke.InnerCommit.GetSealedEpochs()) > 0 { // The ledger would keep them beyond their expiry.

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"korvel.example/korvel/internal/service/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
@@ -75,6 +76,12 @@ type signInExchange struct {
 	URL     string `json:"url,omitempty"`
 	IDToken string `json:"idToken,omitempty"`
 	User    string `json:"user,omitempty"`
+	// Erasure, in a request, makes the token valid for the erasure of that device.
+	Erasure *struct {
+		DeviceKey       []byte `json:"deviceKey"`
+		RevocationCount uint64 `json:"revocationCount,string"`
+		Salt            []byte `json:"salt"`
+	} `json:"erasure,omitempty"`
 }
 
 func (c console) beginSignIn(_ context.Context, body []byte) ([]byte, error) {
@@ -83,6 +90,9 @@ func (c console) beginSignIn(_ context.Context, body []byte) ([]byte, error) {
 		return nil, wrapDecodingError(err)
 	}
 	authorization := signin.NewAuthorization(request.URL, rand.Text())
+	if erasure := request.Erasure; erasure != nil {
+		authorization.Nonce = korvelv1.ComputeSignInNonce(korvelv1.SignIn_ERASE, erasure.DeviceKey, erasure.RevocationCount, erasure.Salt)
+	}
 	providerURL, err := c.server.config.SignIn.SelectByOrganization(request.Organization).BuildAuthorizationURL(authorization)
 	if err != nil {
 		return nil, convertSignInError(err)

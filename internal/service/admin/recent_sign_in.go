@@ -53,7 +53,7 @@ func needsRecentSignIn(request sizedRequest) bool {
 		return true
 	case *korvelv1.Request:
 		return request.GetRevoke() != nil || request.GetDecideReview() != nil || request.GetUndoMembershipChanges() != nil ||
-			request.GetApproveRecovery() != nil
+			request.GetApproveRecovery() != nil || request.GetRequestErasure() != nil
 	}
 	return false
 }
@@ -64,6 +64,9 @@ func (a Authenticator) authenticate(ctx context.Context, proof *servicepb.Admini
 	identity, err := a.SignIn.VerifyAdministrator(ctx, proof.GetIdToken())
 	if err != nil || !needsRecentSignIn(request) {
 		return identity, convertSignInError(err)
+	}
+	if err := checkErasureNonce(identity, request); err != nil {
+		return nil, err
 	}
 	_, err = a.SignIn.VerifyToken(ctx, proof.IdToken)
 	if !errors.Is(err, signin.ErrStaleSignIn) {

@@ -80,6 +80,7 @@ var requestKinds = indexRequestKinds([]requestKind{
 	{name: "undo_membership_changes", destination: destinationOwnAccount},
 	{name: "get_review", destination: destinationOwnAccount, flowKind: traffic.KindRead},
 	{name: "decide_review", destination: destinationOwnAccount, hasPriority: true},
+	{name: "request_erasure", destination: destinationOwnAccount},
 
 	{name: "send", flowKind: traffic.KindMessage, destination: destinationGroup, maxBytes: messageRequestBytes, outlivesSession: true, isStored: true},
 	{name: "commit", flowKind: traffic.KindCommit, destination: destinationGroup, isChunked: true, maxBytes: largeRequestBytes, isStored: true},

@@ -137,6 +137,11 @@ func (s *secretStore) Issue(unsigned credential.Credential) (*credential.Credent
 	return s.Load().issuer.Issue(unsigned)
 }
 
+// SignErasureNotice signs with the current issuer key.
+func (s *secretStore) SignErasureNotice(user string, device credential.DeviceID) ([]byte, error) {
+	return s.Load().issuer.SignErasureNotice(user, device)
+}
+
 // VerifyLeaf checks a leaf's credential against the currently trusted issuer keys.
 func (s *secretStore) VerifyLeaf(identity, signatureKey []byte) (*credential.Credential, error) {
 	return s.Load().keySet.VerifyLeaf(identity, signatureKey)

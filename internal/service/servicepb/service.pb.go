@@ -93,8 +93,9 @@ type Caller struct {
 	HandlesDeposits bool   `protobuf:"varint,14,opt,name=handles_deposits,json=handlesDeposits,proto3" json:"handles_deposits,omitempty"`
 	ClientVersion   uint32 `protobuf:"varint,12,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
 	// As in AuthenticateRequest. They are set only for GetDeviceState.
-	HistoryReceipts []*v1.HistoryReceipt `protobuf:"bytes,50,rep,name=history_receipts,json=historyReceipts,proto3" json:"history_receipts,omitempty"`
-	AccountSequence uint64               `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
+	HistoryReceipts     []*v1.HistoryReceipt `protobuf:"bytes,50,rep,name=history_receipts,json=historyReceipts,proto3" json:"history_receipts,omitempty"`
+	AccountSequence     uint64               `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
+	ErasureConfirmation []byte               `protobuf:"bytes,140,opt,name=erasure_confirmation,json=erasureConfirmation,proto3" json:"erasure_confirmation,omitempty"`
 	// The highest revocation count at which the device is known to have been active. A revoked device's
 	// revocation_count can include its own revocation, and this cannot.
 	ActiveRevocationCount uint64 `protobuf:"varint,13,opt,name=active_revocation_count,json=activeRevocationCount,proto3" json:"active_revocation_count,omitempty"`
@@ -207,6 +208,13 @@ func (x *Caller) GetAccountSequence() uint64 {
 		return x.AccountSequence
 	}
 	return 0
+}
+
+func (x *Caller) GetErasureConfirmation() []byte {
+	if x != nil {
+		return x.ErasureConfirmation
+	}
+	return nil
 }
 
 func (x *Caller) GetActiveRevocationCount() uint64 {
@@ -2044,7 +2052,7 @@ var File_internal_service_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	"(internal/service/servicepb/service.proto\x12\x0ekorvel.service\x1a&internal/service/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\x82\x04\n" +
+	"(internal/service/servicepb/service.proto\x12\x0ekorvel.service\x1a&internal/service/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xb6\x04\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -2059,7 +2067,8 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x10handles_deposits\x18\x0e \x01(\bR\x0fhandlesDeposits\x12%\n" +
 	"\x0eclient_version\x18\f \x01(\rR\rclientVersion\x12D\n" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
-	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x126\n" +
+	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x122\n" +
+	"\x14erasure_confirmation\x18\x8c\x01 \x01(\fR\x13erasureConfirmation\x126\n" +
 	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"\x91\x02\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +

@@ -52,6 +52,11 @@ func (m *Caller) CloneVT() *Caller {
 		}
 		r.HistoryReceipts = tmpContainer
 	}
+	if rhs := m.ErasureConfirmation; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ErasureConfirmation = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -876,6 +881,15 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ErasureConfirmation) > 0 {
+		i -= len(m.ErasureConfirmation)
+		copy(dAtA[i:], m.ErasureConfirmation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasureConfirmation)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.HasOtherOrganizations {
 		i--
@@ -2898,6 +2912,10 @@ func (m *Caller) SizeVT() (n int) {
 	if m.HasOtherOrganizations {
 		n += 3
 	}
+	l = len(m.ErasureConfirmation)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3981,6 +3999,40 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOtherOrganizations = bool(v != 0)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureConfirmation", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureConfirmation = append(m.ErasureConfirmation[:0], dAtA[iNdEx:postIndex]...)
+			if m.ErasureConfirmation == nil {
+				m.ErasureConfirmation = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,19 +36,23 @@ const (
 	// The nonce has the keys of the revoked and of the calling device, concatenated, and a count from that revocation
 	// on. The token serves any number of requests.
 	SignIn_REVIEW SignIn_Action = 7
+	// The nonce has the keys of the revoked and of the calling device, concatenated, and a count from that revocation
+	// on. An administrator has no key.
+	SignIn_ERASE SignIn_Action = 40
 )
 
 // Enum value maps for SignIn_Action.
 var (
 	SignIn_Action_name = map[int32]string{
-		0: "UNSPECIFIED",
-		1: "ENROL",
-		2: "LINK",
-		3: "REVOKE",
-		4: "RECOVER",
-		5: "APPROVE_RECOVERY",
-		6: "UNDO",
-		7: "REVIEW",
+		0:  "UNSPECIFIED",
+		1:  "ENROL",
+		2:  "LINK",
+		3:  "REVOKE",
+		4:  "RECOVER",
+		5:  "APPROVE_RECOVERY",
+		6:  "UNDO",
+		7:  "REVIEW",
+		40: "ERASE",
 	}
 	SignIn_Action_value = map[string]int32{
 		"UNSPECIFIED":      0,
@@ -59,6 +63,7 @@ var (
 		"APPROVE_RECOVERY": 5,
 		"UNDO":             6,
 		"REVIEW":           7,
+		"ERASE":            40,
 	}
 )
 
@@ -141,6 +146,60 @@ func (Device_State) EnumDescriptor() ([]byte, []int) {
 	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type Erasure_State int32
+
+const (
+	Erasure_UNSPECIFIED Erasure_State = 0
+	Erasure_PENDING     Erasure_State = 1
+	// The device key has signed that the store is erased. Whoever has copied that key can do so too.
+	Erasure_CONFIRMED Erasure_State = 2
+	// The requesting device was revoked before the confirmation.
+	Erasure_CANCELLED Erasure_State = 3
+)
+
+// Enum value maps for Erasure_State.
+var (
+	Erasure_State_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "PENDING",
+		2: "CONFIRMED",
+		3: "CANCELLED",
+	}
+	Erasure_State_value = map[string]int32{
+		"UNSPECIFIED": 0,
+		"PENDING":     1,
+		"CONFIRMED":   2,
+		"CANCELLED":   3,
+	}
+)
+
+func (x Erasure_State) Enum() *Erasure_State {
+	p := new(Erasure_State)
+	*p = x
+	return p
+}
+
+func (x Erasure_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Erasure_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_korvel_v1_account_proto_enumTypes[2].Descriptor()
+}
+
+func (Erasure_State) Type() protoreflect.EnumType {
+	return &file_proto_korvel_v1_account_proto_enumTypes[2]
+}
+
+func (x Erasure_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Erasure_State.Descriptor instead.
+func (Erasure_State) EnumDescriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type AccountRecord_Kind int32
 
 const (
@@ -194,11 +253,11 @@ func (x AccountRecord_Kind) String() string {
 }
 
 func (AccountRecord_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_korvel_v1_account_proto_enumTypes[2].Descriptor()
+	return file_proto_korvel_v1_account_proto_enumTypes[3].Descriptor()
 }
 
 func (AccountRecord_Kind) Type() protoreflect.EnumType {
-	return &file_proto_korvel_v1_account_proto_enumTypes[2]
+	return &file_proto_korvel_v1_account_proto_enumTypes[3]
 }
 
 func (x AccountRecord_Kind) Number() protoreflect.EnumNumber {
@@ -207,7 +266,7 @@ func (x AccountRecord_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccountRecord_Kind.Descriptor instead.
 func (AccountRecord_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{2, 0}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Membership_State int32
@@ -247,11 +306,11 @@ func (x Membership_State) String() string {
 }
 
 func (Membership_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_korvel_v1_account_proto_enumTypes[3].Descriptor()
+	return file_proto_korvel_v1_account_proto_enumTypes[4].Descriptor()
 }
 
 func (Membership_State) Type() protoreflect.EnumType {
-	return &file_proto_korvel_v1_account_proto_enumTypes[3]
+	return &file_proto_korvel_v1_account_proto_enumTypes[4]
 }
 
 func (x Membership_State) Number() protoreflect.EnumNumber {
@@ -260,7 +319,7 @@ func (x Membership_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_State.Descriptor instead.
 func (Membership_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{3, 0}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type PendingGroup_Reason int32
@@ -306,11 +365,11 @@ func (x PendingGroup_Reason) String() string {
 }
 
 func (PendingGroup_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_korvel_v1_account_proto_enumTypes[4].Descriptor()
+	return file_proto_korvel_v1_account_proto_enumTypes[5].Descriptor()
 }
 
 func (PendingGroup_Reason) Type() protoreflect.EnumType {
-	return &file_proto_korvel_v1_account_proto_enumTypes[4]
+	return &file_proto_korvel_v1_account_proto_enumTypes[5]
 }
 
 func (x PendingGroup_Reason) Number() protoreflect.EnumNumber {
@@ -319,7 +378,7 @@ func (x PendingGroup_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PendingGroup_Reason.Descriptor instead.
 func (PendingGroup_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{4, 0}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type MembershipChange_Kind int32
@@ -358,11 +417,11 @@ func (x MembershipChange_Kind) String() string {
 }
 
 func (MembershipChange_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_korvel_v1_account_proto_enumTypes[5].Descriptor()
+	return file_proto_korvel_v1_account_proto_enumTypes[6].Descriptor()
 }
 
 func (MembershipChange_Kind) Type() protoreflect.EnumType {
-	return &file_proto_korvel_v1_account_proto_enumTypes[5]
+	return &file_proto_korvel_v1_account_proto_enumTypes[6]
 }
 
 func (x MembershipChange_Kind) Number() protoreflect.EnumNumber {
@@ -371,7 +430,7 @@ func (x MembershipChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MembershipChange_Kind.Descriptor instead.
 func (MembershipChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8, 0}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type MembershipChange_State int32
@@ -426,11 +485,11 @@ func (x MembershipChange_State) String() string {
 }
 
 func (MembershipChange_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_korvel_v1_account_proto_enumTypes[6].Descriptor()
+	return file_proto_korvel_v1_account_proto_enumTypes[7].Descriptor()
 }
 
 func (MembershipChange_State) Type() protoreflect.EnumType {
-	return &file_proto_korvel_v1_account_proto_enumTypes[6]
+	return &file_proto_korvel_v1_account_proto_enumTypes[7]
 }
 
 func (x MembershipChange_State) Number() protoreflect.EnumNumber {
@@ -439,7 +498,7 @@ func (x MembershipChange_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MembershipChange_State.Descriptor instead.
 func (MembershipChange_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8, 1}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{10, 1}
 }
 
 // SignIn is a fresh OIDC ID token whose nonce is ComputeSignInNonce of the request's action,
@@ -534,8 +593,10 @@ type Device struct {
 	ReportedBy []byte `protobuf:"bytes,47,opt,name=reported_by,json=reportedBy,proto3" json:"reported_by,omitempty"`
 	// Set if the device has recovered the account with no approval: the revocation count after that recovery.
 	UnapprovedRecoveryCount *uint64 `protobuf:"varint,48,opt,name=unapproved_recovery_count,json=unapprovedRecoveryCount,proto3,oneof" json:"unapproved_recovery_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// With REVOKED: set once the erasure of its store is requested.
+	Erasure       *Erasure `protobuf:"bytes,140,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Device) Reset() {
@@ -680,6 +741,146 @@ func (x *Device) GetUnapprovedRecoveryCount() uint64 {
 	return 0
 }
 
+func (x *Device) GetErasure() *Erasure {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
+// Erasure is the request that a revoked device delete its store.
+type Erasure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Erasure_State          `protobuf:"varint,1,opt,name=state,proto3,enum=korvel.v1.Erasure_State" json:"state,omitempty"`
+	// The requesting device. Empty for the help desk.
+	RequestedBy     []byte `protobuf:"bytes,2,opt,name=requested_by,json=requestedBy,proto3" json:"requested_by,omitempty"`
+	RequestedUnixMs int64  `protobuf:"varint,3,opt,name=requested_unix_ms,json=requestedUnixMs,proto3" json:"requested_unix_ms,omitempty"`
+	ConfirmedUnixMs int64  `protobuf:"varint,4,opt,name=confirmed_unix_ms,json=confirmedUnixMs,proto3" json:"confirmed_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Erasure) GetState() Erasure_State {
+	if x != nil {
+		return x.State
+	}
+	return Erasure_UNSPECIFIED
+}
+
+func (x *Erasure) GetRequestedBy() []byte {
+	if x != nil {
+		return x.RequestedBy
+	}
+	return nil
+}
+
+func (x *Erasure) GetRequestedUnixMs() int64 {
+	if x != nil {
+		return x.RequestedUnixMs
+	}
+	return 0
+}
+
+func (x *Erasure) GetConfirmedUnixMs() int64 {
+	if x != nil {
+		return x.ConfirmedUnixMs
+	}
+	return 0
+}
+
+// RequestErasureRequest has a revoked device delete its store at its next authentication. The reply to a device has no body.
+type RequestErasureRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An administrator omits id_token. The nonce is then that of the call's token.
+	SignIn    *SignIn `protobuf:"bytes,1,opt,name=sign_in,json=signIn,proto3" json:"sign_in,omitempty"`
+	DeviceKey []byte  `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// Only for an administrator.
+	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestErasureRequest) Reset() {
+	*x = RequestErasureRequest{}
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestErasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestErasureRequest) ProtoMessage() {}
+
+func (x *RequestErasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestErasureRequest.ProtoReflect.Descriptor instead.
+func (*RequestErasureRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RequestErasureRequest) GetSignIn() *SignIn {
+	if x != nil {
+		return x.SignIn
+	}
+	return nil
+}
+
+func (x *RequestErasureRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *RequestErasureRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 // AccountRecord is one entry of an account's log. Sequences are consecutive within an incarnation.
 // A restore starts one with copies of the lost inner commits and revocations, and a RESTORE record.
 type AccountRecord struct {
@@ -701,7 +902,7 @@ type AccountRecord struct {
 
 func (x *AccountRecord) Reset() {
 	*x = AccountRecord{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +914,7 @@ func (x *AccountRecord) String() string {
 func (*AccountRecord) ProtoMessage() {}
 
 func (x *AccountRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[2]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +927,7 @@ func (x *AccountRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRecord.ProtoReflect.Descriptor instead.
 func (*AccountRecord) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{2}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccountRecord) GetSequence() uint64 {
@@ -800,7 +1001,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +1013,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[3]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +1026,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{3}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetGroupId() []byte {
@@ -897,7 +1098,7 @@ type PendingGroup struct {
 
 func (x *PendingGroup) Reset() {
 	*x = PendingGroup{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1110,7 @@ func (x *PendingGroup) String() string {
 func (*PendingGroup) ProtoMessage() {}
 
 func (x *PendingGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[4]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1123,7 @@ func (x *PendingGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGroup.ProtoReflect.Descriptor instead.
 func (*PendingGroup) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{4}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PendingGroup) GetGroupId() []byte {
@@ -982,7 +1183,7 @@ type RevocationStatus struct {
 
 func (x *RevocationStatus) Reset() {
 	*x = RevocationStatus{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1195,7 @@ func (x *RevocationStatus) String() string {
 func (*RevocationStatus) ProtoMessage() {}
 
 func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[5]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1208,7 @@ func (x *RevocationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationStatus.ProtoReflect.Descriptor instead.
 func (*RevocationStatus) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{5}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevocationStatus) GetRevocationCount() uint64 {
@@ -1153,7 +1354,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1366,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[6]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1379,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{6}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Review) GetDeviceKey() []byte {
@@ -1266,7 +1467,7 @@ type ReviewDecision struct {
 
 func (x *ReviewDecision) Reset() {
 	*x = ReviewDecision{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1479,7 @@ func (x *ReviewDecision) String() string {
 func (*ReviewDecision) ProtoMessage() {}
 
 func (x *ReviewDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[7]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1492,7 @@ func (x *ReviewDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewDecision.ProtoReflect.Descriptor instead.
 func (*ReviewDecision) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{7}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReviewDecision) GetDeviceKey() []byte {
@@ -1343,7 +1544,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1556,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1569,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MembershipChange) GetId() []byte {
@@ -1467,7 +1668,7 @@ type AccountUpdate struct {
 
 func (x *AccountUpdate) Reset() {
 	*x = AccountUpdate{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1680,7 @@ func (x *AccountUpdate) String() string {
 func (*AccountUpdate) ProtoMessage() {}
 
 func (x *AccountUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1693,7 @@ func (x *AccountUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountUpdate.ProtoReflect.Descriptor instead.
 func (*AccountUpdate) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountUpdate) GetHeadSequence() uint64 {
@@ -1624,7 +1825,7 @@ type SyncAccountRequest struct {
 
 func (x *SyncAccountRequest) Reset() {
 	*x = SyncAccountRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1837,7 @@ func (x *SyncAccountRequest) String() string {
 func (*SyncAccountRequest) ProtoMessage() {}
 
 func (x *SyncAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1850,7 @@ func (x *SyncAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncAccountRequest.ProtoReflect.Descriptor instead.
 func (*SyncAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncAccountRequest) GetAfterSequence() uint64 {
@@ -1684,7 +1885,7 @@ type CredentialRequest struct {
 
 func (x *CredentialRequest) Reset() {
 	*x = CredentialRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1897,7 @@ func (x *CredentialRequest) String() string {
 func (*CredentialRequest) ProtoMessage() {}
 
 func (x *CredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1910,7 @@ func (x *CredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialRequest.ProtoReflect.Descriptor instead.
 func (*CredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CredentialRequest) GetEpochId() []byte {
@@ -1756,7 +1957,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1969,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1982,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EnrolRequest) GetSignIn() *SignIn {
@@ -1840,7 +2041,7 @@ type RequestLinkRequest struct {
 
 func (x *RequestLinkRequest) Reset() {
 	*x = RequestLinkRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2053,7 @@ func (x *RequestLinkRequest) String() string {
 func (*RequestLinkRequest) ProtoMessage() {}
 
 func (x *RequestLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2066,7 @@ func (x *RequestLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLinkRequest.ProtoReflect.Descriptor instead.
 func (*RequestLinkRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestLinkRequest) GetSignIn() *SignIn {
@@ -1907,7 +2108,7 @@ type PrepareLinkRequest struct {
 
 func (x *PrepareLinkRequest) Reset() {
 	*x = PrepareLinkRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2120,7 @@ func (x *PrepareLinkRequest) String() string {
 func (*PrepareLinkRequest) ProtoMessage() {}
 
 func (x *PrepareLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2133,7 @@ func (x *PrepareLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareLinkRequest.ProtoReflect.Descriptor instead.
 func (*PrepareLinkRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PrepareLinkRequest) GetDeviceKey() []byte {
@@ -1951,7 +2152,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2164,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2177,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
 }
 
 type GetLinkResponse struct {
@@ -1994,7 +2195,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2207,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2220,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetLinkResponse) GetWelcome() []byte {
@@ -2069,7 +2270,7 @@ type ApproveRecoveryRequest struct {
 
 func (x *ApproveRecoveryRequest) Reset() {
 	*x = ApproveRecoveryRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2282,7 @@ func (x *ApproveRecoveryRequest) String() string {
 func (*ApproveRecoveryRequest) ProtoMessage() {}
 
 func (x *ApproveRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2295,7 @@ func (x *ApproveRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApproveRecoveryRequest) GetSignIn() *SignIn {
@@ -2129,7 +2330,7 @@ type InnerCommitRequest struct {
 
 func (x *InnerCommitRequest) Reset() {
 	*x = InnerCommitRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2342,7 @@ func (x *InnerCommitRequest) String() string {
 func (*InnerCommitRequest) ProtoMessage() {}
 
 func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[18]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2355,7 @@ func (x *InnerCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerCommitRequest.ProtoReflect.Descriptor instead.
 func (*InnerCommitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{18}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InnerCommitRequest) GetCommit() []byte {
@@ -2208,7 +2409,7 @@ type InnerMessageRequest struct {
 
 func (x *InnerMessageRequest) Reset() {
 	*x = InnerMessageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2421,7 @@ func (x *InnerMessageRequest) String() string {
 func (*InnerMessageRequest) ProtoMessage() {}
 
 func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2434,7 @@ func (x *InnerMessageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InnerMessageRequest.ProtoReflect.Descriptor instead.
 func (*InnerMessageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{19}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InnerMessageRequest) GetMessage() []byte {
@@ -2252,7 +2453,7 @@ type GetInnerGroupRequest struct {
 
 func (x *GetInnerGroupRequest) Reset() {
 	*x = GetInnerGroupRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2465,7 @@ func (x *GetInnerGroupRequest) String() string {
 func (*GetInnerGroupRequest) ProtoMessage() {}
 
 func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2478,7 @@ func (x *GetInnerGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInnerGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetInnerGroupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{20}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
 }
 
 // RevokeRequest records a revocation. The reply does not wait for the acknowledgement.
@@ -2299,7 +2500,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2512,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[21]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2525,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{21}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeRequest) GetSignIn() *SignIn {
@@ -2373,7 +2574,7 @@ type GetRevocationRequest struct {
 
 func (x *GetRevocationRequest) Reset() {
 	*x = GetRevocationRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2586,7 @@ func (x *GetRevocationRequest) String() string {
 func (*GetRevocationRequest) ProtoMessage() {}
 
 func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[22]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2599,7 @@ func (x *GetRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{22}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRevocationRequest) GetDeviceKey() []byte {
@@ -2430,7 +2631,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2643,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[23]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2656,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{23}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
 }
 
 type ListDevicesResponse struct {
@@ -2471,7 +2672,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2684,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[24]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2697,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{24}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -2544,7 +2745,7 @@ type ReserveGenerationsRequest struct {
 
 func (x *ReserveGenerationsRequest) Reset() {
 	*x = ReserveGenerationsRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2757,7 @@ func (x *ReserveGenerationsRequest) String() string {
 func (*ReserveGenerationsRequest) ProtoMessage() {}
 
 func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[25]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2770,7 @@ func (x *ReserveGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ReserveGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{25}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReserveGenerationsRequest) GetEpochId() []byte {
@@ -2619,7 +2820,7 @@ type GenerationRange struct {
 
 func (x *GenerationRange) Reset() {
 	*x = GenerationRange{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2832,7 @@ func (x *GenerationRange) String() string {
 func (*GenerationRange) ProtoMessage() {}
 
 func (x *GenerationRange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[26]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2845,7 @@ func (x *GenerationRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRange.ProtoReflect.Descriptor instead.
 func (*GenerationRange) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{26}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GenerationRange) GetEpochId() []byte {
@@ -2691,7 +2892,7 @@ type UploadKeyPackagesRequest struct {
 
 func (x *UploadKeyPackagesRequest) Reset() {
 	*x = UploadKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2904,7 @@ func (x *UploadKeyPackagesRequest) String() string {
 func (*UploadKeyPackagesRequest) ProtoMessage() {}
 
 func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[27]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2917,7 @@ func (x *UploadKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*UploadKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{27}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UploadKeyPackagesRequest) GetUpload() []byte {
@@ -2762,7 +2963,7 @@ type ClaimKeyPackageRequest struct {
 
 func (x *ClaimKeyPackageRequest) Reset() {
 	*x = ClaimKeyPackageRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2975,7 @@ func (x *ClaimKeyPackageRequest) String() string {
 func (*ClaimKeyPackageRequest) ProtoMessage() {}
 
 func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[28]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2988,7 @@ func (x *ClaimKeyPackageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageRequest.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{28}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClaimKeyPackageRequest) GetUser() string {
@@ -2823,7 +3024,7 @@ type ClaimKeyPackageResponse struct {
 
 func (x *ClaimKeyPackageResponse) Reset() {
 	*x = ClaimKeyPackageResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3036,7 @@ func (x *ClaimKeyPackageResponse) String() string {
 func (*ClaimKeyPackageResponse) ProtoMessage() {}
 
 func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[29]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3049,7 @@ func (x *ClaimKeyPackageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimKeyPackageResponse.ProtoReflect.Descriptor instead.
 func (*ClaimKeyPackageResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{29}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClaimKeyPackageResponse) GetKeyPackage() []byte {
@@ -2880,7 +3081,7 @@ type CountKeyPackagesRequest struct {
 
 func (x *CountKeyPackagesRequest) Reset() {
 	*x = CountKeyPackagesRequest{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3093,7 @@ func (x *CountKeyPackagesRequest) String() string {
 func (*CountKeyPackagesRequest) ProtoMessage() {}
 
 func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[30]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3106,7 @@ func (x *CountKeyPackagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesRequest.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{30}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{32}
 }
 
 type CountKeyPackagesResponse struct {
@@ -2920,7 +3121,7 @@ type CountKeyPackagesResponse struct {
 
 func (x *CountKeyPackagesResponse) Reset() {
 	*x = CountKeyPackagesResponse{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3133,7 @@ func (x *CountKeyPackagesResponse) String() string {
 func (*CountKeyPackagesResponse) ProtoMessage() {}
 
 func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[31]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3146,7 @@ func (x *CountKeyPackagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountKeyPackagesResponse.ProtoReflect.Descriptor instead.
 func (*CountKeyPackagesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{31}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CountKeyPackagesResponse) GetAvailableCount() uint32 {
@@ -2989,7 +3190,7 @@ type HistoryReceipt struct {
 
 func (x *HistoryReceipt) Reset() {
 	*x = HistoryReceipt{}
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[32]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3202,7 @@ func (x *HistoryReceipt) String() string {
 func (*HistoryReceipt) ProtoMessage() {}
 
 func (x *HistoryReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_account_proto_msgTypes[32]
+	mi := &file_proto_korvel_v1_account_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3215,7 @@ func (x *HistoryReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReceipt.ProtoReflect.Descriptor instead.
 func (*HistoryReceipt) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{32}
+	return file_proto_korvel_v1_account_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HistoryReceipt) GetShardId() uint32 {
@@ -3063,11 +3264,11 @@ var File_proto_korvel_v1_account_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xd7\x01\n" +
+	"\x1dproto/korvel/v1/account.proto\x12\tkorvel.v1\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xe2\x01\n" +
 	"\x06SignIn\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x12\n" +
-	"\x04salt\x18\x03 \x01(\fR\x04salt\"s\n" +
+	"\x04salt\x18\x03 \x01(\fR\x04salt\"~\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ENROL\x10\x01\x12\b\n" +
@@ -3078,7 +3279,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10APPROVE_RECOVERY\x10\x05\x12\b\n" +
 	"\x04UNDO\x10\x06\x12\n" +
 	"\n" +
-	"\x06REVIEW\x10\a\"\xd2\x05\n" +
+	"\x06REVIEW\x10\a\x12\t\n" +
+	"\x05ERASE\x10(\"\x81\x06\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -3098,14 +3300,30 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10approved_unix_ms\x18. \x01(\x03R\x0eapprovedUnixMs\x12\x1f\n" +
 	"\vreported_by\x18/ \x01(\fR\n" +
 	"reportedBy\x12?\n" +
-	"\x19unapproved_recovery_count\x180 \x01(\x04H\x00R\x17unapprovedRecoveryCount\x88\x01\x01\">\n" +
+	"\x19unapproved_recovery_count\x180 \x01(\x04H\x00R\x17unapprovedRecoveryCount\x88\x01\x01\x12-\n" +
+	"\aerasure\x18\x8c\x01 \x01(\v2\x12.korvel.v1.ErasureR\aerasure\">\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aLINKING\x10\x01\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x02\x12\v\n" +
 	"\aREVOKED\x10\x03B\x1c\n" +
-	"\x1a_unapproved_recovery_count\"\xa3\x03\n" +
+	"\x1a_unapproved_recovery_count\"\xf9\x01\n" +
+	"\aErasure\x12.\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x18.korvel.v1.Erasure.StateR\x05state\x12!\n" +
+	"\frequested_by\x18\x02 \x01(\fR\vrequestedBy\x12*\n" +
+	"\x11requested_unix_ms\x18\x03 \x01(\x03R\x0frequestedUnixMs\x12*\n" +
+	"\x11confirmed_unix_ms\x18\x04 \x01(\x03R\x0fconfirmedUnixMs\"C\n" +
+	"\x05State\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\v\n" +
+	"\aPENDING\x10\x01\x12\r\n" +
+	"\tCONFIRMED\x10\x02\x12\r\n" +
+	"\tCANCELLED\x10\x03\"v\n" +
+	"\x15RequestErasureRequest\x12*\n" +
+	"\asign_in\x18\x01 \x01(\v2\x11.korvel.v1.SignInR\x06signIn\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\"\xa3\x03\n" +
 	"\rAccountRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.korvel.v1.AccountRecord.KindR\x04kind\x12\x1d\n" +
@@ -3369,87 +3587,93 @@ func file_proto_korvel_v1_account_proto_rawDescGZIP() []byte {
 	return file_proto_korvel_v1_account_proto_rawDescData
 }
 
-var file_proto_korvel_v1_account_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_proto_korvel_v1_account_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_proto_korvel_v1_account_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_proto_korvel_v1_account_proto_goTypes = []any{
 	(SignIn_Action)(0),                // 0: korvel.v1.SignIn.Action
 	(Device_State)(0),                 // 1: korvel.v1.Device.State
-	(AccountRecord_Kind)(0),           // 2: korvel.v1.AccountRecord.Kind
-	(Membership_State)(0),             // 3: korvel.v1.Membership.State
-	(PendingGroup_Reason)(0),          // 4: korvel.v1.PendingGroup.Reason
-	(MembershipChange_Kind)(0),        // 5: korvel.v1.MembershipChange.Kind
-	(MembershipChange_State)(0),       // 6: korvel.v1.MembershipChange.State
-	(*SignIn)(nil),                    // 7: korvel.v1.SignIn
-	(*Device)(nil),                    // 8: korvel.v1.Device
-	(*AccountRecord)(nil),             // 9: korvel.v1.AccountRecord
-	(*Membership)(nil),                // 10: korvel.v1.Membership
-	(*PendingGroup)(nil),              // 11: korvel.v1.PendingGroup
-	(*RevocationStatus)(nil),          // 12: korvel.v1.RevocationStatus
-	(*Review)(nil),                    // 13: korvel.v1.Review
-	(*ReviewDecision)(nil),            // 14: korvel.v1.ReviewDecision
-	(*MembershipChange)(nil),          // 15: korvel.v1.MembershipChange
-	(*AccountUpdate)(nil),             // 16: korvel.v1.AccountUpdate
-	(*SyncAccountRequest)(nil),        // 17: korvel.v1.SyncAccountRequest
-	(*CredentialRequest)(nil),         // 18: korvel.v1.CredentialRequest
-	(*EnrolRequest)(nil),              // 19: korvel.v1.EnrolRequest
-	(*RequestLinkRequest)(nil),        // 20: korvel.v1.RequestLinkRequest
-	(*PrepareLinkRequest)(nil),        // 21: korvel.v1.PrepareLinkRequest
-	(*GetLinkRequest)(nil),            // 22: korvel.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),           // 23: korvel.v1.GetLinkResponse
-	(*ApproveRecoveryRequest)(nil),    // 24: korvel.v1.ApproveRecoveryRequest
-	(*InnerCommitRequest)(nil),        // 25: korvel.v1.InnerCommitRequest
-	(*InnerMessageRequest)(nil),       // 26: korvel.v1.InnerMessageRequest
-	(*GetInnerGroupRequest)(nil),      // 27: korvel.v1.GetInnerGroupRequest
-	(*RevokeRequest)(nil),             // 28: korvel.v1.RevokeRequest
-	(*GetRevocationRequest)(nil),      // 29: korvel.v1.GetRevocationRequest
-	(*ListDevicesRequest)(nil),        // 30: korvel.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),       // 31: korvel.v1.ListDevicesResponse
-	(*ReserveGenerationsRequest)(nil), // 32: korvel.v1.ReserveGenerationsRequest
-	(*GenerationRange)(nil),           // 33: korvel.v1.GenerationRange
-	(*UploadKeyPackagesRequest)(nil),  // 34: korvel.v1.UploadKeyPackagesRequest
-	(*ClaimKeyPackageRequest)(nil),    // 35: korvel.v1.ClaimKeyPackageRequest
-	(*ClaimKeyPackageResponse)(nil),   // 36: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesRequest)(nil),   // 37: korvel.v1.CountKeyPackagesRequest
-	(*CountKeyPackagesResponse)(nil),  // 38: korvel.v1.CountKeyPackagesResponse
-	(*HistoryReceipt)(nil),            // 39: korvel.v1.HistoryReceipt
-	(*CatchUpKey)(nil),                // 40: korvel.v1.CatchUpKey
-	(*SealedEpoch)(nil),               // 41: korvel.v1.SealedEpoch
-	(*Replacement)(nil),               // 42: korvel.v1.Replacement
+	(Erasure_State)(0),                // 2: korvel.v1.Erasure.State
+	(AccountRecord_Kind)(0),           // 3: korvel.v1.AccountRecord.Kind
+	(Membership_State)(0),             // 4: korvel.v1.Membership.State
+	(PendingGroup_Reason)(0),          // 5: korvel.v1.PendingGroup.Reason
+	(MembershipChange_Kind)(0),        // 6: korvel.v1.MembershipChange.Kind
+	(MembershipChange_State)(0),       // 7: korvel.v1.MembershipChange.State
+	(*SignIn)(nil),                    // 8: korvel.v1.SignIn
+	(*Device)(nil),                    // 9: korvel.v1.Device
+	(*Erasure)(nil),                   // 10: korvel.v1.Erasure
+	(*RequestErasureRequest)(nil),     // 11: korvel.v1.RequestErasureRequest
+	(*AccountRecord)(nil),             // 12: korvel.v1.AccountRecord
+	(*Membership)(nil),                // 13: korvel.v1.Membership
+	(*PendingGroup)(nil),              // 14: korvel.v1.PendingGroup
+	(*RevocationStatus)(nil),          // 15: korvel.v1.RevocationStatus
+	(*Review)(nil),                    // 16: korvel.v1.Review
+	(*ReviewDecision)(nil),            // 17: korvel.v1.ReviewDecision
+	(*MembershipChange)(nil),          // 18: korvel.v1.MembershipChange
+	(*AccountUpdate)(nil),             // 19: korvel.v1.AccountUpdate
+	(*SyncAccountRequest)(nil),        // 20: korvel.v1.SyncAccountRequest
+	(*CredentialRequest)(nil),         // 21: korvel.v1.CredentialRequest
+	(*EnrolRequest)(nil),              // 22: korvel.v1.EnrolRequest
+	(*RequestLinkRequest)(nil),        // 23: korvel.v1.RequestLinkRequest
+	(*PrepareLinkRequest)(nil),        // 24: korvel.v1.PrepareLinkRequest
+	(*GetLinkRequest)(nil),            // 25: korvel.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),           // 26: korvel.v1.GetLinkResponse
+	(*ApproveRecoveryRequest)(nil),    // 27: korvel.v1.ApproveRecoveryRequest
+	(*InnerCommitRequest)(nil),        // 28: korvel.v1.InnerCommitRequest
+	(*InnerMessageRequest)(nil),       // 29: korvel.v1.InnerMessageRequest
+	(*GetInnerGroupRequest)(nil),      // 30: korvel.v1.GetInnerGroupRequest
+	(*RevokeRequest)(nil),             // 31: korvel.v1.RevokeRequest
+	(*GetRevocationRequest)(nil),      // 32: korvel.v1.GetRevocationRequest
+	(*ListDevicesRequest)(nil),        // 33: korvel.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),       // 34: korvel.v1.ListDevicesResponse
+	(*ReserveGenerationsRequest)(nil), // 35: korvel.v1.ReserveGenerationsRequest
+	(*GenerationRange)(nil),           // 36: korvel.v1.GenerationRange
+	(*UploadKeyPackagesRequest)(nil),  // 37: korvel.v1.UploadKeyPackagesRequest
+	(*ClaimKeyPackageRequest)(nil),    // 38: korvel.v1.ClaimKeyPackageRequest
+	(*ClaimKeyPackageResponse)(nil),   // 39: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesRequest)(nil),   // 40: korvel.v1.CountKeyPackagesRequest
+	(*CountKeyPackagesResponse)(nil),  // 41: korvel.v1.CountKeyPackagesResponse
+	(*HistoryReceipt)(nil),            // 42: korvel.v1.HistoryReceipt
+	(*CatchUpKey)(nil),                // 43: korvel.v1.CatchUpKey
+	(*SealedEpoch)(nil),               // 44: korvel.v1.SealedEpoch
+	(*Replacement)(nil),               // 45: korvel.v1.Replacement
 }
 var file_proto_korvel_v1_account_proto_depIdxs = []int32{
 	1,  // 0: korvel.v1.Device.state:type_name -> korvel.v1.Device.State
-	2,  // 1: korvel.v1.AccountRecord.kind:type_name -> korvel.v1.AccountRecord.Kind
-	3,  // 2: korvel.v1.Membership.state:type_name -> korvel.v1.Membership.State
-	4,  // 3: korvel.v1.PendingGroup.reason:type_name -> korvel.v1.PendingGroup.Reason
-	11, // 4: korvel.v1.RevocationStatus.pending:type_name -> korvel.v1.PendingGroup
-	13, // 5: korvel.v1.RevocationStatus.review:type_name -> korvel.v1.Review
-	8,  // 6: korvel.v1.Review.devices:type_name -> korvel.v1.Device
-	15, // 7: korvel.v1.Review.additions:type_name -> korvel.v1.MembershipChange
-	14, // 8: korvel.v1.Review.decisions:type_name -> korvel.v1.ReviewDecision
-	5,  // 9: korvel.v1.MembershipChange.kind:type_name -> korvel.v1.MembershipChange.Kind
-	6,  // 10: korvel.v1.MembershipChange.state:type_name -> korvel.v1.MembershipChange.State
-	9,  // 11: korvel.v1.AccountUpdate.records:type_name -> korvel.v1.AccountRecord
-	10, // 12: korvel.v1.AccountUpdate.memberships:type_name -> korvel.v1.Membership
-	12, // 13: korvel.v1.AccountUpdate.revocations:type_name -> korvel.v1.RevocationStatus
-	39, // 14: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	40, // 15: korvel.v1.AccountUpdate.catch_up_keys:type_name -> korvel.v1.CatchUpKey
-	7,  // 16: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
-	18, // 17: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
-	7,  // 18: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
-	9,  // 19: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
-	7,  // 20: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
-	18, // 21: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
-	41, // 22: korvel.v1.InnerCommitRequest.sealed_epochs:type_name -> korvel.v1.SealedEpoch
-	7,  // 23: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
-	25, // 24: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
-	17, // 25: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
-	8,  // 26: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
-	42, // 27: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 1: korvel.v1.Device.erasure:type_name -> korvel.v1.Erasure
+	2,  // 2: korvel.v1.Erasure.state:type_name -> korvel.v1.Erasure.State
+	8,  // 3: korvel.v1.RequestErasureRequest.sign_in:type_name -> korvel.v1.SignIn
+	3,  // 4: korvel.v1.AccountRecord.kind:type_name -> korvel.v1.AccountRecord.Kind
+	4,  // 5: korvel.v1.Membership.state:type_name -> korvel.v1.Membership.State
+	5,  // 6: korvel.v1.PendingGroup.reason:type_name -> korvel.v1.PendingGroup.Reason
+	14, // 7: korvel.v1.RevocationStatus.pending:type_name -> korvel.v1.PendingGroup
+	16, // 8: korvel.v1.RevocationStatus.review:type_name -> korvel.v1.Review
+	9,  // 9: korvel.v1.Review.devices:type_name -> korvel.v1.Device
+	18, // 10: korvel.v1.Review.additions:type_name -> korvel.v1.MembershipChange
+	17, // 11: korvel.v1.Review.decisions:type_name -> korvel.v1.ReviewDecision
+	6,  // 12: korvel.v1.MembershipChange.kind:type_name -> korvel.v1.MembershipChange.Kind
+	7,  // 13: korvel.v1.MembershipChange.state:type_name -> korvel.v1.MembershipChange.State
+	12, // 14: korvel.v1.AccountUpdate.records:type_name -> korvel.v1.AccountRecord
+	13, // 15: korvel.v1.AccountUpdate.memberships:type_name -> korvel.v1.Membership
+	15, // 16: korvel.v1.AccountUpdate.revocations:type_name -> korvel.v1.RevocationStatus
+	42, // 17: korvel.v1.AccountUpdate.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	43, // 18: korvel.v1.AccountUpdate.catch_up_keys:type_name -> korvel.v1.CatchUpKey
+	8,  // 19: korvel.v1.EnrolRequest.sign_in:type_name -> korvel.v1.SignIn
+	21, // 20: korvel.v1.EnrolRequest.credential:type_name -> korvel.v1.CredentialRequest
+	8,  // 21: korvel.v1.RequestLinkRequest.sign_in:type_name -> korvel.v1.SignIn
+	12, // 22: korvel.v1.GetLinkResponse.record:type_name -> korvel.v1.AccountRecord
+	8,  // 23: korvel.v1.ApproveRecoveryRequest.sign_in:type_name -> korvel.v1.SignIn
+	21, // 24: korvel.v1.InnerCommitRequest.credential:type_name -> korvel.v1.CredentialRequest
+	44, // 25: korvel.v1.InnerCommitRequest.sealed_epochs:type_name -> korvel.v1.SealedEpoch
+	8,  // 26: korvel.v1.RevokeRequest.sign_in:type_name -> korvel.v1.SignIn
+	28, // 27: korvel.v1.RevokeRequest.inner_commit:type_name -> korvel.v1.InnerCommitRequest
+	20, // 28: korvel.v1.RevokeRequest.sync:type_name -> korvel.v1.SyncAccountRequest
+	9,  // 29: korvel.v1.ListDevicesResponse.devices:type_name -> korvel.v1.Device
+	45, // 30: korvel.v1.UploadKeyPackagesRequest.replacement:type_name -> korvel.v1.Replacement
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_account_proto_init() }
@@ -3460,14 +3684,14 @@ func file_proto_korvel_v1_account_proto_init() {
 	file_proto_korvel_v1_catch_up_proto_init()
 	file_proto_korvel_v1_replacement_proto_init()
 	file_proto_korvel_v1_account_proto_msgTypes[1].OneofWrappers = []any{}
-	file_proto_korvel_v1_account_proto_msgTypes[5].OneofWrappers = []any{}
+	file_proto_korvel_v1_account_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_account_proto_rawDesc), len(file_proto_korvel_v1_account_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   33,
+			NumEnums:      8,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

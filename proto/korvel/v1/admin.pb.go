@@ -38,28 +38,32 @@ const (
 	AuditEntry_REMOVALS_UNDONE         AuditEntry_Action = 13
 	AuditEntry_RECOVERY_APPROVED       AuditEntry_Action = 80
 	// A device that had revoked itself was reported as stolen.
-	AuditEntry_THEFT_REPORTED AuditEntry_Action = 81
-	AuditEntry_REVIEW_DECIDED AuditEntry_Action = 45
+	AuditEntry_THEFT_REPORTED    AuditEntry_Action = 81
+	AuditEntry_REVIEW_DECIDED    AuditEntry_Action = 45
+	AuditEntry_ERASURE_REQUESTED AuditEntry_Action = 140
+	AuditEntry_ERASURE_CONFIRMED AuditEntry_Action = 141
 )
 
 // Enum value maps for AuditEntry_Action.
 var (
 	AuditEntry_Action_name = map[int32]string{
-		0:  "UNSPECIFIED",
-		1:  "ENROLLED",
-		2:  "LINK_REQUESTED",
-		3:  "LINKED",
-		4:  "REVOKED",
-		5:  "REVOCATION_ACKNOWLEDGED",
-		6:  "EVICTION_PROPOSED",
-		7:  "REVOCATION_DONE",
-		8:  "RECOVERED",
-		9:  "DEACTIVATED",
-		12: "ADDITIONS_UNDONE",
-		13: "REMOVALS_UNDONE",
-		80: "RECOVERY_APPROVED",
-		81: "THEFT_REPORTED",
-		45: "REVIEW_DECIDED",
+		0:   "UNSPECIFIED",
+		1:   "ENROLLED",
+		2:   "LINK_REQUESTED",
+		3:   "LINKED",
+		4:   "REVOKED",
+		5:   "REVOCATION_ACKNOWLEDGED",
+		6:   "EVICTION_PROPOSED",
+		7:   "REVOCATION_DONE",
+		8:   "RECOVERED",
+		9:   "DEACTIVATED",
+		12:  "ADDITIONS_UNDONE",
+		13:  "REMOVALS_UNDONE",
+		80:  "RECOVERY_APPROVED",
+		81:  "THEFT_REPORTED",
+		45:  "REVIEW_DECIDED",
+		140: "ERASURE_REQUESTED",
+		141: "ERASURE_CONFIRMED",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"UNSPECIFIED":             0,
@@ -77,6 +81,8 @@ var (
 		"RECOVERY_APPROVED":       80,
 		"THEFT_REPORTED":          81,
 		"REVIEW_DECIDED":          45,
+		"ERASURE_REQUESTED":       140,
+		"ERASURE_CONFIRMED":       141,
 	}
 )
 
@@ -1475,7 +1481,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\flist_pending\x18\x03 \x01(\bR\vlistPending\x12#\n" +
 	"\rcount_changes\x18\x04 \x01(\bR\fcountChanges\".\n" +
 	"\x18DeactivateAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\xb2\a\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\xe2\a\n" +
 	"\n" +
 	"AuditEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x124\n" +
@@ -1497,7 +1503,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x11actor_device_name\x18\x10 \x01(\tR\x0factorDeviceName\x12,\n" +
 	"\x12is_name_reassigned\x18\x11 \x01(\bR\x10isNameReassigned\x12!\n" +
 	"\fforeign_user\x18- \x01(\tR\vforeignUser\x121\n" +
-	"\x14foreign_organization\x18. \x01(\tR\x13foreignOrganization\"\xa7\x02\n" +
+	"\x14foreign_organization\x18. \x01(\tR\x13foreignOrganization\"\xd7\x02\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bENROLLED\x10\x01\x12\x12\n" +
@@ -1514,7 +1520,9 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x0fREMOVALS_UNDONE\x10\r\x12\x15\n" +
 	"\x11RECOVERY_APPROVED\x10P\x12\x12\n" +
 	"\x0eTHEFT_REPORTED\x10Q\x12\x12\n" +
-	"\x0eREVIEW_DECIDED\x10-\"d\n" +
+	"\x0eREVIEW_DECIDED\x10-\x12\x16\n" +
+	"\x11ERASURE_REQUESTED\x10\x8c\x01\x12\x16\n" +
+	"\x11ERASURE_CONFIRMED\x10\x8d\x01\"d\n" +
 	"\x13ReadAuditLogRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
 	"\rbefore_cursor\x18\x02 \x01(\fR\fbeforeCursor\x12\x14\n" +

@@ -17,6 +17,16 @@ func BuildAuthenticationMessage(challenge []byte, user string) []byte {
 	return appendFields([]byte("korvel authenticate v1"), challenge, []byte(user))
 }
 
+// BuildErasureConfirmation returns the bytes that a device key of user signs after the erasure of its store.
+func BuildErasureConfirmation(user string) []byte {
+	return appendFields([]byte("korvel erasure confirmation v1"), []byte(user))
+}
+
+// ComputeAdministratorNonce returns the nonce of the token with which an administrator may send r.
+func (r *RequestErasureRequest) ComputeAdministratorNonce() string {
+	return ComputeSignInNonce(SignIn_ERASE, r.DeviceKey, r.SignIn.GetRevocationCount(), r.SignIn.GetSalt())
+}
+
 // ComputeSignInNonce returns the OIDC nonce that binds a token to action on the device deviceKey,
 // while the account's revocation count is revocationCount.
 func ComputeSignInNonce(action SignIn_Action, deviceKey []byte, revocationCount uint64, salt []byte) string {

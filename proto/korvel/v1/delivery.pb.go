@@ -544,8 +544,10 @@ type AuthenticateRequest struct {
 	AccountSequence uint64 `protobuf:"varint,51,opt,name=account_sequence,json=accountSequence,proto3" json:"account_sequence,omitempty"`
 	// The highest version of this protocol that the client implements (ClientVersion). A node refuses one below 3.
 	ClientVersion uint32 `protobuf:"varint,5,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// After Error.erasure_notice: the device key's signature of BuildErasureConfirmation. A final refusal means that it is recorded.
+	ErasureConfirmation []byte `protobuf:"bytes,140,opt,name=erasure_confirmation,json=erasureConfirmation,proto3" json:"erasure_confirmation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AuthenticateRequest) Reset() {
@@ -653,6 +655,13 @@ func (x *AuthenticateRequest) GetClientVersion() uint32 {
 		return x.ClientVersion
 	}
 	return 0
+}
+
+func (x *AuthenticateRequest) GetErasureConfirmation() []byte {
+	if x != nil {
+		return x.ErasureConfirmation
+	}
+	return nil
 }
 
 type AuthenticateResponse struct {
@@ -872,6 +881,7 @@ type Request struct {
 	//	*Request_ListSentMessages
 	//	*Request_GetReview
 	//	*Request_DecideReview
+	//	*Request_RequestErasure
 	//	*Request_CreateGroup
 	//	*Request_ProposeUpdate
 	//	*Request_Fetch
@@ -1234,6 +1244,15 @@ func (x *Request) GetDecideReview() *DecideReviewRequest {
 	return nil
 }
 
+func (x *Request) GetRequestErasure() *RequestErasureRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_RequestErasure); ok {
+			return x.RequestErasure
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateGroup() *CreateGroupRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_CreateGroup); ok {
@@ -1507,6 +1526,10 @@ type Request_DecideReview struct {
 	DecideReview *DecideReviewRequest `protobuf:"bytes,57,opt,name=decide_review,json=decideReview,proto3,oneof"`
 }
 
+type Request_RequestErasure struct {
+	RequestErasure *RequestErasureRequest `protobuf:"bytes,55,opt,name=request_erasure,json=requestErasure,proto3,oneof"`
+}
+
 type Request_CreateGroup struct {
 	CreateGroup *CreateGroupRequest `protobuf:"bytes,30,opt,name=create_group,json=createGroup,proto3,oneof"`
 }
@@ -1632,6 +1655,8 @@ func (*Request_ListSentMessages) isRequest_Body() {}
 func (*Request_GetReview) isRequest_Body() {}
 
 func (*Request_DecideReview) isRequest_Body() {}
+
+func (*Request_RequestErasure) isRequest_Body() {}
 
 func (*Request_CreateGroup) isRequest_Body() {}
 
@@ -2248,7 +2273,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"SessionEnd\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\rR\tsessionId\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\xeb\x03\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.korvel.v1.ErrorR\x05error\"\x9f\x04\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -2261,7 +2286,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12!\n" +
 	"\flog_receipts\x18< \x03(\fR\vlogReceipts\x12)\n" +
 	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x12%\n" +
-	"\x0eclient_version\x18\x05 \x01(\rR\rclientVersion\"\xa2\x02\n" +
+	"\x0eclient_version\x18\x05 \x01(\rR\rclientVersion\x122\n" +
+	"\x14erasure_confirmation\x18\x8c\x01 \x01(\fR\x13erasureConfirmation\"\xa2\x02\n" +
 	"\x14AuthenticateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.korvel.v1.Device.StateR\x05state\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x12\x17\n" +
@@ -2271,7 +2297,7 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x12retention_clock_ms\x183 \x01(\x03R\x10retentionClockMs\"K\n" +
 	"\x13CloseSessionRequest\x124\n" +
 	"\x16has_unprocessed_pushes\x18\x01 \x01(\bR\x14hasUnprocessedPushes\"\r\n" +
-	"\vPingRequest\"\xdb\x1a\n" +
+	"\vPingRequest\"\xa8\x1b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2311,7 +2337,8 @@ const file_proto_korvel_v1_delivery_proto_rawDesc = "" +
 	"\x12list_sent_messages\x18\x1d \x01(\v2\".korvel.v1.ListSentMessagesRequestH\x00R\x10listSentMessages\x12<\n" +
 	"\n" +
 	"get_review\x188 \x01(\v2\x1b.korvel.v1.GetReviewRequestH\x00R\tgetReview\x12E\n" +
-	"\rdecide_review\x189 \x01(\v2\x1e.korvel.v1.DecideReviewRequestH\x00R\fdecideReview\x12B\n" +
+	"\rdecide_review\x189 \x01(\v2\x1e.korvel.v1.DecideReviewRequestH\x00R\fdecideReview\x12K\n" +
+	"\x0frequest_erasure\x187 \x01(\v2 .korvel.v1.RequestErasureRequestH\x00R\x0erequestErasure\x12B\n" +
 	"\fcreate_group\x18\x1e \x01(\v2\x1d.korvel.v1.CreateGroupRequestH\x00R\vcreateGroup\x12H\n" +
 	"\x0epropose_update\x18\x1f \x01(\v2\x1f.korvel.v1.ProposeUpdateRequestH\x00R\rproposeUpdate\x12/\n" +
 	"\x05fetch\x18  \x01(\v2\x17.korvel.v1.FetchRequestH\x00R\x05fetch\x126\n" +
@@ -2431,48 +2458,49 @@ var file_proto_korvel_v1_delivery_proto_goTypes = []any{
 	(*ListSentMessagesRequest)(nil),       // 41: korvel.v1.ListSentMessagesRequest
 	(*GetReviewRequest)(nil),              // 42: korvel.v1.GetReviewRequest
 	(*DecideReviewRequest)(nil),           // 43: korvel.v1.DecideReviewRequest
-	(*CreateGroupRequest)(nil),            // 44: korvel.v1.CreateGroupRequest
-	(*ProposeUpdateRequest)(nil),          // 45: korvel.v1.ProposeUpdateRequest
-	(*FetchRequest)(nil),                  // 46: korvel.v1.FetchRequest
-	(*GetJoinRequest)(nil),                // 47: korvel.v1.GetJoinRequest
-	(*GetTreeRequest)(nil),                // 48: korvel.v1.GetTreeRequest
-	(*GetGroupInfoRequest)(nil),           // 49: korvel.v1.GetGroupInfoRequest
-	(*LeaveRequest)(nil),                  // 50: korvel.v1.LeaveRequest
-	(*CancelRejoinRequest)(nil),           // 51: korvel.v1.CancelRejoinRequest
-	(*LeaseRepairRequest)(nil),            // 52: korvel.v1.LeaseRepairRequest
-	(*AwaitUnsealRequest)(nil),            // 53: korvel.v1.AwaitUnsealRequest
-	(*DepositEscrowRequest)(nil),          // 54: korvel.v1.DepositEscrowRequest
-	(*GetEscrowRequest)(nil),              // 55: korvel.v1.GetEscrowRequest
-	(*ReportVerifiedEpochsRequest)(nil),   // 56: korvel.v1.ReportVerifiedEpochsRequest
-	(*GetRecoveryRequest)(nil),            // 57: korvel.v1.GetRecoveryRequest
-	(*GetEvictionsRequest)(nil),           // 58: korvel.v1.GetEvictionsRequest
-	(*GetCommitHistoryRequest)(nil),       // 59: korvel.v1.GetCommitHistoryRequest
-	(*GetVoucherRequest)(nil),             // 60: korvel.v1.GetVoucherRequest
-	(*GenerationRange)(nil),               // 61: korvel.v1.GenerationRange
-	(*SendResponse)(nil),                  // 62: korvel.v1.SendResponse
-	(*CommitResponse)(nil),                // 63: korvel.v1.CommitResponse
-	(*GetLinkResponse)(nil),               // 64: korvel.v1.GetLinkResponse
-	(*GetMissedSecretsResponse)(nil),      // 65: korvel.v1.GetMissedSecretsResponse
-	(*RevocationStatus)(nil),              // 66: korvel.v1.RevocationStatus
-	(*ListDevicesResponse)(nil),           // 67: korvel.v1.ListDevicesResponse
-	(*ClaimKeyPackageResponse)(nil),       // 68: korvel.v1.ClaimKeyPackageResponse
-	(*CountKeyPackagesResponse)(nil),      // 69: korvel.v1.CountKeyPackagesResponse
-	(*FetchResponse)(nil),                 // 70: korvel.v1.FetchResponse
-	(*GetJoinResponse)(nil),               // 71: korvel.v1.GetJoinResponse
-	(*GetTreeResponse)(nil),               // 72: korvel.v1.GetTreeResponse
-	(*GetGroupInfoResponse)(nil),          // 73: korvel.v1.GetGroupInfoResponse
-	(*LeaseRepairResponse)(nil),           // 74: korvel.v1.LeaseRepairResponse
-	(*SubscribeResponse)(nil),             // 75: korvel.v1.SubscribeResponse
-	(*AwaitUnsealResponse)(nil),           // 76: korvel.v1.AwaitUnsealResponse
-	(*GetEscrowResponse)(nil),             // 77: korvel.v1.GetEscrowResponse
-	(*GetRecoveryResponse)(nil),           // 78: korvel.v1.GetRecoveryResponse
-	(*GetEvictionsResponse)(nil),          // 79: korvel.v1.GetEvictionsResponse
-	(*GetCommitHistoryResponse)(nil),      // 80: korvel.v1.GetCommitHistoryResponse
-	(*GetVoucherResponse)(nil),            // 81: korvel.v1.GetVoucherResponse
-	(*ListMembershipChangesResponse)(nil), // 82: korvel.v1.ListMembershipChangesResponse
-	(*UndoMembershipChangesResponse)(nil), // 83: korvel.v1.UndoMembershipChangesResponse
-	(*ListSentMessagesResponse)(nil),      // 84: korvel.v1.ListSentMessagesResponse
-	(*Review)(nil),                        // 85: korvel.v1.Review
+	(*RequestErasureRequest)(nil),         // 44: korvel.v1.RequestErasureRequest
+	(*CreateGroupRequest)(nil),            // 45: korvel.v1.CreateGroupRequest
+	(*ProposeUpdateRequest)(nil),          // 46: korvel.v1.ProposeUpdateRequest
+	(*FetchRequest)(nil),                  // 47: korvel.v1.FetchRequest
+	(*GetJoinRequest)(nil),                // 48: korvel.v1.GetJoinRequest
+	(*GetTreeRequest)(nil),                // 49: korvel.v1.GetTreeRequest
+	(*GetGroupInfoRequest)(nil),           // 50: korvel.v1.GetGroupInfoRequest
+	(*LeaveRequest)(nil),                  // 51: korvel.v1.LeaveRequest
+	(*CancelRejoinRequest)(nil),           // 52: korvel.v1.CancelRejoinRequest
+	(*LeaseRepairRequest)(nil),            // 53: korvel.v1.LeaseRepairRequest
+	(*AwaitUnsealRequest)(nil),            // 54: korvel.v1.AwaitUnsealRequest
+	(*DepositEscrowRequest)(nil),          // 55: korvel.v1.DepositEscrowRequest
+	(*GetEscrowRequest)(nil),              // 56: korvel.v1.GetEscrowRequest
+	(*ReportVerifiedEpochsRequest)(nil),   // 57: korvel.v1.ReportVerifiedEpochsRequest
+	(*GetRecoveryRequest)(nil),            // 58: korvel.v1.GetRecoveryRequest
+	(*GetEvictionsRequest)(nil),           // 59: korvel.v1.GetEvictionsRequest
+	(*GetCommitHistoryRequest)(nil),       // 60: korvel.v1.GetCommitHistoryRequest
+	(*GetVoucherRequest)(nil),             // 61: korvel.v1.GetVoucherRequest
+	(*GenerationRange)(nil),               // 62: korvel.v1.GenerationRange
+	(*SendResponse)(nil),                  // 63: korvel.v1.SendResponse
+	(*CommitResponse)(nil),                // 64: korvel.v1.CommitResponse
+	(*GetLinkResponse)(nil),               // 65: korvel.v1.GetLinkResponse
+	(*GetMissedSecretsResponse)(nil),      // 66: korvel.v1.GetMissedSecretsResponse
+	(*RevocationStatus)(nil),              // 67: korvel.v1.RevocationStatus
+	(*ListDevicesResponse)(nil),           // 68: korvel.v1.ListDevicesResponse
+	(*ClaimKeyPackageResponse)(nil),       // 69: korvel.v1.ClaimKeyPackageResponse
+	(*CountKeyPackagesResponse)(nil),      // 70: korvel.v1.CountKeyPackagesResponse
+	(*FetchResponse)(nil),                 // 71: korvel.v1.FetchResponse
+	(*GetJoinResponse)(nil),               // 72: korvel.v1.GetJoinResponse
+	(*GetTreeResponse)(nil),               // 73: korvel.v1.GetTreeResponse
+	(*GetGroupInfoResponse)(nil),          // 74: korvel.v1.GetGroupInfoResponse
+	(*LeaseRepairResponse)(nil),           // 75: korvel.v1.LeaseRepairResponse
+	(*SubscribeResponse)(nil),             // 76: korvel.v1.SubscribeResponse
+	(*AwaitUnsealResponse)(nil),           // 77: korvel.v1.AwaitUnsealResponse
+	(*GetEscrowResponse)(nil),             // 78: korvel.v1.GetEscrowResponse
+	(*GetRecoveryResponse)(nil),           // 79: korvel.v1.GetRecoveryResponse
+	(*GetEvictionsResponse)(nil),          // 80: korvel.v1.GetEvictionsResponse
+	(*GetCommitHistoryResponse)(nil),      // 81: korvel.v1.GetCommitHistoryResponse
+	(*GetVoucherResponse)(nil),            // 82: korvel.v1.GetVoucherResponse
+	(*ListMembershipChangesResponse)(nil), // 83: korvel.v1.ListMembershipChangesResponse
+	(*UndoMembershipChangesResponse)(nil), // 84: korvel.v1.UndoMembershipChangesResponse
+	(*ListSentMessagesResponse)(nil),      // 85: korvel.v1.ListSentMessagesResponse
+	(*Review)(nil),                        // 86: korvel.v1.Review
 }
 var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	11, // 0: korvel.v1.ClientFrame.requests:type_name -> korvel.v1.Request
@@ -2518,58 +2546,59 @@ var file_proto_korvel_v1_delivery_proto_depIdxs = []int32{
 	41, // 40: korvel.v1.Request.list_sent_messages:type_name -> korvel.v1.ListSentMessagesRequest
 	42, // 41: korvel.v1.Request.get_review:type_name -> korvel.v1.GetReviewRequest
 	43, // 42: korvel.v1.Request.decide_review:type_name -> korvel.v1.DecideReviewRequest
-	44, // 43: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
-	45, // 44: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
-	46, // 45: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
-	47, // 46: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
-	48, // 47: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
-	49, // 48: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
-	50, // 49: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
-	51, // 50: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
-	52, // 51: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
-	53, // 52: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
-	54, // 53: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
-	55, // 54: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
-	56, // 55: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
-	57, // 56: korvel.v1.Request.get_recovery:type_name -> korvel.v1.GetRecoveryRequest
-	58, // 57: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
-	59, // 58: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
-	60, // 59: korvel.v1.Request.get_voucher:type_name -> korvel.v1.GetVoucherRequest
-	61, // 60: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
-	16, // 61: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	15, // 62: korvel.v1.Response.error:type_name -> korvel.v1.Error
-	62, // 63: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
-	63, // 64: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
-	8,  // 65: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
-	14, // 66: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
-	64, // 67: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
-	65, // 68: korvel.v1.Response.missed_secrets:type_name -> korvel.v1.GetMissedSecretsResponse
-	66, // 69: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
-	67, // 70: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
-	61, // 71: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
-	68, // 72: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
-	69, // 73: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
-	70, // 74: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
-	71, // 75: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
-	72, // 76: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
-	73, // 77: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
-	74, // 78: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
-	75, // 79: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
-	76, // 80: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
-	77, // 81: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
-	78, // 82: korvel.v1.Response.recovery:type_name -> korvel.v1.GetRecoveryResponse
-	79, // 83: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
-	80, // 84: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
-	81, // 85: korvel.v1.Response.voucher:type_name -> korvel.v1.GetVoucherResponse
-	82, // 86: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
-	83, // 87: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
-	84, // 88: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
-	85, // 89: korvel.v1.Response.review:type_name -> korvel.v1.Review
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	44, // 43: korvel.v1.Request.request_erasure:type_name -> korvel.v1.RequestErasureRequest
+	45, // 44: korvel.v1.Request.create_group:type_name -> korvel.v1.CreateGroupRequest
+	46, // 45: korvel.v1.Request.propose_update:type_name -> korvel.v1.ProposeUpdateRequest
+	47, // 46: korvel.v1.Request.fetch:type_name -> korvel.v1.FetchRequest
+	48, // 47: korvel.v1.Request.get_join:type_name -> korvel.v1.GetJoinRequest
+	49, // 48: korvel.v1.Request.get_tree:type_name -> korvel.v1.GetTreeRequest
+	50, // 49: korvel.v1.Request.get_group_info:type_name -> korvel.v1.GetGroupInfoRequest
+	51, // 50: korvel.v1.Request.leave:type_name -> korvel.v1.LeaveRequest
+	52, // 51: korvel.v1.Request.cancel_rejoin:type_name -> korvel.v1.CancelRejoinRequest
+	53, // 52: korvel.v1.Request.lease_repair:type_name -> korvel.v1.LeaseRepairRequest
+	54, // 53: korvel.v1.Request.await_unseal:type_name -> korvel.v1.AwaitUnsealRequest
+	55, // 54: korvel.v1.Request.deposit_escrow:type_name -> korvel.v1.DepositEscrowRequest
+	56, // 55: korvel.v1.Request.get_escrow:type_name -> korvel.v1.GetEscrowRequest
+	57, // 56: korvel.v1.Request.report_verified_epochs:type_name -> korvel.v1.ReportVerifiedEpochsRequest
+	58, // 57: korvel.v1.Request.get_recovery:type_name -> korvel.v1.GetRecoveryRequest
+	59, // 58: korvel.v1.Request.get_evictions:type_name -> korvel.v1.GetEvictionsRequest
+	60, // 59: korvel.v1.Request.get_commit_history:type_name -> korvel.v1.GetCommitHistoryRequest
+	61, // 60: korvel.v1.Request.get_voucher:type_name -> korvel.v1.GetVoucherRequest
+	62, // 61: korvel.v1.Response.generations:type_name -> korvel.v1.GenerationRange
+	16, // 62: korvel.v1.Response.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	15, // 63: korvel.v1.Response.error:type_name -> korvel.v1.Error
+	63, // 64: korvel.v1.Response.send:type_name -> korvel.v1.SendResponse
+	64, // 65: korvel.v1.Response.commit:type_name -> korvel.v1.CommitResponse
+	8,  // 66: korvel.v1.Response.authenticate:type_name -> korvel.v1.AuthenticateResponse
+	14, // 67: korvel.v1.Response.account:type_name -> korvel.v1.AccountUpdate
+	65, // 68: korvel.v1.Response.link:type_name -> korvel.v1.GetLinkResponse
+	66, // 69: korvel.v1.Response.missed_secrets:type_name -> korvel.v1.GetMissedSecretsResponse
+	67, // 70: korvel.v1.Response.revocation:type_name -> korvel.v1.RevocationStatus
+	68, // 71: korvel.v1.Response.devices:type_name -> korvel.v1.ListDevicesResponse
+	62, // 72: korvel.v1.Response.generation_range:type_name -> korvel.v1.GenerationRange
+	69, // 73: korvel.v1.Response.key_package:type_name -> korvel.v1.ClaimKeyPackageResponse
+	70, // 74: korvel.v1.Response.key_package_count:type_name -> korvel.v1.CountKeyPackagesResponse
+	71, // 75: korvel.v1.Response.fetch:type_name -> korvel.v1.FetchResponse
+	72, // 76: korvel.v1.Response.join:type_name -> korvel.v1.GetJoinResponse
+	73, // 77: korvel.v1.Response.tree:type_name -> korvel.v1.GetTreeResponse
+	74, // 78: korvel.v1.Response.group_info:type_name -> korvel.v1.GetGroupInfoResponse
+	75, // 79: korvel.v1.Response.repair_lease:type_name -> korvel.v1.LeaseRepairResponse
+	76, // 80: korvel.v1.Response.subscribe:type_name -> korvel.v1.SubscribeResponse
+	77, // 81: korvel.v1.Response.unseal:type_name -> korvel.v1.AwaitUnsealResponse
+	78, // 82: korvel.v1.Response.escrow:type_name -> korvel.v1.GetEscrowResponse
+	79, // 83: korvel.v1.Response.recovery:type_name -> korvel.v1.GetRecoveryResponse
+	80, // 84: korvel.v1.Response.evictions:type_name -> korvel.v1.GetEvictionsResponse
+	81, // 85: korvel.v1.Response.commit_history:type_name -> korvel.v1.GetCommitHistoryResponse
+	82, // 86: korvel.v1.Response.voucher:type_name -> korvel.v1.GetVoucherResponse
+	83, // 87: korvel.v1.Response.membership_changes:type_name -> korvel.v1.ListMembershipChangesResponse
+	84, // 88: korvel.v1.Response.undo:type_name -> korvel.v1.UndoMembershipChangesResponse
+	85, // 89: korvel.v1.Response.sent_messages:type_name -> korvel.v1.ListSentMessagesResponse
+	86, // 90: korvel.v1.Response.review:type_name -> korvel.v1.Review
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_delivery_proto_init() }
@@ -2616,6 +2645,7 @@ func file_proto_korvel_v1_delivery_proto_init() {
 		(*Request_ListSentMessages)(nil),
 		(*Request_GetReview)(nil),
 		(*Request_DecideReview)(nil),
+		(*Request_RequestErasure)(nil),
 		(*Request_CreateGroup)(nil),
 		(*Request_ProposeUpdate)(nil),
 		(*Request_Fetch)(nil),

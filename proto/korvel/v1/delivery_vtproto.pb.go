@@ -265,6 +265,11 @@ func (m *AuthenticateRequest) CloneVT() *AuthenticateRequest {
 		}
 		r.LogReceipts = tmpContainer
 	}
+	if rhs := m.ErasureConfirmation; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ErasureConfirmation = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -622,6 +627,15 @@ func (m *Request_DecideReview) CloneVT() isRequest_Body {
 	}
 	r := new(Request_DecideReview)
 	r.DecideReview = m.DecideReview.CloneVT()
+	return r
+}
+
+func (m *Request_RequestErasure) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_RequestErasure)(nil)
+	}
+	r := new(Request_RequestErasure)
+	r.RequestErasure = m.RequestErasure.CloneVT()
 	return r
 }
 
@@ -1568,6 +1582,15 @@ func (m *AuthenticateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ErasureConfirmation) > 0 {
+		i -= len(m.ErasureConfirmation)
+		copy(dAtA[i:], m.ErasureConfirmation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasureConfirmation)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.LogReceipts) > 0 {
 		for iNdEx := len(m.LogReceipts) - 1; iNdEx >= 0; iNdEx-- {
@@ -2786,6 +2809,27 @@ func (m *Request_GetRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_RequestErasure) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_RequestErasure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RequestErasure != nil {
+		size, err := m.RequestErasure.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_GetReview) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3725,6 +3769,10 @@ func (m *AuthenticateRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ErasureConfirmation)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4328,6 +4376,18 @@ func (m *Request_GetRecovery) SizeVT() (n int) {
 	_ = l
 	if m.GetRecovery != nil {
 		l = m.GetRecovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_RequestErasure) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RequestErasure != nil {
+		l = m.RequestErasure.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6219,6 +6279,40 @@ func (m *AuthenticateRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LogReceipts = append(m.LogReceipts, make([]byte, postIndex-iNdEx))
 			copy(m.LogReceipts[len(m.LogReceipts)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureConfirmation", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureConfirmation = append(m.ErasureConfirmation[:0], dAtA[iNdEx:postIndex]...)
+			if m.ErasureConfirmation == nil {
+				m.ErasureConfirmation = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8421,6 +8515,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_GetRecovery{GetRecovery: v}
+			}
+			iNdEx = postIndex
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestErasure", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_RequestErasure); ok {
+				if err := oneof.RequestErasure.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RequestErasureRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_RequestErasure{RequestErasure: v}
 			}
 			iNdEx = postIndex
 		case 56:

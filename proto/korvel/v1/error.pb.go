@@ -182,8 +182,10 @@ type Error struct {
 	IsSegmentUnavailable bool `protobuf:"varint,45,opt,name=is_segment_unavailable,json=isSegmentUnavailable,proto3" json:"is_segment_unavailable,omitempty"`
 	// With DEVICE_REVOKED or ACCOUNT_DEACTIVATED from an authentication: the revocation is known to be acknowledged.
 	IsAcknowledged bool `protobuf:"varint,60,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the same refusal: the device must delete its store. See credential.VerifyErasureNotice.
+	ErasureNotice []byte `protobuf:"bytes,140,opt,name=erasure_notice,json=erasureNotice,proto3" json:"erasure_notice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -293,11 +295,18 @@ func (x *Error) GetIsAcknowledged() bool {
 	return false
 }
 
+func (x *Error) GetErasureNotice() []byte {
+	if x != nil {
+		return x.ErasureNotice
+	}
+	return nil
+}
+
 var File_proto_korvel_v1_error_proto protoreflect.FileDescriptor
 
 const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\x92\b\n" +
+	"\x1bproto/korvel/v1/error.proto\x12\tkorvel.v1\x1a\x1bproto/korvel/v1/group.proto\"\xba\b\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.korvel.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -309,7 +318,8 @@ const file_proto_korvel_v1_error_proto_rawDesc = "" +
 	"\x11escrow_recipients\x18\a \x01(\v2\x1b.korvel.v1.EscrowRecipientsR\x10escrowRecipients\x12\"\n" +
 	"\ris_byte_quota\x18\x1e \x01(\bR\visByteQuota\x124\n" +
 	"\x16is_segment_unavailable\x18- \x01(\bR\x14isSegmentUnavailable\x12'\n" +
-	"\x0fis_acknowledged\x18< \x01(\bR\x0eisAcknowledged\"\xb3\x04\n" +
+	"\x0fis_acknowledged\x18< \x01(\bR\x0eisAcknowledged\x12&\n" +
+	"\x0eerasure_notice\x18\x8c\x01 \x01(\fR\rerasureNotice\"\xb3\x04\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\x13\n" +

@@ -39,6 +39,11 @@ func (m *Error) CloneVT() *Error {
 		copy(tmpBytes, rhs)
 		r.SignInChallenge = tmpBytes
 	}
+	if rhs := m.ErasureNotice; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ErasureNotice = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -79,6 +84,15 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ErasureNotice) > 0 {
+		i -= len(m.ErasureNotice)
+		copy(dAtA[i:], m.ErasureNotice)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasureNotice)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.SignInChallenge) > 0 {
 		i -= len(m.SignInChallenge)
@@ -218,6 +232,10 @@ func (m *Error) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.SignInChallenge)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ErasureNotice)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -539,6 +557,40 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 			m.SignInChallenge = append(m.SignInChallenge[:0], dAtA[iNdEx:postIndex]...)
 			if m.SignInChallenge == nil {
 				m.SignInChallenge = []byte{}
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureNotice", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureNotice = append(m.ErasureNotice[:0], dAtA[iNdEx:postIndex]...)
+			if m.ErasureNotice == nil {
+				m.ErasureNotice = []byte{}
 			}
 			iNdEx = postIndex
 		default:

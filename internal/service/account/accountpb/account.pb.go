@@ -1461,6 +1461,8 @@ type Command struct {
 	//	*Command_RecordAuthentications
 	//	*Command_ApproveRecovery
 	//	*Command_DecideReview
+	//	*Command_RequestErasure
+	//	*Command_ConfirmErasure
 	//	*Command_SaveProviderKeys
 	//	*Command_ReserveSubject
 	//	*Command_SaveDeactivations
@@ -1833,6 +1835,24 @@ func (x *Command) GetDecideReview() *DecideReview {
 	return nil
 }
 
+func (x *Command) GetRequestErasure() *RequestErasure {
+	if x != nil {
+		if x, ok := x.Body.(*Command_RequestErasure); ok {
+			return x.RequestErasure
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmErasure() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ConfirmErasure); ok {
+			return x.ConfirmErasure
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSaveProviderKeys() *servicepb.ProviderKeys {
 	if x != nil {
 		if x, ok := x.Body.(*Command_SaveProviderKeys); ok {
@@ -1996,6 +2016,15 @@ type Command_DecideReview struct {
 	DecideReview *DecideReview `protobuf:"bytes,65,opt,name=decide_review,json=decideReview,proto3,oneof"`
 }
 
+type Command_RequestErasure struct {
+	RequestErasure *RequestErasure `protobuf:"bytes,240,opt,name=request_erasure,json=requestErasure,proto3,oneof"`
+}
+
+type Command_ConfirmErasure struct {
+	// The key of a device whose confirmation the leader has verified.
+	ConfirmErasure []byte `protobuf:"bytes,241,opt,name=confirm_erasure,json=confirmErasure,proto3,oneof"`
+}
+
 type Command_SaveProviderKeys struct {
 	SaveProviderKeys *servicepb.ProviderKeys `protobuf:"bytes,81,opt,name=save_provider_keys,json=saveProviderKeys,proto3,oneof"`
 }
@@ -2072,6 +2101,10 @@ func (*Command_RecordAuthentications) isCommand_Body() {}
 func (*Command_ApproveRecovery) isCommand_Body() {}
 
 func (*Command_DecideReview) isCommand_Body() {}
+
+func (*Command_RequestErasure) isCommand_Body() {}
+
+func (*Command_ConfirmErasure) isCommand_Body() {}
 
 func (*Command_SaveProviderKeys) isCommand_Body() {}
 
@@ -2627,6 +2660,58 @@ func (x *ReviewRow) GetDecisions() []*v1.ReviewDecision {
 	return nil
 }
 
+type RequestErasure struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	SignInRevocationCount uint64                 `protobuf:"varint,1,opt,name=sign_in_revocation_count,json=signInRevocationCount,proto3" json:"sign_in_revocation_count,omitempty"`
+	DeviceKey             []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *RequestErasure) Reset() {
+	*x = RequestErasure{}
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestErasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestErasure) ProtoMessage() {}
+
+func (x *RequestErasure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestErasure.ProtoReflect.Descriptor instead.
+func (*RequestErasure) Descriptor() ([]byte, []int) {
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RequestErasure) GetSignInRevocationCount() uint64 {
+	if x != nil {
+		return x.SignInRevocationCount
+	}
+	return 0
+}
+
+func (x *RequestErasure) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
 type Deactivate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2635,7 +2720,7 @@ type Deactivate struct {
 
 func (x *Deactivate) Reset() {
 	*x = Deactivate{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2732,7 @@ func (x *Deactivate) String() string {
 func (*Deactivate) ProtoMessage() {}
 
 func (x *Deactivate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[22]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2745,7 @@ func (x *Deactivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deactivate.ProtoReflect.Descriptor instead.
 func (*Deactivate) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{23}
 }
 
 type Upload struct {
@@ -2678,7 +2763,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2775,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[23]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2788,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Upload) GetUpload() []byte {
@@ -2753,7 +2838,7 @@ type ConfirmLeases struct {
 
 func (x *ConfirmLeases) Reset() {
 	*x = ConfirmLeases{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2850,7 @@ func (x *ConfirmLeases) String() string {
 func (*ConfirmLeases) ProtoMessage() {}
 
 func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[24]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2863,7 @@ func (x *ConfirmLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLeases.ProtoReflect.Descriptor instead.
 func (*ConfirmLeases) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmLeases) GetCursor() uint64 {
@@ -2806,7 +2891,7 @@ type LeaseHolder struct {
 
 func (x *LeaseHolder) Reset() {
 	*x = LeaseHolder{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2903,7 @@ func (x *LeaseHolder) String() string {
 func (*LeaseHolder) ProtoMessage() {}
 
 func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[25]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2916,7 @@ func (x *LeaseHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHolder.ProtoReflect.Descriptor instead.
 func (*LeaseHolder) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseHolder) GetGatewayId() uint64 {
@@ -2859,7 +2944,7 @@ type ChangeLeaseHolders struct {
 
 func (x *ChangeLeaseHolders) Reset() {
 	*x = ChangeLeaseHolders{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2956,7 @@ func (x *ChangeLeaseHolders) String() string {
 func (*ChangeLeaseHolders) ProtoMessage() {}
 
 func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[26]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2969,7 @@ func (x *ChangeLeaseHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLeaseHolders.ProtoReflect.Descriptor instead.
 func (*ChangeLeaseHolders) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeLeaseHolders) GetAdded() *LeaseHolder {
@@ -2914,7 +2999,7 @@ type RecordEviction struct {
 
 func (x *RecordEviction) Reset() {
 	*x = RecordEviction{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3011,7 @@ func (x *RecordEviction) String() string {
 func (*RecordEviction) ProtoMessage() {}
 
 func (x *RecordEviction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[27]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3024,7 @@ func (x *RecordEviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEviction.ProtoReflect.Descriptor instead.
 func (*RecordEviction) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecordEviction) GetUser() string {
@@ -2980,7 +3065,7 @@ type RecordUndo struct {
 
 func (x *RecordUndo) Reset() {
 	*x = RecordUndo{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3077,7 @@ func (x *RecordUndo) String() string {
 func (*RecordUndo) ProtoMessage() {}
 
 func (x *RecordUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[28]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3090,7 @@ func (x *RecordUndo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordUndo.ProtoReflect.Descriptor instead.
 func (*RecordUndo) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{28}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecordUndo) GetDeviceKey() []byte {
@@ -3059,7 +3144,7 @@ type Authentications struct {
 
 func (x *Authentications) Reset() {
 	*x = Authentications{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3156,7 @@ func (x *Authentications) String() string {
 func (*Authentications) ProtoMessage() {}
 
 func (x *Authentications) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[29]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3169,7 @@ func (x *Authentications) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentications.ProtoReflect.Descriptor instead.
 func (*Authentications) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{29}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Authentications) GetEntries() []*Authentication {
@@ -3107,7 +3192,7 @@ type Authentication struct {
 
 func (x *Authentication) Reset() {
 	*x = Authentication{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3204,7 @@ func (x *Authentication) String() string {
 func (*Authentication) ProtoMessage() {}
 
 func (x *Authentication) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[30]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3217,7 @@ func (x *Authentication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authentication.ProtoReflect.Descriptor instead.
 func (*Authentication) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{30}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Authentication) GetUser() string {
@@ -3180,7 +3265,7 @@ type ExpireRows struct {
 
 func (x *ExpireRows) Reset() {
 	*x = ExpireRows{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3277,7 @@ func (x *ExpireRows) String() string {
 func (*ExpireRows) ProtoMessage() {}
 
 func (x *ExpireRows) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[31]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3290,7 @@ func (x *ExpireRows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRows.ProtoReflect.Descriptor instead.
 func (*ExpireRows) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{31}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExpireRows) GetRetentionClockMs() int64 {
@@ -3223,7 +3308,7 @@ type IndexAccounts struct {
 
 func (x *IndexAccounts) Reset() {
 	*x = IndexAccounts{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3320,7 @@ func (x *IndexAccounts) String() string {
 func (*IndexAccounts) ProtoMessage() {}
 
 func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[32]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3333,7 @@ func (x *IndexAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAccounts.ProtoReflect.Descriptor instead.
 func (*IndexAccounts) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{32}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{33}
 }
 
 // Replay is a ledger entry: a command, and the state in which it left the account of user.
@@ -3267,7 +3352,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[33]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3364,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[33]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3377,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{33}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Replay) GetUser() string {
@@ -3334,7 +3419,7 @@ type SubjectReservation struct {
 
 func (x *SubjectReservation) Reset() {
 	*x = SubjectReservation{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[34]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3431,7 @@ func (x *SubjectReservation) String() string {
 func (*SubjectReservation) ProtoMessage() {}
 
 func (x *SubjectReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[34]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3444,7 @@ func (x *SubjectReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubjectReservation.ProtoReflect.Descriptor instead.
 func (*SubjectReservation) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{34}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubjectReservation) GetName() string {
@@ -3386,7 +3471,7 @@ type SealProgress_Shard struct {
 
 func (x *SealProgress_Shard) Reset() {
 	*x = SealProgress_Shard{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[35]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3483,7 @@ func (x *SealProgress_Shard) String() string {
 func (*SealProgress_Shard) ProtoMessage() {}
 
 func (x *SealProgress_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[35]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3523,7 @@ type Upload_Entry struct {
 
 func (x *Upload_Entry) Reset() {
 	*x = Upload_Entry{}
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[36]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3535,7 @@ func (x *Upload_Entry) String() string {
 func (*Upload_Entry) ProtoMessage() {}
 
 func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[36]
+	mi := &file_internal_service_account_accountpb_account_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3548,7 @@ func (x *Upload_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload_Entry.ProtoReflect.Descriptor instead.
 func (*Upload_Entry) Descriptor() ([]byte, []int) {
-	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_service_account_accountpb_account_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Upload_Entry) GetRef() []byte {
@@ -3624,7 +3709,7 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12(\n" +
 	"\x0fsecret_sequence\x18\xa0\x01 \x01(\x04R\x0esecretSequence\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xbc\x14\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xb4\x15\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3670,7 +3755,9 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"recordUndo\x12X\n" +
 	"\x16record_authentications\x18= \x01(\v2\x1f.korvel.account.AuthenticationsH\x00R\x15recordAuthentications\x12L\n" +
 	"\x10approve_recovery\x18P \x01(\v2\x1f.korvel.account.ApproveRecoveryH\x00R\x0fapproveRecovery\x12C\n" +
-	"\rdecide_review\x18A \x01(\v2\x1c.korvel.account.DecideReviewH\x00R\fdecideReview\x12L\n" +
+	"\rdecide_review\x18A \x01(\v2\x1c.korvel.account.DecideReviewH\x00R\fdecideReview\x12J\n" +
+	"\x0frequest_erasure\x18\xf0\x01 \x01(\v2\x1e.korvel.account.RequestErasureH\x00R\x0erequestErasure\x12*\n" +
+	"\x0fconfirm_erasure\x18\xf1\x01 \x01(\fH\x00R\x0econfirmErasure\x12L\n" +
 	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeys\x12B\n" +
 	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubject\x12O\n" +
 	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivations\x12I\n" +
@@ -3726,7 +3813,11 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\frevoked_keys\x18\x02 \x03(\fR\vrevokedKeys\x128\n" +
 	"\x18closing_revocation_count\x18\x03 \x01(\x04R\x16closingRevocationCount\"D\n" +
 	"\tReviewRow\x127\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x19.korvel.v1.ReviewDecisionR\tdecisions\"\f\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x19.korvel.v1.ReviewDecisionR\tdecisions\"h\n" +
+	"\x0eRequestErasure\x127\n" +
+	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\"\f\n" +
 	"\n" +
 	"Deactivate\"\xae\x02\n" +
 	"\x06Upload\x12\x16\n" +
@@ -3796,7 +3887,7 @@ func file_internal_service_account_accountpb_account_proto_rawDescGZIP() []byte 
 	return file_internal_service_account_accountpb_account_proto_rawDescData
 }
 
-var file_internal_service_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_service_account_accountpb_account_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_service_account_accountpb_account_proto_goTypes = []any{
 	(*ShardState)(nil),                   // 0: korvel.account.ShardState
 	(*Account)(nil),                      // 1: korvel.account.Account
@@ -3820,117 +3911,119 @@ var file_internal_service_account_accountpb_account_proto_goTypes = []any{
 	(*ApproveRecovery)(nil),              // 19: korvel.account.ApproveRecovery
 	(*DecideReview)(nil),                 // 20: korvel.account.DecideReview
 	(*ReviewRow)(nil),                    // 21: korvel.account.ReviewRow
-	(*Deactivate)(nil),                   // 22: korvel.account.Deactivate
-	(*Upload)(nil),                       // 23: korvel.account.Upload
-	(*ConfirmLeases)(nil),                // 24: korvel.account.ConfirmLeases
-	(*LeaseHolder)(nil),                  // 25: korvel.account.LeaseHolder
-	(*ChangeLeaseHolders)(nil),           // 26: korvel.account.ChangeLeaseHolders
-	(*RecordEviction)(nil),               // 27: korvel.account.RecordEviction
-	(*RecordUndo)(nil),                   // 28: korvel.account.RecordUndo
-	(*Authentications)(nil),              // 29: korvel.account.Authentications
-	(*Authentication)(nil),               // 30: korvel.account.Authentication
-	(*ExpireRows)(nil),                   // 31: korvel.account.ExpireRows
-	(*IndexAccounts)(nil),                // 32: korvel.account.IndexAccounts
-	(*Replay)(nil),                       // 33: korvel.account.Replay
-	(*SubjectReservation)(nil),           // 34: korvel.account.SubjectReservation
-	(*SealProgress_Shard)(nil),           // 35: korvel.account.SealProgress.Shard
-	(*Upload_Entry)(nil),                 // 36: korvel.account.Upload.Entry
-	(*servicepb.Binding)(nil),            // 37: korvel.service.Binding
-	(*v1.RevocationStatus)(nil),          // 38: korvel.v1.RevocationStatus
-	(*v1.Device)(nil),                    // 39: korvel.v1.Device
-	(*servicepb.VerifiedSignIn)(nil),     // 40: korvel.service.VerifiedSignIn
-	(*v1.CatchUpKey)(nil),                // 41: korvel.v1.CatchUpKey
-	(*v1.Membership)(nil),                // 42: korvel.v1.Membership
-	(*servicepb.PrepareJoin)(nil),        // 43: korvel.service.PrepareJoin
-	(*servicepb.JoinAttempt)(nil),        // 44: korvel.service.JoinAttempt
-	(*servicepb.Caller)(nil),             // 45: korvel.service.Caller
-	(*servicepb.Quota)(nil),              // 46: korvel.service.Quota
-	(*v1.PrepareLinkRequest)(nil),        // 47: korvel.v1.PrepareLinkRequest
-	(*v1.InnerMessageRequest)(nil),       // 48: korvel.v1.InnerMessageRequest
-	(*v1.ReserveGenerationsRequest)(nil), // 49: korvel.v1.ReserveGenerationsRequest
-	(*v1.ClaimKeyPackageRequest)(nil),    // 50: korvel.v1.ClaimKeyPackageRequest
-	(*servicepb.PrepareJoinRequest)(nil), // 51: korvel.service.PrepareJoinRequest
-	(*servicepb.MembershipReports)(nil),  // 52: korvel.service.MembershipReports
-	(*servicepb.RestoreStep)(nil),        // 53: korvel.service.RestoreStep
-	(*servicepb.ChargeRequest)(nil),      // 54: korvel.service.ChargeRequest
-	(*servicepb.SetQuotaRequest)(nil),    // 55: korvel.service.SetQuotaRequest
-	(*servicepb.ProviderKeys)(nil),       // 56: korvel.service.ProviderKeys
-	(*servicepb.LookupResponse)(nil),     // 57: korvel.service.LookupResponse
-	(*v1.GetLinkResponse)(nil),           // 58: korvel.v1.GetLinkResponse
-	(*v1.SealedEpoch)(nil),               // 59: korvel.v1.SealedEpoch
-	(*v1.ReviewDecision)(nil),            // 60: korvel.v1.ReviewDecision
-	(*v1.Replacement)(nil),               // 61: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 62: korvel.v1.AuditEntry
+	(*RequestErasure)(nil),               // 22: korvel.account.RequestErasure
+	(*Deactivate)(nil),                   // 23: korvel.account.Deactivate
+	(*Upload)(nil),                       // 24: korvel.account.Upload
+	(*ConfirmLeases)(nil),                // 25: korvel.account.ConfirmLeases
+	(*LeaseHolder)(nil),                  // 26: korvel.account.LeaseHolder
+	(*ChangeLeaseHolders)(nil),           // 27: korvel.account.ChangeLeaseHolders
+	(*RecordEviction)(nil),               // 28: korvel.account.RecordEviction
+	(*RecordUndo)(nil),                   // 29: korvel.account.RecordUndo
+	(*Authentications)(nil),              // 30: korvel.account.Authentications
+	(*Authentication)(nil),               // 31: korvel.account.Authentication
+	(*ExpireRows)(nil),                   // 32: korvel.account.ExpireRows
+	(*IndexAccounts)(nil),                // 33: korvel.account.IndexAccounts
+	(*Replay)(nil),                       // 34: korvel.account.Replay
+	(*SubjectReservation)(nil),           // 35: korvel.account.SubjectReservation
+	(*SealProgress_Shard)(nil),           // 36: korvel.account.SealProgress.Shard
+	(*Upload_Entry)(nil),                 // 37: korvel.account.Upload.Entry
+	(*servicepb.Binding)(nil),            // 38: korvel.service.Binding
+	(*v1.RevocationStatus)(nil),          // 39: korvel.v1.RevocationStatus
+	(*v1.Device)(nil),                    // 40: korvel.v1.Device
+	(*servicepb.VerifiedSignIn)(nil),     // 41: korvel.service.VerifiedSignIn
+	(*v1.CatchUpKey)(nil),                // 42: korvel.v1.CatchUpKey
+	(*v1.Membership)(nil),                // 43: korvel.v1.Membership
+	(*servicepb.PrepareJoin)(nil),        // 44: korvel.service.PrepareJoin
+	(*servicepb.JoinAttempt)(nil),        // 45: korvel.service.JoinAttempt
+	(*servicepb.Caller)(nil),             // 46: korvel.service.Caller
+	(*servicepb.Quota)(nil),              // 47: korvel.service.Quota
+	(*v1.PrepareLinkRequest)(nil),        // 48: korvel.v1.PrepareLinkRequest
+	(*v1.InnerMessageRequest)(nil),       // 49: korvel.v1.InnerMessageRequest
+	(*v1.ReserveGenerationsRequest)(nil), // 50: korvel.v1.ReserveGenerationsRequest
+	(*v1.ClaimKeyPackageRequest)(nil),    // 51: korvel.v1.ClaimKeyPackageRequest
+	(*servicepb.PrepareJoinRequest)(nil), // 52: korvel.service.PrepareJoinRequest
+	(*servicepb.MembershipReports)(nil),  // 53: korvel.service.MembershipReports
+	(*servicepb.RestoreStep)(nil),        // 54: korvel.service.RestoreStep
+	(*servicepb.ChargeRequest)(nil),      // 55: korvel.service.ChargeRequest
+	(*servicepb.SetQuotaRequest)(nil),    // 56: korvel.service.SetQuotaRequest
+	(*servicepb.ProviderKeys)(nil),       // 57: korvel.service.ProviderKeys
+	(*servicepb.LookupResponse)(nil),     // 58: korvel.service.LookupResponse
+	(*v1.GetLinkResponse)(nil),           // 59: korvel.v1.GetLinkResponse
+	(*v1.SealedEpoch)(nil),               // 60: korvel.v1.SealedEpoch
+	(*v1.ReviewDecision)(nil),            // 61: korvel.v1.ReviewDecision
+	(*v1.Replacement)(nil),               // 62: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 63: korvel.v1.AuditEntry
 }
 var file_internal_service_account_accountpb_account_proto_depIdxs = []int32{
-	37, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
+	38, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
 	4,  // 1: korvel.account.Account.leaves:type_name -> korvel.account.Bucket
 	4,  // 2: korvel.account.Account.intents:type_name -> korvel.account.Bucket
-	38, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
+	39, // 3: korvel.account.Account.revocations:type_name -> korvel.v1.RevocationStatus
 	3,  // 4: korvel.account.Account.seals:type_name -> korvel.account.SealProgress
 	2,  // 5: korvel.account.Account.recovery_approvals:type_name -> korvel.account.RecoveryApproval
-	35, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
-	39, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
-	38, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
-	40, // 9: korvel.account.DeviceRow.pending_sign_in:type_name -> korvel.service.VerifiedSignIn
-	41, // 10: korvel.account.CatchUpRow.key:type_name -> korvel.v1.CatchUpKey
-	42, // 11: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
-	43, // 12: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
-	44, // 13: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
+	36, // 6: korvel.account.SealProgress.unsealed_shards:type_name -> korvel.account.SealProgress.Shard
+	40, // 7: korvel.account.DeviceRow.device:type_name -> korvel.v1.Device
+	39, // 8: korvel.account.DeviceRow.final_status:type_name -> korvel.v1.RevocationStatus
+	41, // 9: korvel.account.DeviceRow.pending_sign_in:type_name -> korvel.service.VerifiedSignIn
+	42, // 10: korvel.account.CatchUpRow.key:type_name -> korvel.v1.CatchUpKey
+	43, // 11: korvel.account.MembershipRow.membership:type_name -> korvel.v1.Membership
+	44, // 12: korvel.account.Intent.join:type_name -> korvel.service.PrepareJoin
+	45, // 13: korvel.account.KeyPackageRow.attempts:type_name -> korvel.service.JoinAttempt
 	9,  // 14: korvel.account.Expiry.tombstone:type_name -> korvel.account.MembershipRow
-	45, // 15: korvel.account.Command.caller:type_name -> korvel.service.Caller
-	46, // 16: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
-	40, // 17: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
+	46, // 15: korvel.account.Command.caller:type_name -> korvel.service.Caller
+	47, // 16: korvel.account.Command.default_quota:type_name -> korvel.service.Quota
+	41, // 17: korvel.account.Command.sign_in:type_name -> korvel.service.VerifiedSignIn
 	16, // 18: korvel.account.Command.enrol:type_name -> korvel.account.Enrol
 	17, // 19: korvel.account.Command.request_link:type_name -> korvel.account.RequestLink
-	47, // 20: korvel.account.Command.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
+	48, // 20: korvel.account.Command.prepare_link:type_name -> korvel.v1.PrepareLinkRequest
 	15, // 21: korvel.account.Command.inner_commit:type_name -> korvel.account.InnerTransition
-	48, // 22: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
-	41, // 23: korvel.account.Command.announce_catch_up_key:type_name -> korvel.v1.CatchUpKey
+	49, // 22: korvel.account.Command.inner_message:type_name -> korvel.v1.InnerMessageRequest
+	42, // 23: korvel.account.Command.announce_catch_up_key:type_name -> korvel.v1.CatchUpKey
 	18, // 24: korvel.account.Command.revoke:type_name -> korvel.account.Revoke
-	22, // 25: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
-	49, // 26: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
-	23, // 27: korvel.account.Command.upload:type_name -> korvel.account.Upload
-	50, // 28: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
-	51, // 29: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
-	52, // 30: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
-	24, // 31: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
-	27, // 32: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
-	31, // 33: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
-	26, // 34: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
-	53, // 35: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
-	33, // 36: korvel.account.Command.replay:type_name -> korvel.account.Replay
+	23, // 25: korvel.account.Command.deactivate:type_name -> korvel.account.Deactivate
+	50, // 26: korvel.account.Command.reserve_generations:type_name -> korvel.v1.ReserveGenerationsRequest
+	24, // 27: korvel.account.Command.upload:type_name -> korvel.account.Upload
+	51, // 28: korvel.account.Command.claim:type_name -> korvel.v1.ClaimKeyPackageRequest
+	52, // 29: korvel.account.Command.prepare_join:type_name -> korvel.service.PrepareJoinRequest
+	53, // 30: korvel.account.Command.reports:type_name -> korvel.service.MembershipReports
+	25, // 31: korvel.account.Command.confirm_leases:type_name -> korvel.account.ConfirmLeases
+	28, // 32: korvel.account.Command.record_eviction:type_name -> korvel.account.RecordEviction
+	32, // 33: korvel.account.Command.expire_rows:type_name -> korvel.account.ExpireRows
+	27, // 34: korvel.account.Command.change_lease_holders:type_name -> korvel.account.ChangeLeaseHolders
+	54, // 35: korvel.account.Command.restore:type_name -> korvel.service.RestoreStep
+	34, // 36: korvel.account.Command.replay:type_name -> korvel.account.Replay
 	3,  // 37: korvel.account.Command.record_seal:type_name -> korvel.account.SealProgress
-	54, // 38: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
-	55, // 39: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
-	32, // 40: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
-	28, // 41: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
-	29, // 42: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
+	55, // 38: korvel.account.Command.charge:type_name -> korvel.service.ChargeRequest
+	56, // 39: korvel.account.Command.set_quota:type_name -> korvel.service.SetQuotaRequest
+	33, // 40: korvel.account.Command.index_accounts:type_name -> korvel.account.IndexAccounts
+	29, // 41: korvel.account.Command.record_undo:type_name -> korvel.account.RecordUndo
+	30, // 42: korvel.account.Command.record_authentications:type_name -> korvel.account.Authentications
 	19, // 43: korvel.account.Command.approve_recovery:type_name -> korvel.account.ApproveRecovery
 	20, // 44: korvel.account.Command.decide_review:type_name -> korvel.account.DecideReview
-	56, // 45: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
-	37, // 46: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
-	57, // 47: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
-	13, // 48: korvel.account.Command.delete_key_packages:type_name -> korvel.account.Expiry
-	7,  // 49: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	58, // 50: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	59, // 51: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
-	15, // 52: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	15, // 53: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	60, // 54: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
-	36, // 55: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	61, // 56: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	25, // 57: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	30, // 58: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	14, // 59: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 60: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	62, // 61: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	12, // 62: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	22, // 45: korvel.account.Command.request_erasure:type_name -> korvel.account.RequestErasure
+	57, // 46: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
+	38, // 47: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
+	58, // 48: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
+	13, // 49: korvel.account.Command.delete_key_packages:type_name -> korvel.account.Expiry
+	7,  // 50: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	59, // 51: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	60, // 52: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
+	15, // 53: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	15, // 54: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	61, // 55: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
+	37, // 56: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	62, // 57: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	26, // 58: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	31, // 59: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	14, // 60: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 61: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	63, // 62: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	12, // 63: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_account_accountpb_account_proto_init() }
@@ -3969,6 +4062,8 @@ func file_internal_service_account_accountpb_account_proto_init() {
 		(*Command_RecordAuthentications)(nil),
 		(*Command_ApproveRecovery)(nil),
 		(*Command_DecideReview)(nil),
+		(*Command_RequestErasure)(nil),
+		(*Command_ConfirmErasure)(nil),
 		(*Command_SaveProviderKeys)(nil),
 		(*Command_ReserveSubject)(nil),
 		(*Command_SaveDeactivations)(nil),
@@ -3980,7 +4075,7 @@ func file_internal_service_account_accountpb_account_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_account_accountpb_account_proto_rawDesc), len(file_internal_service_account_accountpb_account_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

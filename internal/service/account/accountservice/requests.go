@@ -99,6 +99,8 @@ func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Respon
 		return c.getReview(body.GetReview)
 	case *korvelv1.Request_DecideReview:
 		return c.decideReview(body.DecideReview)
+	case *korvelv1.Request_RequestErasure:
+		return c.requestErasure(body.RequestErasure)
 	case *korvelv1.Request_ReserveGenerations:
 		return c.reserveGenerations(body.ReserveGenerations)
 	case *korvelv1.Request_UploadKeyPackages:

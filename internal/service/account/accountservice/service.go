@@ -330,8 +330,14 @@ func (s *service) getDeviceState(ctx context.Context, caller *servicepb.Caller) 
 	if err := ledger.CheckReceipts(ctx, s.replica, caller.HistoryReceipts); err != nil {
 		return nil, err
 	}
+	if err := s.confirmErasure(ctx, caller); err != nil {
+		return nil, err
+	}
 	return readLinearizably(ctx, s, func(reader shard.Reader) (*servicepb.DeviceState, error) {
 		state := account.GetDeviceState(reader, caller)
+		if state.State == korvelv1.Device_REVOKED {
+			return state, s.attachErasureNotice(reader, caller, state.Error)
+		}
 		if state.State == korvelv1.Device_ACTIVE && ledger.HasOtherTrialReceipt(s.replica, caller.HistoryReceipts) {
 			return &servicepb.DeviceState{Error: korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED,
 				"the store of this device has connected to a trial restore; use a copy from before that, or revoke the device and link a new one")}, nil

@@ -6,6 +6,7 @@ import {
   describeHolder, listActiveDevices, recoveryAdvice, renderAuditLog, renderCluster, renderDevices, renderRevocation,
   renderUsers,
 } from "./render.js";
+import { submitErasure } from "./erasure.js";
 import { listLostRevocations, renderLostRevocation, watchRevocation } from "./lost_revocations.js";
 import { loadReview } from "./review.js";
 import { beginSignIn, callApi, endSession, finishSignIn, getSession } from "./session.js";
@@ -259,6 +260,6 @@ addEventListener("hashchange", () => {
   getElement("recovery-result").textContent = "";
   refreshView();
 });
-await finishSignIn().catch(showSignInError);
+await finishSignIn().then(submitErasure).catch(showSignInError);
 refreshView();
 getElement("prefix").focus();

@@ -5,6 +5,7 @@ import {
   createCard, createCode, createElement, createLabel, createLink, createName, createNote, createTable, formatDeviceId,
   formatEnum, formatHex, formatTime,
 } from "./elements.js";
+import { renderErasure } from "./erasure.js";
 
 const maxListedGroups = 50;
 
@@ -114,6 +115,7 @@ export function renderRevocation(account, status) {
   if (status.pending.length > rows.length) {
     card.append(createNote(`${status.pending.length - rows.length} more. "korvel admin status" lists all.`));
   }
+  if (device) card.append(renderErasure(account, device));
   return card;
 }
 

@@ -46,10 +46,11 @@ export async function callApi(method, request = {}) {
   throw Object.assign(error, { needsSignIn, isOutcomeUnknown: status === undefined || status >= 500 });
 }
 
-export async function beginSignIn() {
+// beginSignIn takes an optional erasure, which the token then permits and finishSignIn returns.
+export async function beginSignIn(erasure) {
   const organization = new URLSearchParams(location.search).get("organization") ?? "";
-  const { authorization, url } = await callApi("BeginSignIn", { organization, url: location.origin + location.pathname });
-  sessionStorage.setItem("signIn", JSON.stringify({ authorization, organization, hash: location.hash }));
+  const { authorization, url } = await callApi("BeginSignIn", { organization, erasure, url: location.origin + location.pathname });
+  sessionStorage.setItem("signIn", JSON.stringify({ authorization, organization, erasure, hash: location.hash }));
   location.assign(url);
 }
 
@@ -62,4 +63,5 @@ export async function finishSignIn() {
   const { authorization, organization, hash } = pending;
   history.replaceState(null, "", location.pathname + (organization && `?${new URLSearchParams({ organization })}`) + hash);
   sessionStorage.setItem("session", JSON.stringify(await callApi("FinishSignIn", { authorization, organization, url })));
+  return pending.erasure;
 }

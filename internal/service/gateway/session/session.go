@@ -72,6 +72,7 @@ func VerifyAuthentication(challenge []byte, input *korvelv1.AuthenticateRequest)
 func (s *Session) Open(ctx context.Context, input *korvelv1.AuthenticateRequest, finish func(*servicepb.DeviceState, error)) {
 	caller := s.BuildCaller()
 	caller.AccountSequence = input.AccountSequence
+	caller.ErasureConfirmation = input.ErasureConfirmation
 	caller.HistoryReceipts = input.HistoryReceipts[:min(len(input.HistoryReceipts), korvelv1.MaxHistoryReceipts)]
 	s.lease.callWhenValid(func(refusal *korvelv1.Error) {
 		if refusal != nil {

@@ -27,7 +27,8 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\n" +
 	")proto/korvel/v1/korvelgrpc/services.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a'proto/korvel/v1/membership_change.proto\x1a\"proto/korvel/v1/sent_message.proto2J\n" +
 	"\bDelivery\x12>\n" +
-	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xf6\t\n" +
+	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xc5\n" +
+	"\n" +
 	"\x05Admin\x12F\n" +
 	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
 	"\n" +
@@ -40,7 +41,8 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\x15UndoMembershipChanges\x12'.korvel.v1.UndoMembershipChangesRequest\x1a(.korvel.v1.UndoMembershipChangesResponse\x12;\n" +
 	"\tGetReview\x12\x1b.korvel.v1.GetReviewRequest\x1a\x11.korvel.v1.Review\x12X\n" +
 	"\fDecideReview\x12\x1e.korvel.v1.DecideReviewRequest\x1a(.korvel.v1.UndoMembershipChangesResponse\x12[\n" +
-	"\x10ListSentMessages\x12\".korvel.v1.ListSentMessagesRequest\x1a#.korvel.v1.ListSentMessagesResponse\x12S\n" +
+	"\x10ListSentMessages\x12\".korvel.v1.ListSentMessagesRequest\x1a#.korvel.v1.ListSentMessagesResponse\x12M\n" +
+	"\x0eRequestErasure\x12 .korvel.v1.RequestErasureRequest\x1a\x19.korvel.v1.AccountSummary\x12S\n" +
 	"\x11DeactivateAccount\x12#.korvel.v1.DeactivateAccountRequest\x1a\x19.korvel.v1.AccountSummary\x12O\n" +
 	"\fReadAuditLog\x12\x1e.korvel.v1.ReadAuditLogRequest\x1a\x1f.korvel.v1.ReadAuditLogResponse\x12P\n" +
 	"\x10GetClusterHealth\x12\".korvel.v1.GetClusterHealthRequest\x1a\x18.korvel.v1.ClusterHealth\x12J\n" +
@@ -59,22 +61,23 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_goTypes = []any{
 	(*v1.GetReviewRequest)(nil),              // 9: korvel.v1.GetReviewRequest
 	(*v1.DecideReviewRequest)(nil),           // 10: korvel.v1.DecideReviewRequest
 	(*v1.ListSentMessagesRequest)(nil),       // 11: korvel.v1.ListSentMessagesRequest
-	(*v1.DeactivateAccountRequest)(nil),      // 12: korvel.v1.DeactivateAccountRequest
-	(*v1.ReadAuditLogRequest)(nil),           // 13: korvel.v1.ReadAuditLogRequest
-	(*v1.GetClusterHealthRequest)(nil),       // 14: korvel.v1.GetClusterHealthRequest
-	(*v1.GetNodeMetricsRequest)(nil),         // 15: korvel.v1.GetNodeMetricsRequest
-	(*v1.ServerFrame)(nil),                   // 16: korvel.v1.ServerFrame
-	(*v1.FindUsersResponse)(nil),             // 17: korvel.v1.FindUsersResponse
-	(*v1.AccountSummary)(nil),                // 18: korvel.v1.AccountSummary
-	(*v1.RevocationStatus)(nil),              // 19: korvel.v1.RevocationStatus
-	(*v1.RevocationJob)(nil),                 // 20: korvel.v1.RevocationJob
-	(*v1.ListMembershipChangesResponse)(nil), // 21: korvel.v1.ListMembershipChangesResponse
-	(*v1.UndoMembershipChangesResponse)(nil), // 22: korvel.v1.UndoMembershipChangesResponse
-	(*v1.Review)(nil),                        // 23: korvel.v1.Review
-	(*v1.ListSentMessagesResponse)(nil),      // 24: korvel.v1.ListSentMessagesResponse
-	(*v1.ReadAuditLogResponse)(nil),          // 25: korvel.v1.ReadAuditLogResponse
-	(*v1.ClusterHealth)(nil),                 // 26: korvel.v1.ClusterHealth
-	(*v1.NodeMetrics)(nil),                   // 27: korvel.v1.NodeMetrics
+	(*v1.RequestErasureRequest)(nil),         // 12: korvel.v1.RequestErasureRequest
+	(*v1.DeactivateAccountRequest)(nil),      // 13: korvel.v1.DeactivateAccountRequest
+	(*v1.ReadAuditLogRequest)(nil),           // 14: korvel.v1.ReadAuditLogRequest
+	(*v1.GetClusterHealthRequest)(nil),       // 15: korvel.v1.GetClusterHealthRequest
+	(*v1.GetNodeMetricsRequest)(nil),         // 16: korvel.v1.GetNodeMetricsRequest
+	(*v1.ServerFrame)(nil),                   // 17: korvel.v1.ServerFrame
+	(*v1.FindUsersResponse)(nil),             // 18: korvel.v1.FindUsersResponse
+	(*v1.AccountSummary)(nil),                // 19: korvel.v1.AccountSummary
+	(*v1.RevocationStatus)(nil),              // 20: korvel.v1.RevocationStatus
+	(*v1.RevocationJob)(nil),                 // 21: korvel.v1.RevocationJob
+	(*v1.ListMembershipChangesResponse)(nil), // 22: korvel.v1.ListMembershipChangesResponse
+	(*v1.UndoMembershipChangesResponse)(nil), // 23: korvel.v1.UndoMembershipChangesResponse
+	(*v1.Review)(nil),                        // 24: korvel.v1.Review
+	(*v1.ListSentMessagesResponse)(nil),      // 25: korvel.v1.ListSentMessagesResponse
+	(*v1.ReadAuditLogResponse)(nil),          // 26: korvel.v1.ReadAuditLogResponse
+	(*v1.ClusterHealth)(nil),                 // 27: korvel.v1.ClusterHealth
+	(*v1.NodeMetrics)(nil),                   // 28: korvel.v1.NodeMetrics
 }
 var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
@@ -89,28 +92,30 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	9,  // 9: korvel.v1.Admin.GetReview:input_type -> korvel.v1.GetReviewRequest
 	10, // 10: korvel.v1.Admin.DecideReview:input_type -> korvel.v1.DecideReviewRequest
 	11, // 11: korvel.v1.Admin.ListSentMessages:input_type -> korvel.v1.ListSentMessagesRequest
-	12, // 12: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
-	13, // 13: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
-	14, // 14: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	15, // 15: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
-	16, // 16: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	17, // 17: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	18, // 18: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	19, // 19: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	20, // 20: korvel.v1.Admin.BeginRevocationJob:output_type -> korvel.v1.RevocationJob
-	19, // 21: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	18, // 22: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
-	21, // 23: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
-	22, // 24: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
-	23, // 25: korvel.v1.Admin.GetReview:output_type -> korvel.v1.Review
-	22, // 26: korvel.v1.Admin.DecideReview:output_type -> korvel.v1.UndoMembershipChangesResponse
-	24, // 27: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
-	18, // 28: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	25, // 29: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	26, // 30: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	27, // 31: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
-	16, // [16:32] is the sub-list for method output_type
-	0,  // [0:16] is the sub-list for method input_type
+	12, // 12: korvel.v1.Admin.RequestErasure:input_type -> korvel.v1.RequestErasureRequest
+	13, // 13: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
+	14, // 14: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
+	15, // 15: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
+	16, // 16: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
+	17, // 17: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	18, // 18: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
+	19, // 19: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
+	20, // 20: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
+	21, // 21: korvel.v1.Admin.BeginRevocationJob:output_type -> korvel.v1.RevocationJob
+	20, // 22: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
+	19, // 23: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
+	22, // 24: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
+	23, // 25: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
+	24, // 26: korvel.v1.Admin.GetReview:output_type -> korvel.v1.Review
+	23, // 27: korvel.v1.Admin.DecideReview:output_type -> korvel.v1.UndoMembershipChangesResponse
+	25, // 28: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
+	19, // 29: korvel.v1.Admin.RequestErasure:output_type -> korvel.v1.AccountSummary
+	19, // 30: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
+	26, // 31: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
+	27, // 32: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
+	28, // 33: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
+	17, // [17:34] is the sub-list for method output_type
+	0,  // [0:17] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -135,6 +135,7 @@ const (
 	Admin_GetReview_FullMethodName             = "/korvel.v1.Admin/GetReview"
 	Admin_DecideReview_FullMethodName          = "/korvel.v1.Admin/DecideReview"
 	Admin_ListSentMessages_FullMethodName      = "/korvel.v1.Admin/ListSentMessages"
+	Admin_RequestErasure_FullMethodName        = "/korvel.v1.Admin/RequestErasure"
 	Admin_DeactivateAccount_FullMethodName     = "/korvel.v1.Admin/DeactivateAccount"
 	Admin_ReadAuditLog_FullMethodName          = "/korvel.v1.Admin/ReadAuditLog"
 	Admin_GetClusterHealth_FullMethodName      = "/korvel.v1.Admin/GetClusterHealth"
@@ -166,6 +167,8 @@ type AdminClient interface {
 	GetReview(ctx context.Context, in *v1.GetReviewRequest, opts ...grpc.CallOption) (*v1.Review, error)
 	DecideReview(ctx context.Context, in *v1.DecideReviewRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error)
 	ListSentMessages(ctx context.Context, in *v1.ListSentMessagesRequest, opts ...grpc.CallOption) (*v1.ListSentMessagesResponse, error)
+	// RequestErasure needs a recent token whose nonce binds SignIn.ERASE on that device, so no node can reuse another token for it.
+	RequestErasure(ctx context.Context, in *v1.RequestErasureRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	ReadAuditLog(ctx context.Context, in *v1.ReadAuditLogRequest, opts ...grpc.CallOption) (*v1.ReadAuditLogResponse, error)
@@ -292,6 +295,16 @@ func (c *adminClient) ListSentMessages(ctx context.Context, in *v1.ListSentMessa
 	return out, nil
 }
 
+func (c *adminClient) RequestErasure(ctx context.Context, in *v1.RequestErasureRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.AccountSummary)
+	err := c.cc.Invoke(ctx, Admin_RequestErasure_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) DeactivateAccount(ctx context.Context, in *v1.DeactivateAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.AccountSummary)
@@ -357,6 +370,8 @@ type AdminServer interface {
 	GetReview(context.Context, *v1.GetReviewRequest) (*v1.Review, error)
 	DecideReview(context.Context, *v1.DecideReviewRequest) (*v1.UndoMembershipChangesResponse, error)
 	ListSentMessages(context.Context, *v1.ListSentMessagesRequest) (*v1.ListSentMessagesResponse, error)
+	// RequestErasure needs a recent token whose nonce binds SignIn.ERASE on that device, so no node can reuse another token for it.
+	RequestErasure(context.Context, *v1.RequestErasureRequest) (*v1.AccountSummary, error)
 	// DeactivateAccount permanently revokes every device and has the user removed from every group.
 	DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error)
 	ReadAuditLog(context.Context, *v1.ReadAuditLogRequest) (*v1.ReadAuditLogResponse, error)
@@ -405,6 +420,9 @@ func (UnimplementedAdminServer) DecideReview(context.Context, *v1.DecideReviewRe
 }
 func (UnimplementedAdminServer) ListSentMessages(context.Context, *v1.ListSentMessagesRequest) (*v1.ListSentMessagesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSentMessages not implemented")
+}
+func (UnimplementedAdminServer) RequestErasure(context.Context, *v1.RequestErasureRequest) (*v1.AccountSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method RequestErasure not implemented")
 }
 func (UnimplementedAdminServer) DeactivateAccount(context.Context, *v1.DeactivateAccountRequest) (*v1.AccountSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeactivateAccount not implemented")
@@ -637,6 +655,24 @@ func _Admin_ListSentMessages_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RequestErasure_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.RequestErasureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RequestErasure(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RequestErasure_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RequestErasure(ctx, req.(*v1.RequestErasureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_DeactivateAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.DeactivateAccountRequest)
 	if err := dec(in); err != nil {
@@ -759,6 +795,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSentMessages",
 			Handler:    _Admin_ListSentMessages_Handler,
+		},
+		{
+			MethodName: "RequestErasure",
+			Handler:    _Admin_RequestErasure_Handler,
 		},
 		{
 			MethodName: "DeactivateAccount",
