@@ -38,7 +38,7 @@ func Recover(ctx context.Context, config Config) (*Device, error) {
 
 // Open resumes the device in config.Store and connects it. It does not wait for the network, and
 // loads a group's secrets and tree on first use. It returns ErrRevoked or ErrDeactivated if the device has
-// ever stopped with that error; call store.Erase then.
+// ever stopped with that error. Such a device first waits up to 3 s to ask whether its erasure is requested: see ErrErased.
 func Open(config Config) (*Device, error) {
 	if err := config.checkStore(); err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func (d *Device) User() string {
 	return d.engine.User()
 }
 
-// Err returns why the device has stopped (ErrClosed, ErrRevoked, ErrDeactivated or ErrStorage), or nil.
+// Err returns why the device has stopped (ErrClosed, ErrRevoked, ErrErased, ErrDeactivated or ErrStorage), or nil.
 func (d *Device) Err() error {
 	return d.engine.Err()
 }
@@ -77,7 +77,7 @@ func (d *Device) Close() error {
 }
 
 // Erase closes the device and deletes its keys and unread messages from the store, which can then hold a new
-// device. Call it after ErrRevoked or ErrDeactivated. It does not revoke the device.
+// device. After ErrRevoked or ErrDeactivated, call it if the user agrees. It does not revoke the device.
 func (d *Device) Erase() error {
 	return d.engine.Erase()
 }

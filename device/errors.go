@@ -21,6 +21,9 @@ var (
 	ErrInvalidArgument    = engine.ErrInvalidArgument
 	ErrApprovalRequired   = engine.ErrApprovalRequired
 	ErrUnknownLinkCode    = engine.ErrUnknownLinkCode
+	// ErrErased is ErrRevoked for a device that has deleted its store after RequestErasure. Delete the application's
+	// own data then. Only this error rests on a signature that no gateway can forge.
+	ErrErased = engine.ErrErased
 	// ErrRevocationLost means that a restore has lost a revocation, so the revoked device has access again. A device that
 	// has seen the revocation then stops with an error that is also ErrRevoked, and the user calls Recover.
 	ErrRevocationLost = engine.ErrRevocationLost

@@ -56,6 +56,13 @@ func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus,
 	return d.engine.Revoke(ctx, id)
 }
 
+// RequestErasure signs in, and has the revoked device id delete its store, with its unread messages, when it next
+// connects. That cannot be undone, so ask the user to confirm. Erasure in the result of ListDevices has the outcome.
+// After a recovery that nobody approved, only the help desk can erase the earlier devices.
+func (d *Device) RequestErasure(ctx context.Context, id ID) error {
+	return d.engine.RequestErasure(ctx, id)
+}
+
 // GetRevocation returns the service's status of the revocation of id. Only this status has the pending
 // groups and MembershipChangeCount, which is nil while a group shard is unavailable. It also has the Review.
 func (d *Device) GetRevocation(ctx context.Context, id ID) (*korvelv1.RevocationStatus, error) {

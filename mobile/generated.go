@@ -14,6 +14,7 @@ const (
 	ErrorUnknown            = "unknown"
 	ErrorOutcomeUnknown     = "outcome_unknown"
 	ErrorRevocationLost     = "revocation_lost"
+	ErrorErased             = "erased"
 	ErrorRevoked            = "revoked"
 	ErrorDeactivated        = "deactivated"
 	ErrorBackground         = "background"
@@ -63,6 +64,13 @@ const (
 	DeviceLinking = "linking"
 	DeviceActive  = "active"
 	DeviceRevoked = "revoked"
+)
+
+// The values of ErasureState.
+const (
+	ErasurePending   = "pending"
+	ErasureConfirmed = "confirmed"
+	ErasureCancelled = "cancelled"
 )
 
 // The values of PendingReason.
@@ -292,6 +300,14 @@ func (d *Device) Revoke(cancellation *Cancellation, deviceID string) (result *Re
 	return result, err
 }
 
+// RequestErasure signs in, and has the revoked device delete its store, with its unread messages, when it next
+// connects. That cannot be undone, so ask the user to confirm. The list of devices has the outcome.
+func (d *Device) RequestErasure(cancellation *Cancellation, deviceID string) error {
+	return d.runCall(cancellation, func(ctx context.Context, opened *binding.Device) error {
+		return opened.RequestErasure(ctx, deviceID)
+	})
+}
+
 // GetRevocation returns the current status of the device's revocation, with its pending groups and its review.
 func (d *Device) GetRevocation(cancellation *Cancellation, deviceID string) (result *RevocationStatus, err error) {
 	err = d.runCall(cancellation, func(ctx context.Context, opened *binding.Device) error {
@@ -480,6 +496,8 @@ type DeviceInfo struct {
 	LastSeenUnixMs int64
 	// Orders the revoked devices by their revocation.
 	RevocationCount int64
+	// Null unless its erasure was requested.
+	Erasure *Erasure
 }
 
 func convertDeviceInfo(source *binding.DeviceInfo) *DeviceInfo {
@@ -496,6 +514,28 @@ func convertDeviceInfo(source *binding.DeviceInfo) *DeviceInfo {
 		ApprovedUnixMs:  source.ApprovedUnixMs,
 		LastSeenUnixMs:  source.LastSeenUnixMs,
 		RevocationCount: source.RevocationCount,
+		Erasure:         convertErasure(source.Erasure),
+	}
+}
+
+// Erasure is the request that a revoked device delete its store.
+type Erasure struct {
+	State string
+	// The ID of the requesting device, or empty for the help desk.
+	RequestedBy     string
+	RequestedUnixMs int64
+	ConfirmedUnixMs int64
+}
+
+func convertErasure(source *binding.Erasure) *Erasure {
+	if source == nil {
+		return nil
+	}
+	return &Erasure{
+		State:           string(source.State),
+		RequestedBy:     source.RequestedBy,
+		RequestedUnixMs: source.RequestedUnixMs,
+		ConfirmedUnixMs: source.ConfirmedUnixMs,
 	}
 }
 

@@ -114,8 +114,8 @@ func wrapCodeListener(listener CodeListener) func(code string) {
 	return func(code string) { go listener.ShowCode(code) }
 }
 
-// Erase enters the background and deletes the store's keys and messages. Call it after ErrorRevoked or
-// ErrorDeactivated. It does not revoke the device.
+// Erase enters the background and deletes the store's keys and messages. After ErrorRevoked or ErrorDeactivated,
+// call it if the user agrees. After ErrorErased it lets the store hold a new device. It does not revoke the device.
 func (d *Device) Erase() error {
 	_ = d.EnterBackground() // It fails only if the state could not be written.
 	database, err := d.openStore()

@@ -189,6 +189,14 @@ func TestLinkedPhoneRevokesTheLaptopAndUndoesItsChanges(t *testing.T) {
 	requireCode(t, mobile.ErrorRevoked, err)
 	requireCode(t, "", laptop.EnterBackground())
 	requireCode(t, mobile.ErrorRevoked, laptop.EnterForeground())
+	requireCode(t, "", phone.RequestErasure(nil, laptopID))
+	for err = laptop.EnterForeground(); mobile.GetErrorCode(err) == mobile.ErrorRevoked; { // A check can time out.
+		err = laptop.EnterForeground()
+	}
+	requireCode(t, mobile.ErrorErased, err)
+	if erasure := requireValue(requireValue(phone.ListDevices(nil)).Get(0)).Erasure; erasure.RequestedBy != requireValue(phone.GetDeviceID()) {
+		t.Fatalf("the erasure is %+v, expected one that the phone has requested", erasure)
+	}
 	requireCode(t, "", laptop.Erase())
 	requireCode(t, mobile.ErrorNotEnrolled, laptop.EnterForeground())
 

@@ -107,6 +107,15 @@ func TestRevokedBrowserErasesItsStore(t *testing.T) {
 	runInEachBrowser(t, func(p chatPage) {
 		id := p.approveLink(p.beginLink())
 		requireValue(p.laptop.Revoke(p.ctx, id))
+		p.WaitForText("#status", "was revoked")
+		p.NavigateTo(p.url) // The store is still there, so the page reports the revocation again.
+		p.WaitForText("#status", "was revoked")
+		p.ClickElement("#erase button")
+		p.WaitForText("#status", "was revoked, and its data is erased")
+		id = p.approveLink(p.beginLink())
+		requireValue(p.laptop.Revoke(p.ctx, id))
+		p.WaitForText("#status", "was revoked")
+		requireValue(0, p.laptop.RequestErasure(p.ctx, id))
 		p.WaitForText("#status", "was revoked, and its data is erased")
 		if p.approveLink(p.beginLink()) == id {
 			p.Error("the new device has the ID of the revoked one")

@@ -90,7 +90,7 @@ func TestTheftInTheExampleChat(t *testing.T) {
 		phone.WaitForText("#sign-in", "kofi")
 		phone.saveScreenshot("sign-in")
 		phone.signInUntil("#revocation", "laptop is revoked: 2 of 2 groups have new keys")
-		laptop.WaitForText("#status", "was revoked, and its data is erased")
+		laptop.WaitForText("#status", "was revoked")
 
 		// The review removes the tablet and the first addition, and the undo reverses the other.
 		phone.WaitForText("#review", "The device tablet was linked")
@@ -99,11 +99,17 @@ func TestTheftInTheExampleChat(t *testing.T) {
 		phone.saveScreenshot("review")
 		phone.ClickElement("#review button")
 		phone.signInUntil("#undo", "(undone)")
-		tablet.WaitForText("#status", "was revoked, and its data is erased")
+		tablet.WaitForText("#status", "was revoked")
 		phone.ClickElement("#changes input:enabled")
 		phone.saveScreenshot("undo")
 		phone.ClickElement("#undo button")
 		phone.signInUntil("#changes:not(:has(:enabled))", "(undone)")
+
+		phone.ClickElement("#devices .erase")
+		phone.ClickElement("#confirm-erasure [value=erase]")
+		phone.signInUntil("#devices", "Erasure")
+		laptop.WaitForText("#status", "was revoked, and its data is erased")
+		tablet.WaitUntil(`document.querySelector("#status").textContent == "This device was revoked"`)
 
 		phone.submitForm("#send", "My laptop was stolen")
 		ama.WaitForText("#messages", "kofi: My laptop was stolen")

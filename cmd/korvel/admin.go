@@ -67,6 +67,8 @@ type adminSession struct {
 	clientSession
 	token  string
 	client korvelgrpc.AdminClient
+	// connection is that of client, unless operatorConfigPath is set.
+	connection *signedInConnection
 	// operatorConfigPath, if set, replaces the profile and the sign-in.
 	operatorConfigPath string
 }
@@ -87,7 +89,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 no
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return adminError{err, adminExitInvalid} })
 	s.addClientFlags(command)
 	command.AddCommand(s.newLoginCommand(), s.newUsersCommand(), s.newDevicesCommand(), s.newRevokeCommand(), s.newStatusCommand(),
-		s.newApproveRecoveryCommand(), s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
+		s.newApproveRecoveryCommand(), s.newRequestErasureCommand(), s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
 	command.AddCommand(s.newChangeCommands()...)
 	return command
 }
@@ -132,7 +134,7 @@ func (s *adminSession) newSubcommand(
 			signIn: newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput),
 		}
 		signedIn.current.Store(&adminToken{idToken: s.token})
-		s.client = korvelgrpc.NewAdminClient(signedIn)
+		s.client, s.connection = korvelgrpc.NewAdminClient(signedIn), signedIn
 		return run(command.Context(), arguments)
 	}}
 }

@@ -99,10 +99,10 @@ func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
 		if device.Connected {
 			lastSeen = "now"
 		}
-		rows = append(rows, []any{
+		rows = append(rows, append([]any{
 			abbreviateDeviceKey(device.Key), device.Name, formatEnumValue(device.State),
 			formatUnixMilliseconds(device.CreatedUnixMs), lastSeen, cmp.Or(abbreviateDeviceKey(device.ApprovedBy), "-"),
-		})
+		}, describeErasure(device.Erasure)...))
 	}
 	if summary.IsNameReassigned {
 		rows = append(rows, []any{fmt.Sprintf("Former holder: %q now belongs to another person.", summary.Name)})

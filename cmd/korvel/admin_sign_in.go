@@ -48,18 +48,18 @@ func (c *signedInConnection) Invoke(ctx context.Context, method string, request,
 	if _, isStale := errors.AsType[staleSignInError](err); !isStale {
 		return err
 	}
-	token.renewOnce.Do(func() { token.renewErr = c.renewToken(ctx) })
+	token.renewOnce.Do(func() { token.renewErr = c.replaceToken(ctx, "This action needs a recent sign-in.", rand.Text()) })
 	if token.renewErr != nil {
 		return newSignInError(fmt.Errorf("%w; signing in again failed: %w", err, token.renewErr))
 	}
 	return c.ClientConnInterface.Invoke(admin.AttachToken(ctx, c.current.Load().idToken), method, request, reply, options...)
 }
 
-func (c *signedInConnection) renewToken(ctx context.Context) error {
+func (c *signedInConnection) replaceToken(ctx context.Context, reason, nonce string) error {
 	ctx, cancel := context.WithTimeout(ctx, repeatedSignInTimeout)
 	defer cancel()
-	fmt.Fprintln(c.prompt, "This action needs a recent sign-in.")
-	idToken, err := c.signIn(ctx, rand.Text())
+	fmt.Fprintln(c.prompt, reason)
+	idToken, err := c.signIn(ctx, nonce)
 	if err == nil {
 		c.current.Store(&adminToken{idToken: idToken})
 	}

@@ -29,6 +29,7 @@ func (s *deviceSession) newAccountCommands() []*cobra.Command {
 		s.newCommand("list", "List the account's devices", cobra.NoArgs, s.withDevice(s.listDevices)),
 		s.newCommand("revoke DEVICE", "Revoke a device, by name or ID, and refresh every group",
 			cobra.ExactArgs(1), s.withTarget(isUnrevoked, s.revokeDevice)),
+		s.newRequestErasureCommand(),
 		s.newCommand("status DEVICE", "Show a revocation and its pending groups", cobra.ExactArgs(1),
 			s.withTarget(isRevoked, s.showRevocation)),
 		s.newCommand("sync", "Catch up, finish pending revocations and print the state digest", cobra.NoArgs, s.withDevice(s.syncDevice)),
@@ -158,7 +159,7 @@ func (s *deviceSession) listDevices(ctx context.Context, _ []string) error {
 		if len(entry.ApprovedBy) > 0 {
 			row = append(row, fmt.Sprintf("approved by %s at %s", abbreviateDeviceKey(entry.ApprovedBy), formatUnixMilliseconds(entry.ApprovedUnixMs)))
 		}
-		if err := s.printResult(entry, [][]any{row}); err != nil {
+		if err := s.printResult(entry, [][]any{append(row, describeErasure(entry.Erasure)...)}); err != nil {
 			return err
 		}
 	}

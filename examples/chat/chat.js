@@ -117,11 +117,21 @@ async function runChat() {
   await receiveEvents();
 }
 
-async function eraseIfRevoked(error) {
-  if (error.code !== "revoked" && error.code !== "deactivated") throw error;
+// A gateway can forge "revoked", so only the user or a signed request erases the history.
+async function showLockout(error) {
+  if (!["revoked", "deactivated", "erased"].includes(error.code)) throw error;
   findElement("main").remove();
+  showText("#status", `This device was ${error.code === "deactivated" ? error.code : "revoked"}`);
+  const isConfirmed = new Promise((resolve) => handleSubmit("#erase", async () => resolve(true)));
+  findElement("#erase").hidden = false;
+  // An open device checks for a request by itself. A locked-out store does so at each openDevice.
+  while (error.code !== "erased") {
+    if (await Promise.race([isConfirmed, new Promise((resolve) => setTimeout(resolve, device ? 500 : 30_000))])) break;
+    error = await (device?.listDevices() ?? session.openDevice()).catch((cause) => cause);
+  }
   await session.erase();
-  showText("#status", `This device was ${error.code}, and its data is erased`);
+  findElement("#erase").hidden = true;
+  showText("#status", "This device was revoked, and its data is erased");
 }
 
-runChat().catch(eraseIfRevoked).catch(showError);
+runChat().catch(showLockout).catch(showError);

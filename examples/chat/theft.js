@@ -10,6 +10,10 @@ export async function showDevices(device) {
     const row = createElement("li", {}, `${sibling.name} (${state}${approver ? `, approved by ${approver.name}` : ""}) `);
     if (state === "active") row.append(createButton("Report as stolen", () => reportTheft(device, sibling)));
     if (state === "revoked") row.append(createButton("Show the report", () => showReport(device, sibling)));
+    if (sibling.erasure) row.append(` Erasure ${sibling.erasure.state} `);
+    if (state === "revoked" && (sibling.erasure?.state ?? "cancelled") === "cancelled") {
+      row.append(" ", Object.assign(createButton("Erase", () => requestErasure(device, sibling)), { className: "erase" }));
+    }
     return row;
   });
   findElement("#devices").replaceChildren(...rows);
@@ -18,6 +22,16 @@ export async function showDevices(device) {
 async function reportTheft(device, stolen) {
   await device.revoke(stolen.deviceId);
   await showReport(device, stolen);
+}
+
+async function requestErasure(device, stolen) {
+  const dialog = Object.assign(findElement("#confirm-erasure"), { returnValue: "" });
+  showText("#confirm-erasure b", stolen.name);
+  dialog.showModal();
+  await new Promise((resolve) => (dialog.onclose = resolve));
+  if (dialog.returnValue !== "erase") return;
+  await device.requestErasure(stolen.deviceId);
+  await showDevices(device);
 }
 
 function showProgress({ name }, { enforced, done, refreshedCount, evictedCount, pendingCount }) {

@@ -113,6 +113,15 @@ func (d *Device) Revoke(ctx context.Context, deviceID string) (*RevocationStatus
 	return convertStatus(status), err
 }
 
+// RequestErasure signs in, and has the revoked device delete its store, with its unread messages, when it next
+// connects. That cannot be undone, so ask the user to confirm. The list of devices has the outcome.
+func (d *Device) RequestErasure(ctx context.Context, deviceID string) error {
+	_, err := callSibling(ctx, deviceID, func(ctx context.Context, id device.ID) (any, error) {
+		return nil, d.device.RequestErasure(ctx, id)
+	})
+	return err
+}
+
 // GetRevocation returns the current status of the device's revocation, with its pending groups and its review.
 func (d *Device) GetRevocation(ctx context.Context, deviceID string) (*RevocationStatus, error) {
 	status, err := callSibling(ctx, deviceID, d.device.GetRevocation)

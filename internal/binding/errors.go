@@ -26,6 +26,7 @@ var ErrorCodes = []struct {
 }{
 	{"outcome_unknown", device.ErrOutcomeUnknown},
 	{"revocation_lost", device.ErrRevocationLost},
+	{"erased", device.ErrErased},
 	{"revoked", device.ErrRevoked},
 	{"deactivated", device.ErrDeactivated},
 	{"background", ErrBackground},

@@ -14,6 +14,7 @@ type (
 	EventKind             string
 	MemberChangeKind      string
 	DeviceState           string
+	ErasureState          string
 	PendingReason         string
 	MembershipChangeKind  string
 	MembershipChangeState string
@@ -80,6 +81,25 @@ type DeviceInfo struct {
 	CreatedUnixMs, ApprovedUnixMs, LastSeenUnixMs int64
 	// Orders the revoked devices by their revocation.
 	RevocationCount int64
+	// Null unless its erasure was requested.
+	Erasure *Erasure
+}
+
+// Erasure is the request that a revoked device delete its store.
+type Erasure struct {
+	State ErasureState
+	// The ID of the requesting device, or empty for the help desk.
+	RequestedBy                      string
+	RequestedUnixMs, ConfirmedUnixMs int64
+}
+
+func convertErasure(source *korvelv1.Erasure) *Erasure {
+	if source == nil {
+		return nil
+	}
+	return &Erasure{
+		convertEnumeration[ErasureState](source.State), hex.EncodeToString(source.RequestedBy), source.RequestedUnixMs, source.ConfirmedUnixMs,
+	}
 }
 
 func convertDevice(source *korvelv1.Device) *DeviceInfo {
@@ -87,6 +107,7 @@ func convertDevice(source *korvelv1.Device) *DeviceInfo {
 		DeviceID: hex.EncodeToString(source.Key), Name: source.Name, State: convertEnumeration[DeviceState](source.State),
 		Connected: source.Connected, ApprovedBy: hex.EncodeToString(source.ApprovedBy), CreatedUnixMs: source.CreatedUnixMs,
 		ApprovedUnixMs: source.ApprovedUnixMs, LastSeenUnixMs: source.LastSeenUnixMs, RevocationCount: int64(source.RevocationCount),
+		Erasure: convertErasure(source.Erasure),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/erasure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/refresh"
 	"korvel.example/korvel/internal/platform/backoff"
@@ -24,6 +25,7 @@ const maxRetryDelay = 5 * time.Second
 // connection is one online period of a Device. All background goroutines belong to it.
 type connection struct {
 	session *transport.Session
+	client  *transport.Client
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	// headsKnown is closed once the first subscription has reported which groups are behind.
@@ -37,6 +39,8 @@ type connection struct {
 	backgroundWindow *backgroundWindow
 	// minCallTime is the duration of the fastest call, which is about the round trip.
 	minCallTime atomic.Int64
+	// erasureWatcher runs from a lockout until Disconnect.
+	erasureWatcher erasure.Watcher
 
 	// mutex orders addWork before the Wait that follows close.
 	mutex      sync.RWMutex
@@ -91,7 +95,7 @@ func (d *Device) Connect() {
 	d.account.mutex.Lock()
 	d.account.restartEpochsDeadline()
 	d.account.mutex.Unlock()
-	c := &connection{backgroundWindow: newBackgroundWindow()}
+	c := &connection{client: d.config.Client, backgroundWindow: newBackgroundWindow()}
 	reportResumption := func() { d.refresher.reportResumption(c) }
 	c.headsKnown, c.markHeadsKnown = newLatch(reportResumption)
 	c.accountKnown, c.markAccountKnown = newLatch(reportResumption)
@@ -151,6 +155,7 @@ func (d *Device) Disconnect() {
 		}
 		c.close(ErrOffline)
 		c.goroutines.Wait()
+		c.erasureWatcher.Stop()
 		d.refresher.handleEvent(refresh.Disconnected{})
 	}
 }

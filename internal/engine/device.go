@@ -47,9 +47,9 @@ type Device struct {
 	repairChanged signal
 
 	// ctx ends, with the cause that Err returns, when the device stops for good.
-	ctx                  context.Context
-	cancel               context.CancelCauseFunc
-	isEnrolled, isClosed atomic.Bool
+	ctx                            context.Context
+	cancel                         context.CancelCauseFunc
+	isEnrolled, isClosed, isErased atomic.Bool
 
 	lifecycleMutex               sync.Mutex
 	connection                   atomic.Pointer[connection]
@@ -94,7 +94,7 @@ func Open(config Config) (*Device, error) {
 	}
 	d, err := loadDevice(config, config.Store)
 	if err != nil {
-		return nil, err
+		return nil, checkForErasure(config, err)
 	}
 	d.account.stored.IsEnrolmentIncomplete = false
 	d.Connect()
@@ -204,6 +204,8 @@ func (d *Device) getPublicKey() ed25519.PublicKey { return d.key.Public().(ed255
 func (d *Device) Err() error {
 	if d.isClosed.Load() {
 		return ErrClosed
+	} else if d.isErased.Load() {
+		return ErrErased
 	}
 	return context.Cause(d.ctx)
 }
@@ -213,6 +215,7 @@ func (d *Device) stop(cause error) {
 	if !isAnyError(context.Cause(d.ctx), ErrRevoked, ErrDeactivated) {
 		d.saveLockout(cause)
 	}
+	d.watchForErasure(cause) // The application may call Close as soon as it sees cause.
 	d.cancel(cause)
 	if c := d.connection.Load(); c != nil {
 		go c.close(cause)
@@ -227,7 +230,7 @@ func (d *Device) Close() error {
 	}
 	d.cancel(ErrClosed)
 	d.Disconnect()
-	if d.writer == nil {
+	if d.writer == nil || d.isErased.Load() {
 		return nil
 	}
 	d.saveKeyring()

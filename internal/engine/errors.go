@@ -27,6 +27,8 @@ var (
 	ErrInvalidArgument    = errors.New("device: invalid argument")
 	ErrApprovalRequired   = errors.New("device: the recovery needs approval")
 	ErrUnknownLinkCode    = errors.New("device: no linking device matches the code")
+	// ErrErased follows a verified erasure notice.
+	ErrErased = fmt.Errorf("%w, and has erased its store on request", ErrRevoked)
 	// ErrOutcomeUnknown accompanies the error of a call whose session ended before the reply. The call may have taken effect.
 	ErrOutcomeUnknown = errors.New("device: the call may have taken effect")
 	// ErrStorage reports a failed store operation or invalid stored data. A failed write stops the

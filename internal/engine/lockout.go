@@ -10,7 +10,9 @@ import (
 // lockoutKey holds a key of lockoutErrors once the device has learnt that it is locked out.
 const lockoutKey = "lockout"
 
-var lockoutErrors = map[string]error{"revoked": ErrRevoked, "deactivated": ErrDeactivated}
+const erasedLockoutName = "erased"
+
+var lockoutErrors = map[string]error{"revoked": ErrRevoked, "deactivated": ErrDeactivated, erasedLockoutName: ErrErased}
 
 // saveLockout makes every later Open fail, even offline, if cause is a lockout. It does not block.
 func (d *Device) saveLockout(cause error) {

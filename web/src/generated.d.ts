@@ -43,6 +43,9 @@ export interface Device {
   listDevices(options?: CallOptions): Promise<DeviceInfo[]>;
   /** Signs in and returns once the revocation of the device is recorded. Keep this device running until that is done. */
   revoke(deviceId: string, options?: CallOptions): Promise<RevocationStatus>;
+  /** Signs in, and has the revoked device delete its store, with its unread messages, when it next
+   * connects. That cannot be undone, so ask the user to confirm. The list of devices has the outcome. */
+  requestErasure(deviceId: string, options?: CallOptions): Promise<void>;
   /** Returns the current status of the device's revocation, with its pending groups and its review. */
   getRevocation(deviceId: string, options?: CallOptions): Promise<RevocationStatus>;
   /** Passes each status to onProgress, which may be null, and returns once the revocation is done.
@@ -107,6 +110,17 @@ export interface DeviceInfo {
   lastSeenUnixMs: number;
   /** Orders the revoked devices by their revocation. */
   revocationCount: number;
+  /** Null unless its erasure was requested. */
+  erasure: Erasure | null;
+}
+
+/** Erasure is the request that a revoked device delete its store. */
+export interface Erasure {
+  state: ErasureState;
+  /** The ID of the requesting device, or empty for the help desk. */
+  requestedBy: string;
+  requestedUnixMs: number;
+  confirmedUnixMs: number;
 }
 
 /** RevocationStatus is the progress of a revocation. */
@@ -181,6 +195,7 @@ export type ErrorCode =
   | "unknown"
   | "outcome_unknown"
   | "revocation_lost"
+  | "erased"
   | "revoked"
   | "deactivated"
   | "background"
@@ -224,6 +239,11 @@ export type DeviceState =
   | "linking"
   | "active"
   | "revoked";
+
+export type ErasureState =
+  | "pending"
+  | "confirmed"
+  | "cancelled";
 
 export type PendingReason =
   | "awaiting_sibling"

@@ -6,7 +6,8 @@ const joinSorted = (values) => values.toSorted().join();
 
 export async function runChecks() {
   const user = "esi";
-  const laptop = await (await openStore("laptop", user)).enrolDevice({ user, name: "laptop" });
+  const laptopSession = await openStore("laptop", user);
+  const laptop = await laptopSession.enrolDevice({ user, name: "laptop" });
   const onCode = (code) => laptop.approveLink(code);
   const phone = await (await openStore("phone", user)).linkDevice({ user, name: "phone", onCode });
   const laptopId = await laptop.getDeviceId();
@@ -33,6 +34,11 @@ export async function runChecks() {
   requireEqual((await phone.getRevocation(laptopId)).membershipChangeCount, 2);
   requireEqual((await phone.listDevices()).map(({ name, state }) => `${name} ${state}`).join(), "laptop revoked,phone active");
   await requireError(laptop.send(group, "text"), "revoked");
+  await laptopSession.writeItems([["history", "text"]]);
+  await phone.requestErasure(laptopId);
+  while ((await phone.listDevices())[0].erasure.state !== "confirmed") await new Promise((resolve) => setTimeout(resolve, 50));
+  await requireError(laptop.receive(), "erased");
+  requireEqual((await laptopSession.listItems("")).length, 0);
 
   const since = 1;
   const formatPosition = (position) => [position.groupId, position.sequence, position.epoch, position.unixMs].join();

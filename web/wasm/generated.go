@@ -26,6 +26,7 @@ var deviceCalls = map[string]callSpecification{
 	"approveRecovery":          {(*binding.Device).ApproveRecovery, []string{"code"}},
 	"listDevices":              {(*binding.Device).ListDevices, []string{}},
 	"revoke":                   {(*binding.Device).Revoke, []string{"deviceId"}},
+	"requestErasure":           {(*binding.Device).RequestErasure, []string{"deviceId"}},
 	"getRevocation":            {(*binding.Device).GetRevocation, []string{"deviceId"}},
 	"watchRevocation":          {(*binding.Device).WatchRevocation, []string{"deviceId", "onProgress"}},
 	"getReview":                {(*binding.Device).GetReview, []string{"deviceId"}},

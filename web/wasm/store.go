@@ -62,4 +62,10 @@ func (s databaseStore) Write(changes []store.Change) error {
 	return err
 }
 
+// Erase implements store.Eraser. It also deletes the application's items and replaces the encryption key.
+func (s databaseStore) Erase() error {
+	_, err := s.callMethod("erase")
+	return err
+}
+
 func (databaseStore) Close() error { return nil }

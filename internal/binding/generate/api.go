@@ -121,6 +121,7 @@ func listEnumerations(deviceFiles map[string]*ast.File) []enumeration {
 		{"EventKind", "Event", listConstantValues(deviceFiles, "Event")},
 		{"MemberChangeKind", "Member", listConstantValues(deviceFiles, "Member")},
 		{"DeviceState", "Device", listProtocolValues(korvelv1.Device_State_name)},
+		{"ErasureState", "Erasure", listProtocolValues(korvelv1.Erasure_State_name)},
 		{"PendingReason", "Pending", listProtocolValues(korvelv1.PendingGroup_Reason_name)},
 		{"MembershipChangeKind", "Change", listProtocolValues(korvelv1.MembershipChange_Kind_name)},
 		{"MembershipChangeState", "ChangeState", listProtocolValues(korvelv1.MembershipChange_State_name)},

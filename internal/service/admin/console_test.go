@@ -20,6 +20,7 @@ func TestConsole(t *testing.T) {
 		{"undo", testUndoRemovesSelectedUsers},
 		{"review", testDecisionRevokesAndRemovesTheSelection},
 		{"messages", testSentMessagesAreListed},
+		{"erasure", testErasureSignsInAgain},
 		{"back", testBackClosesTheDialog},
 		{"slow request", testRunningRequestCannotBeCancelled},
 		{"audit log", testAuditLogHasPages},

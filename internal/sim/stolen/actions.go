@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -59,6 +60,7 @@ var actions = map[string]action{
 	"upload_key_packages": (*actionRun).uploadKeyPackages,
 	"race_inner_commits":  (*actionRun).commitInner,
 	"revoke_owner":        (*actionRun).revokeSiblings,
+	"erase_owner":         (*actionRun).requestSiblingErasures,
 }
 
 // HasAction reports whether Perform accepts actionName.
@@ -206,6 +208,19 @@ func (r *actionRun) revokeSiblings(ctx context.Context) error {
 			return err
 		}
 		r.submitInnerCommit(ctx, transition)
+	}
+	return nil
+}
+
+// requestSiblingErasures requests each sibling's erasure without a valid sign-in token. The service must accept none.
+func (r *actionRun) requestSiblingErasures(ctx context.Context) error {
+	for _, key := range r.config.SiblingKeys {
+		for _, signIn := range []*korvelv1.SignIn{nil, {IdToken: "invalid", RevocationCount: math.MaxUint64}} {
+			body := &korvelv1.Request_RequestErasure{RequestErasure: &korvelv1.RequestErasureRequest{SignIn: signIn, DeviceKey: key}}
+			if r.submitWrite(ctx, &korvelv1.Request{Body: body}) {
+				return fmt.Errorf("the service accepted the erasure of device %x without a sign-in", key)
+			}
+		}
 	}
 	return nil
 }

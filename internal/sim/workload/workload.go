@@ -81,7 +81,7 @@ var (
 	}
 	stolenActions = []string{
 		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
-		"race_inner_commits", "rejoin", "malformed_commit", "selective_commit", "revoke_owner",
+		"race_inner_commits", "rejoin", "malformed_commit", "selective_commit", "revoke_owner", "erase_owner",
 		ActionChangeMembers, ActionReplaceLeaves, ActionEmptyGroups,
 	}
 )
