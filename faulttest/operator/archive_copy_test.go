@@ -38,7 +38,11 @@ func TestFaultLeaderAcknowledgesInACopyOfTheArchive(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second)
 		c.requireAdmin("revoke", "kofi", "laptop", "--timeout", "40s")
-		c.waitUntilHealthy()
+		if hasCopy {
+			c.waitForStatusText("all data nodes need the same archive")
+		} else {
+			c.waitUntilHealthy()
+		}
 		c.signalNodes(syscall.SIGKILL, c.listNodes()...)
 		runShell(t, "ln -sfn %s %s", archive, link)
 		c.startOnNewMachines("standby")

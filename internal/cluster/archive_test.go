@@ -300,7 +300,8 @@ func TestNodeWithAnArchiveOfItsOwnIsUnhealthy(t *testing.T) {
 	c.waitForReason("all data nodes need the same archive")
 }
 
-func TestLeaderThatAloneCannotReachTheArchiveHandsOver(t *testing.T) {
+// startClusterWithArchiveMounts gives each node a Store of its own, with the same objects.
+func startClusterWithArchiveMounts(t *testing.T) *testCluster {
 	t.Parallel()
 	c := newTestCluster(t, 3)
 	for _, id := range firstNodes {
@@ -308,6 +309,27 @@ func TestLeaderThatAloneCannotReachTheArchiveHandsOver(t *testing.T) {
 		c.machines[id].archive.Objects.Store(c.archive.Objects.Load())
 	}
 	c.startInitialMembers()
+	return c
+}
+
+// P7. No chunk reveals the switch, because the shard writes none after the first of a term.
+func TestSegmentInACopyOfTheArchiveIsNotListed(t *testing.T) {
+	c := startClusterWithArchiveMounts(t)
+	c.callForSegments(ledgerAddSegment, 1)
+	waitUntil(t, "a refused segment", func() (bool, any) {
+		for _, id := range firstNodes { // Any of them may lead.
+			c.machines[id].archive.Objects.Store(c.archive.Objects.Load().Clone())
+		}
+		_, err := c.gateway.Router().Call(c.createSlowCallContext(), accountShard, ledgerAddSegment, []byte{2})
+		if err == nil {
+			t.Fatal("the shard lists a segment that only its leader's archive has")
+		}
+		return strings.Contains(err.Error(), "all data nodes need the same archive"), err
+	})
+}
+
+func TestLeaderThatAloneCannotReachTheArchiveHandsOver(t *testing.T) {
+	c := startClusterWithArchiveMounts(t)
 	isolated := c.findLeader(accountShard)
 	c.machines[isolated].archive.IsUnavailable.Store(true)
 	waitUntil(t, "another leader, which has written a chunk", func() (bool, any) {

@@ -67,10 +67,15 @@ func (c Chunk) computeHash() []byte {
 	return hash[:]
 }
 
+// GetLink returns the argument with which ReadLinkedChunk reads c.
+func (c Chunk) GetLink() *archivepb.Link {
+	return &archivepb.Link{Number: c.Number, Hash: c.computeHash()}
+}
+
 // LinkLastEntries returns the last chunk with entries, up to c. It returns nil if there is none.
 func (c Chunk) LinkLastEntries() *archivepb.Link {
 	if len(c.GetEntries()) > 0 {
-		return &archivepb.Link{Number: c.Number, Hash: c.computeHash()}
+		return c.GetLink()
 	}
 	return c.GetPreviousEntries()
 }

@@ -89,8 +89,8 @@ type archiveWriter struct {
 	refreshTime time.Time       // of the next Refresh
 	// reportedTerm is that of the last head that the event loop has received.
 	reportedTerm uint64
-	// isConfirmed means that a majority of the voters have read a chunk of this term.
-	isConfirmed bool
+	// confirmedHead is the last chunk of this term that a majority of the voters have read.
+	confirmedHead archive.Chunk
 	// mark is the request that the next call of extendChain answers. It may be zero.
 	mark markRequest
 }
@@ -108,8 +108,7 @@ func (r *replica) runArchiveWriter(l *leadership) {
 		default:
 		}
 		hasWritten, err := w.extendChain(l.ctx)
-		isUnconfirmed := hasWritten && !w.isConfirmed
-		if w.mark.result != nil && !isUnconfirmed && !errors.Is(err, archive.ErrConflict) {
+		if w.mark.result != nil && !errors.Is(err, archive.ErrConflict) {
 			w.mark.result <- err
 			w.mark = markRequest{}
 		}
@@ -166,13 +165,9 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 		return false, fmt.Errorf("%w: %s", errSuperseded, cause)
 	}
 	// This leader's own term reaches the other replicas only once it is confirmed.
-	if head.GetTerm() < l.term {
-		w.isConfirmed = false
-	} else if head.GetTerm() == l.term && !w.isConfirmed {
-		err = r.confirmArchivedTerm(ctx, l.term, membership.Voters)
-		w.isConfirmed = err == nil
-	}
-	if r.hasSharedArchive.Store(w.isConfirmed); err != nil {
+	if head.GetTerm() != l.term {
+		r.hasSharedArchive.Store(false)
+	} else if err := w.confirmHead(ctx); err != nil {
 		return false, err
 	}
 	if head.GetTerm() != w.reportedTerm && head.GetTerm() >= l.term {
@@ -184,7 +179,7 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 	}
 	// FillChunk acknowledges the entries that head has.
 	isExtended := false
-	if w.service != nil && (w.isConfirmed || head.GetNumber() == 0) {
+	if w.service != nil && (head.GetTerm() == l.term || head.GetNumber() == 0) {
 		if isExtended, err = w.service.FillChunk(ctx, next, w.HasMissingChunks()); err != nil {
 			return false, err
 		}
@@ -202,14 +197,28 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 	if next.Term = l.term; hasWritten {
 		if err := w.Append(ctx, next); err != nil {
 			return false, err
+		} else if err := w.confirmHead(ctx); err != nil {
+			return false, err
 		}
 	}
-	if hasWritten && !w.isConfirmed {
-		return true, nil
+	if hasWritten && head.GetTerm() < l.term {
+		return true, nil // FillChunk has yet to compare the histories.
 	}
 	l.archiveProgress.failure.Store(nil)
 	if !isExtended || next.Ledger.GetPosition() >= next.Ledger.GetLastIndex() {
 		l.archiveProgress.currentTime.Store(&startTime)
 	}
 	return hasWritten, nil
+}
+
+// confirmHead returns nil once a majority of the voters have read the head.
+func (w *archiveWriter) confirmHead(ctx context.Context) (err error) {
+	if head := w.GetHead(); head.Chunk != w.confirmedHead.Chunk {
+		err = w.replica.confirmArchivedObject(ctx, archivedObject{Chunk: head.GetLink()})
+		if err == nil {
+			w.confirmedHead = head
+		}
+	}
+	w.replica.hasSharedArchive.Store(err == nil)
+	return err
 }

@@ -100,7 +100,7 @@ const (
 	methodSummarizeState
 	methodSyncCommitMark
 	methodQueryEpoch
-	methodConfirmArchivedTerm
+	methodFindArchivedObject
 	FirstClusterMethod peer.Method = 50
 )
 
@@ -214,7 +214,7 @@ func (h *Host) startWithTrust(initialVoters map[shard.ID][]ReplicaID, trust Trus
 	transport.RegisterHandler(methodRaft, h.handleRaftFrame)
 	transport.RegisterHandler(methodReportMissing, h.handleMissingReport)
 	transport.RegisterHandler(methodInspect, h.handleInspect)
-	transport.RegisterHandler(methodConfirmArchivedTerm, h.handleConfirmArchivedTerm)
+	transport.RegisterHandler(methodFindArchivedObject, h.handleFindArchivedObject)
 	transport.RegisterHandler(methodQueryEpoch, h.handleQueryEpoch)
 	transport.RegisterHandler(methodCreateReplica, h.handleCreateReplica)
 	transport.RegisterHandler(methodSnapshotChunk, h.handleSnapshotChunk)

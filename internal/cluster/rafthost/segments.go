@@ -49,7 +49,11 @@ func (r *replica) WriteSegment(ctx context.Context, number uint64, produceRows f
 	if !r.IsArchiveConfirmed() {
 		return shard.Segment{}, errUnconfirmedArchive
 	}
-	return r.SegmentStore.WriteSegment(ctx, number, produceRows)
+	segment, err := r.SegmentStore.WriteSegment(ctx, number, produceRows)
+	if err == nil {
+		err = r.confirmArchivedObject(ctx, archivedObject{Segment: &segment})
+	}
+	return segment, err
 }
 
 // hasConfirmedArchive reports whether the node may move its only copy of a segment to the archive. A fenced cluster may

@@ -6,25 +6,35 @@ import (
 	"errors"
 	"fmt"
 
+	"korvel.example/korvel/internal/cluster/archive/archivepb"
+	"korvel.example/korvel/internal/cluster/archive/objectstore"
 	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
 )
 
-// One node may have another archive than the rest: an empty one, or a copy. No recovery would read what it stores there.
-// So a leader's archive counts only once a majority of the voters have read the first chunk of its term (P9).
+// One node may have another archive than the rest: an empty one, or a copy. No recovery would read what it stores there,
+// and its mount or host name can switch at any time. So a chunk or a segment counts only once a majority of the voters
+// have found it in their own archives (P7, P9). See journal/archive-confirmation.md.
 
-// IsArchiveConfirmed reports whether the node's archive is known to be the one that the shard uses.
+// archivedObject names what a leader has written. Exactly one field is set.
+type archivedObject struct {
+	Chunk   *archivepb.Link `json:"chunk,omitempty"`
+	Segment *shard.Segment  `json:"segment,omitempty"`
+}
+
+// IsArchiveConfirmed reports whether the node's archive was the one that the shard uses, at the latest check.
 func (r *replica) IsArchiveConfirmed() bool { return r.hasSharedArchive.Load() }
 
-// confirmArchivedTerm follows this node's write of a chunk with term.
-func (r *replica) confirmArchivedTerm(ctx context.Context, term uint64, voters []ReplicaID) error {
-	ctx, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Control), pollTimeout)
+// confirmArchivedObject follows this node's write of object.
+func (r *replica) confirmArchivedObject(ctx context.Context, object archivedObject) error {
+	ctx, cancel := context.WithTimeout(traffic.WithClass(ctx, traffic.Control), objectstore.CallTimeout+pollTimeout)
 	defer cancel()
+	voters := r.getAppliedState().Membership.Voters
 	nodes, missingCount := SubtractNodes(ListNodes(voters), []shard.NodeID{r.host.nodeID}), len(voters)/2
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
-		request := peer.Message{Method: methodConfirmArchivedTerm, Tag: uint64(r.id), Payload: mustMarshalJSON(term)}
+		request := peer.Message{Method: methodFindArchivedObject, Tag: uint64(r.id), Payload: mustMarshalJSON(object)}
 		r.host.config.Transport.Call(node, peer.LaneControl, request, func(_ []byte, err error) { results <- err })
 	}
 	var lastErr error
@@ -41,26 +51,31 @@ func (r *replica) confirmArchivedTerm(ctx context.Context, term uint64, voters [
 		}
 	}
 	if missingCount > 0 {
-		return fmt.Errorf("too few of nodes %v have read this node's chunk; all data nodes need the same archive: %w", nodes, lastErr)
+		return fmt.Errorf("too few of nodes %v have read this node's object; all data nodes need the same archive: %w", nodes, lastErr)
 	}
 	return nil
 }
 
-func (h *Host) handleConfirmArchivedTerm(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
-	var term uint64
-	if err := json.Unmarshal(message.Payload, &term); err != nil {
+func (h *Host) handleFindArchivedObject(_ shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	var object archivedObject
+	if err := json.Unmarshal(message.Payload, &object); err != nil {
 		reply(nil, err)
 		return
 	}
-	readHead := func() {
-		ctx, cancel := context.WithTimeout(h.ctx, pollTimeout)
-		defer cancel()
-		head, err := h.config.OpenChain(shard.ID(message.Tag)).ReadHead(ctx)
-		if err == nil && head.GetTerm() != term {
-			err = fmt.Errorf("the archive of node %d has term %d, expected %d", h.nodeID, head.GetTerm(), term)
-		}
-		reply(nil, err)
-	}
 	// The event loop starts the goroutine, so none starts after Close has waited for them.
-	h.events.push(func() { h.goroutines.Go(readHead) })
+	h.events.push(func() {
+		h.goroutines.Go(func() { reply(nil, h.findArchivedObject(shard.ID(message.Tag), object)) })
+	})
+}
+
+func (h *Host) findArchivedObject(id shard.ID, object archivedObject) error {
+	if h.getReplicas()[id] == nil { // The node may not know its cluster yet.
+		return fmt.Errorf("node %d has no replica of shard %s", h.nodeID, id)
+	} else if object.Segment != nil {
+		return h.segments.CheckSegment(h.ctx, id, *object.Segment)
+	} else if object.Chunk == nil {
+		return errors.New("the request names neither a chunk nor a segment")
+	}
+	_, err := h.config.OpenChain(id).ReadLinkedChunk(h.ctx, object.Chunk)
+	return err
 }

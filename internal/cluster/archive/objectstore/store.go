@@ -26,6 +26,8 @@ const (
 	MaxListedKeys = 1000
 	// ProbeKey is the object that [Store.Probe] writes.
 	ProbeKey = "probe"
+	// CallTimeout is the sum of the timeouts of a read's attempts.
+	CallTimeout = defaultTimeout<<attemptCount - defaultTimeout
 
 	maxKeyBytes      = 255
 	attemptCount     = 4

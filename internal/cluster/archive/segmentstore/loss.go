@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"korvel.example/korvel/internal/cluster/archive/objectstore"
@@ -23,17 +24,13 @@ func (s shardStore) FindLostSegments(ctx context.Context, segments []shard.Segme
 	for _, segment := range segments {
 		clusterID := cmp.Or(segment.ClusterID, s.config.GetClusterID())
 		if _, isListed := keysByCluster[clusterID]; !isListed {
-			keys, err := s.listKeys(ctx, buildShardPrefix(clusterID, s.id))
+			keys, err := s.listKeys(ctx, buildShardPrefix(clusterID, s.id), "")
 			if err != nil {
 				return nil, err
 			}
 			keysByCluster[clusterID] = keys
 		}
-		isStored := true
-		for offset := int64(0); isStored && offset < segment.Size; offset += partBytes {
-			_, isStored = slices.BinarySearch(keysByCluster[clusterID], buildPartKey(s.buildKeyPrefix(s.id, segment), offset))
-		}
-		if isStored {
+		if s.hasAllParts(keysByCluster[clusterID], s.id, segment) {
 			continue
 		}
 		path := s.getRecentPath(s.id, segment)
@@ -46,8 +43,26 @@ func (s shardStore) FindLostSegments(ctx context.Context, segments []shard.Segme
 	return numbers, nil
 }
 
-func (s *Store) listKeys(ctx context.Context, prefix string) (keys []string, _ error) {
-	for after := ""; ; after = keys[len(keys)-1] {
+// CheckSegment returns objectstore.ErrNotFound if the archive lacks a part of segment, which is the shard's latest.
+func (s *Store) CheckSegment(ctx context.Context, id shard.ID, segment shard.Segment) error {
+	keyPrefix := s.buildKeyPrefix(id, segment)
+	keys, err := s.listKeys(ctx, buildShardPrefix(s.config.GetClusterID(), id), keyPrefix)
+	if err == nil && !s.hasAllParts(keys, id, segment) {
+		return fmt.Errorf("archive: a part of %s: %w", keyPrefix, objectstore.ErrNotFound)
+	}
+	return err
+}
+
+func (s *Store) hasAllParts(sortedKeys []string, id shard.ID, segment shard.Segment) bool {
+	isStored := true
+	for offset := int64(0); isStored && offset < segment.Size; offset += partBytes {
+		_, isStored = slices.BinarySearch(sortedKeys, buildPartKey(s.buildKeyPrefix(id, segment), offset))
+	}
+	return isStored
+}
+
+func (s *Store) listKeys(ctx context.Context, prefix, after string) (keys []string, _ error) {
+	for ; ; after = keys[len(keys)-1] {
 		page, err := s.config.Objects.List(ctx, prefix, after, objectstore.MaxListedKeys)
 		if keys = append(keys, page...); len(page) < objectstore.MaxListedKeys {
 			return keys, err
