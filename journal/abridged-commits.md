@@ -54,3 +54,21 @@ reference in the other, or other `authenticated_data`, and all members still rea
 
 Ignoring the membership tag was also too broad. A removed member verifies no confirmation tag, so it had no proof of membership at all.
 It now checks the tag, and so does everybody for a commit without that hash.
+
+## A thief who omits the signature
+
+One commit without the second signature sent 3.2 GB among 5,000 members. So did a signed one that nobody could follow, because each member then fetched the complete form.
+
+| Option | Assessment |
+|---|---|
+| The GroupInfo's signature instead, where the committer keeps its key and has no proposal | Not built. A thief changes its key, or adds `authenticated_data` |
+| Refuse every large commit without it | Not built. Other implementations, and the resyncs of 0.3.0, could not commit in a blank tree of 50 |
+| Refuse it by the session's `client_version` | Not built. The thief chooses that |
+| Refuse it if the account has ever recorded version 4 for that device | Chosen. Only such a commit costs a call to the account, and only one with over 4 KiB of ciphertexts a verification |
+| A Merkle path from each ciphertext to the signature, as evidence of a malformed commit | Not needed. I had assumed that the complete form protects an honest committer from a lying gateway. No signature covers its confirmation tag, so it never did |
+| Judge the abridged form, and fetch only if the own ciphertext is absent | Chosen |
+
+Among 400 members, the thief's commit and its repair add 5.4 KB for each device instead of 38 KB.
+
+Two more ways had the same effect. The limit on ciphertexts was on their sum, so one for a parent node, which every member gets, could hold all the padding. And an event carried commits
+up to 512 KiB, which the limit of 10,000 members had outgrown. A thief can still send every member a message of 256 KiB, within its quota.

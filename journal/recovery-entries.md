@@ -76,5 +76,4 @@ A later build counts bytes by cause ([figures](../docs/performance.md#repairs)).
 With 5,000 members, a blank tree and 7,767 connections, repairs and refreshes sent 11 MB. The other 3,175 MB were 7,767 copies of 409 KB: one commit of the thief, which had no abridged form. The earlier 24 GB
 were not reproduced. They equal seven or eight such commits, or repetitions of them.
 
-**Not fixed.** The leader could require the abridged signature, except in the external commits of 0.3.0, which lack it. But a member whose abridged commit fails downloads the complete one, to tell a malformed commit from a
-gateway's error, so a thief would send that kind instead. A fix needs evidence for one ciphertext, such as a Merkle path under the committer's signature.
+[Abridged commits](abridged-commits.md#a-thief-who-omits-the-signature) has the fix.

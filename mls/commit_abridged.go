@@ -62,6 +62,30 @@ func signAbridgedCommit(result *CommitResult, previous *GroupContext, key KeyPai
 	return signWithLabel(previous.Suite, key, abridgedCommitLabel, content)
 }
 
+// VerifyAbridgedSignature checks the signature that [AbridgeCommit] takes for commit, which leads from p to next.
+func (p *PublicGroup) VerifyAbridgedSignature(commit *Message, next *PublicGroup, signature []byte) error {
+	abridged, err := removePathSecrets(commit.Public)
+	if err != nil {
+		return err
+	}
+	abridged.Signature = signature
+	content := newAuthenticatedContent(wirePublicMessage, abridged)
+	content.abridgement = &Abridgement{ConfirmedTranscriptHash: next.context.ConfirmedTranscriptHash}
+	return p.verifyHandshakeSignature(p.config, content)
+}
+
+// MeasureLargestCiphertext returns the encoded size of the largest encrypted path secret of p.
+func (p *UpdatePath) MeasureLargestCiphertext() (byteCount int) {
+	for _, node := range p.Nodes {
+		for d := (wire.Decoder{Input: node.EncryptedPathSecrets}); len(d.Input) > 0; {
+			remainingBytes := len(d.Input)
+			readHPKECiphertext(&d)
+			byteCount = max(byteCount, remainingBytes-len(d.Input))
+		}
+	}
+	return byteCount
+}
+
 // AbridgeCommit splits commit, given its [CommitSummary.ListPathRecipients]. It returns one of leafCiphertexts for
 // each leaf in recipients.
 func AbridgeCommit(commit *Message, recipients []NodeIndex, signature []byte) (_ *Message, leafCiphertexts [][]byte, _ error) {
@@ -133,10 +157,10 @@ func (s *pathStep) countCiphertexts(isAbridged bool) (count int) {
 
 // expandPath returns path, which has passed public validation, with each ciphertext that ownIndex can decrypt at
 // its position in the complete commit. The ciphertexts of the other leaves are empty.
-func (a *Abridgement) expandPath(path *UpdatePath, outcome *commitOutcome, ownIndex LeafIndex) *UpdatePath {
+func (a *Abridgement) expandPath(path *UpdatePath, outcome *commitOutcome, ownIndex LeafIndex) (_ *UpdatePath, err error) {
 	stepIndex := outcome.findCommonStep(ownIndex)
 	if stepIndex < 0 {
-		return path
+		return path, nil
 	}
 	var encoded []byte
 	kept := wire.Decoder{Input: path.Nodes[stepIndex].EncryptedPathSecrets}
@@ -145,21 +169,24 @@ func (a *Abridgement) expandPath(path *UpdatePath, outcome *commitOutcome, ownIn
 		if leaf, isLeaf := recipient.GetLeaf(); !isLeaf {
 			ciphertext = readHPKECiphertext(&kept)
 		} else if leaf == ownIndex {
-			ciphertext = a.findCiphertext(leaf)
+			if ciphertext, err = a.findCiphertext(leaf); err != nil {
+				return nil, err
+			}
 		}
 		encoded = appendHPKECiphertext(encoded, ciphertext)
 	}
 	expanded := &UpdatePath{path.Leaf, slices.Clone(path.Nodes)}
 	expanded.Nodes[stepIndex].EncryptedPathSecrets = encoded
-	return expanded
+	return expanded, nil
 }
 
-// findCiphertext returns an empty ciphertext, which fails to decrypt, if a has none for leaf.
-func (a *Abridgement) findCiphertext(leaf LeafIndex) ciphersuite.HPKECiphertext {
+func (a *Abridgement) findCiphertext(leaf LeafIndex) (ciphersuite.HPKECiphertext, error) {
 	for _, encoded := range a.LeafCiphertexts {
 		if d := (wire.Decoder{Input: encoded}); LeafIndex(d.ReadUint32()) == leaf {
-			return readHPKECiphertext(&d)
+			if ciphertext := readHPKECiphertext(&d); d.Finish("leaf_ciphertext") == nil {
+				return ciphertext, nil
+			}
 		}
 	}
-	return ciphersuite.HPKECiphertext{}
+	return ciphersuite.HPKECiphertext{}, fmt.Errorf("%w: %w: leaf %d", ErrDecrypt, ErrMissingCiphertext, leaf)
 }

@@ -186,7 +186,9 @@ func (g *Group) ProcessCommit(message *Message, options ProcessOptions) (*Group,
 		return next, &outcome.summary, err
 	}
 	if commit.abridgement != nil {
-		path = commit.abridgement.expandPath(path, outcome, g.ownIndex)
+		if path, err = commit.abridgement.expandPath(path, outcome, g.ownIndex); err != nil {
+			return nil, &outcome.summary, err
+		}
 	}
 	next, err := g.followCommit(path, outcome, options)
 	return next, &outcome.summary, err

@@ -29,6 +29,7 @@ var (
 	ErrPrunedTree        = errors.New("mls: operation needs a pruned subtree")
 	ErrInvalidGroupInfo  = errors.New("mls: invalid GroupInfo")
 	ErrDecrypt           = errors.New("mls: decryption failed")
+	ErrMissingCiphertext = errors.New("mls: abridged commit lacks the ciphertext for the own leaf")
 	ErrKeyConsumed       = errors.New("mls: secret already consumed")
 	ErrGenerationLimit   = errors.New("mls: generation beyond the ratchet limit")
 	ErrMissingSecret     = errors.New("mls: required secret not available")

@@ -93,7 +93,9 @@ func (f *TreeFollower) ProcessCommit(message *Message, options ProcessOptions) (
 		return next, &outcome.summary, nil
 	}
 	if commit.abridgement != nil {
-		path = commit.abridgement.expandPath(path, outcome, next.group.ownIndex)
+		if path, err = commit.abridgement.expandPath(path, outcome, next.group.ownIndex); err != nil {
+			return nil, nil, err
+		}
 	}
 	next.commitSecret, err = next.group.decryptUpdatePath(g.public, path, outcome, own.PathSecret)
 	if err != nil && !isPathSecretError(err) {

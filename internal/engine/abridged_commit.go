@@ -15,6 +15,13 @@ const minAbridgedRecipientCount = 6
 // errCommitAbridged reports that only the complete commit can show why its abridged form does not apply.
 var errCommitAbridged = errors.New("device: the abridged commit does not apply")
 
+// isDefectOfBothForms reports whether the complete commit would fail with err, as its abridged form has. Such an error
+// follows the verification of the signature and the content. The service could cause it in either form, by a wrong
+// confirmation tag.
+func isDefectOfBothForms(err error) bool {
+	return isSecretDefect(err) && !isAnyError(err, mls.ErrMembershipTag, mls.ErrMissingCiphertext)
+}
+
 // signAbridgedCommit returns CommitRequest.abridged_signature for result, a commit of the current epoch.
 func (t *transaction) signAbridgedCommit(result *mls.CommitResult) ([]byte, error) {
 	if !result.Summary.IsAbridgeable {

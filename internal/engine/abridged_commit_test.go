@@ -140,3 +140,27 @@ func TestFullQueuesDrainBehindUnusableAbridgedCommits(t *testing.T) {
 		h.receiveEvent(receiver, engine.EventMessage)
 	}
 }
+
+func TestMalformedCommitIsJudgedInItsAbridgedForm(t *testing.T) {
+	h := newHarness(t)
+	p := h.startProxy()
+	receiver, committer := h.enrolUser(p.configureDevice), h.enrolUser()
+	members := []*fixture.Device{receiver}
+	for range 8 {
+		members = append(members, h.enrolUser())
+	}
+	group := h.createGroup(committer, members...)
+	h.requireDelivery(group, committer, receiver)
+	var damagedSequence atomic.Uint64
+	p.setRecordEditor(func(record *korvelv1.Record) {
+		if ciphertexts := record.Abridgement.GetLeafCiphertexts(); len(ciphertexts) == 1 && damagedSequence.CompareAndSwap(0, record.Sequence) {
+			ciphertexts[0][len(ciphertexts[0])-1] ^= 1
+		}
+	})
+	position, err := committer.UpdateLeaf(h.ctx, group)
+	h.requireNoError(err)
+	// The complete commit is valid, so a device that fetches it reports nothing.
+	if event := h.receiveEvent(receiver, engine.EventMalformedCommit); event.Sequence != position.Sequence {
+		t.Errorf("the event is for sequence %d, expected %d", event.Sequence, position.Sequence)
+	}
+}

@@ -71,5 +71,5 @@ func processPublicCommit(public *mls.PublicGroup, record *korvelv1.Record, propo
 	if err != nil {
 		return nil, nil, err
 	}
-	return public.ProcessCommit(messages[0], messages[1:])
+	return public.ProcessCommit(attachAbridgement(messages[0], record), messages[1:])
 }

@@ -348,7 +348,7 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return err
 	case isAnyError(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome) && !isAccountCurrent:
 		return errAccountBehind
-	case record.Abridgement != nil:
+	case record.Abridgement != nil && !isDefectOfBothForms(err):
 		t.group.dequeueRecord(record)
 		return errCommitAbridged
 	}

@@ -10,8 +10,18 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// planAbridgement returns Epoch.abridgement_plan for the commit that summary describes, which starts the epoch
-// public. It does not verify signature: after an invalid one the receivers fetch the complete commit.
+// addAbridgement takes the commit h of the epoch previous. After an invalid abridged signature the receivers fetch the
+// complete commit, so only that of a large commit is verified.
+func (a *Admission) addAbridgement(previous *mls.PublicGroup, h *Handshake) (err error) {
+	signature := h.request.AbridgedSignature
+	a.Command.Next.AbridgementPlan, err = planAbridgement(a.Next.Public, a.summary, signature)
+	if err == nil && measurePathCiphertexts(h.message.Public.Commit.Path) > korvelv1.MaxUnabridgedPathBytes {
+		a.LacksAbridgedForm = !a.summary.IsAbridgeable || previous.VerifyAbridgedSignature(h.message, a.Next.Public, signature) != nil
+	}
+	return err
+}
+
+// planAbridgement returns Epoch.abridgement_plan for the commit that summary describes, which starts the epoch public.
 func planAbridgement(public *mls.PublicGroup, summary *mls.CommitSummary, signature []byte) ([]byte, error) {
 	if len(signature) == 0 || !summary.HasPath {
 		return nil, nil

@@ -25,7 +25,6 @@ const (
 	maxProposalBytes           = 4 << 10
 	maxAuthenticatedDataBytes  = 1 << 10
 	maxCarriedBytesPerProposal = 2*korvelv1.MaxNameBytes + 256
-	maxPathCiphertextBytes     = 128
 	maxCommitBytes             = 10 << 20
 	maxCreationTreeBytes       = 4 << 10
 	maxWelcomeBytes            = 8 << 20
@@ -135,6 +134,8 @@ type Admission struct {
 	Joins []*servicepb.PrepareJoin
 	// ReplacedUsers lists the users whom the committer removes and adds again, unless that refreshes their leaf.
 	ReplacedUsers []string
+	// LacksAbridgedForm is set for a large commit that every member would download completely.
+	LacksAbridgedForm bool
 	// removedByService holds the users whose Remove is a proposal of the service.
 	removedByService map[string]bool
 	// summary is nil for a creation.

@@ -91,8 +91,13 @@ func measurePathCiphertexts(path *mls.UpdatePath) (byteCount int) {
 
 // checkPathSize refuses padding, which the other checks cannot see in a ciphertext.
 func checkPathSize(path *mls.UpdatePath, memberCount int) error {
-	if size, limit := measurePathCiphertexts(path), maxPathCiphertextBytes*memberCount; size > limit {
+	if path == nil {
+		return nil
+	} else if size, limit := measurePathCiphertexts(path), korvelv1.MaxPathCiphertextBytes*memberCount; size > limit {
 		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "the encrypted path secrets have %d bytes, the limit is %d", size, limit)
+	} else if size := path.MeasureLargestCiphertext(); size > korvelv1.MaxPathCiphertextBytes {
+		return korvelv1.Errorf(korvelv1.Error_TOO_LARGE, "an encrypted path secret has %d bytes, the limit is %d",
+			size, korvelv1.MaxPathCiphertextBytes)
 	}
 	return nil
 }
@@ -182,13 +187,10 @@ func (a *Admitter) AdmitCommit(epoch *Epoch, h *Handshake, removals []*grouppb.R
 		return nil, err
 	}
 	record.Body, admission.Command.LeafReferences = extractLeaves(record.Body, summary.Added, admission.Command.Tree)
-	if admission.Command.Next.AbridgementPlan, err = planAbridgement(public, summary, h.request.AbridgedSignature); err != nil {
-		return nil, err
-	}
 	recordConfirmation(epoch.Row, admission.Command.Next, h)
 	admission.addRecoveryEntries(h.request)
 	admission.Command.Proposers, admission.summary = proposers, summary
-	if err := admission.addChanges(summary); err != nil {
+	if err := cmp.Or(admission.addAbridgement(epoch.Public, h), admission.addChanges(summary)); err != nil {
 		return nil, err
 	}
 	admission.addKeyUpdate()

@@ -21,7 +21,7 @@ var (
 )
 
 // maxAbridgedBytes exceeds the size of a commit in the largest blank tree.
-const maxAbridgedBytes = 512 << 10
+const maxAbridgedBytes = korvelv1.MaxGroupMembers * korvelv1.MaxPathCiphertextBytes
 
 // Publisher holds the streams of a node's replicas. The zero value is ready for use.
 type Publisher struct {

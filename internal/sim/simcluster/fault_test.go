@@ -79,7 +79,7 @@ func TestFaultCommitsExceedTheNodesLinks(t *testing.T) {
 }
 
 // TestFaultThiefsCommitIsSentUnabridged covers the goal of 50 MB for a theft among 8,000 devices. The thief omits the
-// signature of the abridged form. In the control it does not commit.
+// signature of the abridged form, and adds it after a refusal. In the control it does not commit.
 func TestFaultThiefsCommitIsSentUnabridged(t *testing.T) {
 	const memberCount, maxAddedBytesPerDevice = 400, 50_000_000 / 8000
 	bytesPerDevice := map[string]int64{}

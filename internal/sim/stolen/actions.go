@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -94,15 +95,25 @@ func (d *Device) tryRequest(ctx context.Context, request *korvelv1.Request) *kor
 
 // submitWrite sends a request that counts in the Outcome and reports whether it was accepted.
 func (r *actionRun) submitWrite(ctx context.Context, request *korvelv1.Request) bool {
+	return r.callWrite(ctx, request) == nil
+}
+
+var errConflict = errors.New("stolen: the commit has lost its epoch")
+
+// callWrite is submitWrite, and returns the refusal.
+func (r *actionRun) callWrite(ctx context.Context, request *korvelv1.Request) error {
 	r.attemptCount.Add(1)
 	if commit := request.GetCommit(); commit != nil && r.config.ObserveCommit != nil {
 		r.config.ObserveCommit(r.actionName, commit.Commit)
 	}
-	if response := r.tryRequest(ctx, request); response == nil || response.GetCommit().GetConflict() != nil {
-		return false
+	response, err := r.config.Caller.Call(ctx, request)
+	if err != nil {
+		return err
+	} else if response.GetCommit().GetConflict() != nil {
+		return errConflict
 	}
 	r.acceptedCount.Add(1)
-	return true
+	return nil
 }
 
 func (d *Device) syncAccount(ctx context.Context) {
@@ -138,7 +149,14 @@ func applyToSampledGroups(perform groupAction) action {
 		for _, group := range r.sampleGroups() {
 			tasks.Go(func() error {
 				r.syncGroup(ctx, group)
-				return perform(r, ctx, group)
+				group.signsAbridgedForm = false
+				err := perform(r, ctx, group)
+				if errors.Is(err, errAbridgedFormRequired) {
+					group.signsAbridgedForm = true
+					r.syncGroup(ctx, group)
+					err = perform(r, ctx, group)
+				}
+				return err
 			})
 		}
 		return tasks.Wait()

@@ -94,6 +94,8 @@ type heldGroup struct {
 	older []*mls.Group
 	// depositedEpochs holds the epochs whose deposit the device key opens.
 	depositedEpochs []uint64
+	// signsAbridgedForm is set when the service has refused a commit that every member would download completely.
+	signsAbridgedForm bool
 }
 
 // Load returns a device that holds config.Secrets.

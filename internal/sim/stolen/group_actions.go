@@ -81,11 +81,27 @@ func (r *actionRun) sendMessage(ctx context.Context, group *heldGroup) error {
 	return nil
 }
 
-func (r *actionRun) submitCommit(ctx context.Context, group *heldGroup, result *mls.CommitResult) {
+// commitSigner is the state from which a commit was made.
+type commitSigner interface {
+	SignAbridgedCommit(*mls.CommitResult) ([]byte, error)
+}
+
+// errAbridgedFormRequired makes applyToSampledGroups repeat an action with heldGroup.signsAbridgedForm.
+var errAbridgedFormRequired = errors.New("stolen: the service requires the abridged form")
+
+func (r *actionRun) submitCommit(ctx context.Context, group *heldGroup, signer commitSigner, result *mls.CommitResult) (err error) {
+	commit := &korvelv1.CommitRequest{Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), AfterSequence: group.sequence}
+	if group.signsAbridgedForm && result.Summary.IsAbridgeable {
+		if commit.AbridgedSignature, err = signer.SignAbridgedCommit(result); err != nil {
+			return err
+		}
+	}
 	group.attempted = append(group.attempted, result.Group)
-	r.submitWrite(ctx, &korvelv1.Request{GroupId: group.id[:], Body: &korvelv1.Request_Commit{Commit: &korvelv1.CommitRequest{
-		Commit: result.Message.Marshal(), GroupInfo: result.GroupInfo.Marshal(), AfterSequence: group.sequence,
-	}}})
+	refusal := r.callWrite(ctx, &korvelv1.Request{GroupId: group.id[:], Body: &korvelv1.Request_Commit{Commit: commit}})
+	if !group.signsAbridgedForm && korvelv1.GetErrorCode(refusal) == korvelv1.Error_TOO_LARGE {
+		return errAbridgedFormRequired
+	}
+	return nil
 }
 
 func (r *actionRun) commitDerivedLeaf(ctx context.Context, group *heldGroup) error {
@@ -94,10 +110,10 @@ func (r *actionRun) commitDerivedLeaf(ctx context.Context, group *heldGroup) err
 		return err
 	}
 	committed, err := r.keyrings[0].Commit(r.takeGeneration(ctx, virtualclient.OperationLeafNode), state, mls.CommitOptions{})
-	if err == nil {
-		r.submitCommit(ctx, group, committed.CommitResult)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.submitCommit(ctx, group, state, committed.CommitResult)
 }
 
 // commitRandomLeaf installs leaf and path keys that no sibling can derive.
@@ -136,10 +152,10 @@ func (r *actionRun) commitFromState(ctx context.Context, group *heldGroup, state
 		padding := generatePadding(privateExtensionType, r.config.InfoPaddingBytes)
 		result.GroupInfo, err = result.Group.SignGroupInfo(mls.GroupInfoOptions{Extensions: padding})
 	}
-	if err == nil {
-		r.submitCommit(ctx, group, result)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.submitCommit(ctx, group, state, result)
 }
 
 func (r *actionRun) commitExternally(ctx context.Context, group *heldGroup) error {
@@ -148,16 +164,21 @@ func (r *actionRun) commitExternally(ctx context.Context, group *heldGroup) erro
 		return err
 	}
 	committed, err := r.keyrings[0].CommitExternally(r.takeGeneration(ctx, virtualclient.OperationLeafNode), public)
-	if err == nil {
-		r.submitCommit(ctx, group, committed.CommitResult)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.submitCommit(ctx, group, public, committed.CommitResult)
 }
 
 // buildPermissiveConfig validates no credential, so that it is the service and
 // not the local MLS code that refuses a commit with a superseded one.
 func (d *Device) buildPermissiveConfig() *mls.Config {
-	return &mls.Config{Identity: d.config.Secrets.Config.Identity}
+	return removeValidation(d.config.Secrets.Config)
+}
+
+// removeValidation also removes the cache.
+func removeValidation(config *mls.Config) *mls.Config {
+	return &mls.Config{Identity: config.Identity, MinAbridgedRecipients: config.MinAbridgedRecipients}
 }
 
 // findPublicGroup returns the service's public state or, if that is refused, the

@@ -17,7 +17,7 @@ func CommitWithWrongLeafKey(config *mls.Config, group *mls.Group, index mls.Leaf
 	if err != nil {
 		return err
 	}
-	uncached := &mls.Config{Identity: config.Identity}
+	uncached := removeValidation(config)
 	tree, err := mls.ParseTree(uncached, group.Context(), encoded)
 	if err != nil {
 		return err
@@ -54,8 +54,8 @@ func (r *actionRun) commitWrongPathSecret(ctx context.Context, group *heldGroup)
 		committed, err = r.keyrings[0].Commit(generation, state, mls.CommitOptions{})
 		return err
 	})
-	if err == nil {
-		r.submitCommit(ctx, group, committed.CommitResult)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.submitCommit(ctx, group, group.current, committed.CommitResult)
 }

@@ -15,6 +15,11 @@ const (
 	MaxMessageBytes = 256 << 10
 	// MinAbridgedFetchBytes is the size of a commit from which FetchRequest.allow_abridged is worth the leader's time.
 	MinAbridgedFetchBytes = 8 << 10
+	// MaxPathCiphertextBytes bounds one encoded HPKECiphertext of a commit's update path.
+	MaxPathCiphertextBytes = 128
+	// MaxUnabridgedPathBytes bounds those ciphertexts together in a commit without a valid abridged_signature, from a
+	// device that has ever announced ClientVersion4.
+	MaxUnabridgedPathBytes = 4 << 10
 	// MaxNameBytes bounds a user name or a device name.
 	MaxNameBytes = 255
 	// MaxKeyPackageLifetime bounds the time from a KeyPackage's not_before to its not_after.

@@ -319,6 +319,9 @@ func (c *handshakeCall) consultAccounts() (map[string]*korvelv1.ListDevicesRespo
 	} else if err != nil {
 		return nil, err
 	}
+	if err := c.checkAbridgedForm(c.admission); err != nil {
+		return nil, err
+	}
 	var users []string
 	for _, removal := range c.removals {
 		change := c.admission.FindChange(removal.User)
