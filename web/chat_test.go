@@ -16,7 +16,6 @@ import (
 func runInEachBrowser(t *testing.T, test func(p chatPage)) {
 	t.Parallel()
 	browsertest.RunInEachBrowser(t, func(t *testing.T, openPage browsertest.OpenFunc) {
-		t.Parallel()
 		test(startChatPage(t, openPage))
 	})
 }

@@ -57,7 +57,6 @@ func (p chatPage) linkBrowser(approver chatPage, user, deviceName string) {
 func TestTheftInTheExampleChat(t *testing.T) {
 	t.Parallel()
 	browsertest.RunInEachBrowser(t, func(t *testing.T, openPage browsertest.OpenFunc) {
-		t.Parallel()
 		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 		t.Cleanup(cancel)
 		profilePath := filepath.Join(t.TempDir(), profile.FileName)

@@ -200,9 +200,18 @@ func (c *testCluster) createSlowCallContext() context.Context {
 	return traffic.WithHoldTime(c.t.Context(), conditionTimeout)
 }
 
-func (c *testCluster) getShardStatus(id shard.ID) ShardStatus {
-	shards := c.gateway.GetStatus(c.t.Context()).Shards
-	return shards[slices.IndexFunc(shards, func(s ShardStatus) bool { return s.ID == id })]
+// getShardStatus waits for the gateway's first topology, without which its status lists no shards.
+func (c *testCluster) getShardStatus(id shard.ID) (status ShardStatus) {
+	c.t.Helper()
+	waitUntil(c.t, "the status of "+id.String(), func() (bool, any) {
+		shards := c.gateway.GetStatus(c.t.Context()).Shards
+		index := slices.IndexFunc(shards, func(s ShardStatus) bool { return s.ID == id })
+		if index >= 0 {
+			status = shards[index]
+		}
+		return index >= 0, shards
+	})
+	return status
 }
 
 func (c *testCluster) findLeader(id shard.ID) (leader shard.NodeID) {

@@ -16,9 +16,9 @@ var (
 	// every socket, and so of the listener that tests a port, between fork and exec.
 	portMutex  sync.Mutex
 	portOffset = rand.IntN(portCount)
-	// portReservations holds a UDP socket for each allocated TCP port until the process exits.
+	// portReservations holds a UDP socket for each allocated TCP port until it is released or the process exits.
 	// Other processes therefore skip the port while its server is not listening.
-	portReservations []net.PacketConn
+	portReservations = map[string]net.PacketConn{}
 )
 
 // ReserveAddress returns a free loopback address. If none is free, listening on the result fails.
@@ -34,12 +34,24 @@ func ReserveAddress() (address string) {
 		}
 		if listener, err := net.Listen("tcp", address); err == nil {
 			_ = listener.Close()
-			portReservations = append(portReservations, reservation)
+			portReservations[address] = reservation
 			break
 		}
 		_ = reservation.Close()
 	}
 	return address
+}
+
+// ReleaseAddresses makes results of ReserveAddress available again. All processes of a machine share the range.
+func ReleaseAddresses(addresses ...string) {
+	portMutex.Lock()
+	defer portMutex.Unlock()
+	for _, address := range addresses {
+		if reservation, isReserved := portReservations[address]; isReserved {
+			_ = reservation.Close()
+			delete(portReservations, address)
+		}
+	}
 }
 
 // StartProcess calls start, which starts a child process, while no port is being tested.

@@ -71,6 +71,7 @@ type Cluster struct {
 	failure            context.Context
 	recordFailure      context.CancelCauseFunc
 	simulatedPortCount atomic.Int32
+	reservedAddresses  sync.Map // a set of strings
 
 	mutex sync.Mutex
 	nodes []*Node
@@ -192,7 +193,9 @@ func (c *Cluster) Close() error {
 	if c.issuer != nil {
 		problems = append(problems, c.issuer.Close())
 	}
+	// A directory that remains can be started again with the same addresses.
 	if c.isTemporary {
+		c.releaseAddresses()
 		problems = append(problems, os.RemoveAll(c.options.Directory))
 	}
 	return errors.Join(append(problems, context.Cause(c.failure))...)

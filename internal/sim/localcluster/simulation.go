@@ -58,9 +58,18 @@ func (c *Cluster) getNetwork() env.Network {
 
 func (c *Cluster) allocateAddress() string {
 	if c.options.Simulation == nil {
-		return freeport.ReserveAddress()
+		address := freeport.ReserveAddress()
+		c.reservedAddresses.Store(address, struct{}{})
+		return address
 	}
 	return fmt.Sprintf("127.0.0.1:%d", freeport.FirstPort+c.simulatedPortCount.Add(1))
+}
+
+func (c *Cluster) releaseAddresses() {
+	for address := range c.reservedAddresses.Range {
+		c.reservedAddresses.Delete(address)
+		freeport.ReleaseAddresses(address.(string))
+	}
 }
 
 func (c *Cluster) connectSimulatedEmulator() error {

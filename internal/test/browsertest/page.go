@@ -33,12 +33,13 @@ type Page struct {
 	driver driver
 }
 
-// RunInEachBrowser runs test as a subtest for Chromium and for Firefox.
+// RunInEachBrowser runs test as a parallel subtest for Chromium and for Firefox.
 func RunInEachBrowser(t *testing.T, test func(t *testing.T, openPage OpenFunc)) {
 	for name, start := range map[string]func(context.Context, testing.TB, *tls.Config, ...string) driver{
 		"chromium": startChromiumDriver, "firefox": startFirefoxDriver,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			test(t, func(ctx context.Context, config *tls.Config, addresses ...string) Page {
 				return Page{t, ctx, start(ctx, t, config, addresses...)}
 			})

@@ -60,7 +60,9 @@ func TestVersion1DeviceReadsTheMessagesOfItsEviction(t *testing.T) {
 
 func TestUpgradedDeviceReplacesItsShortLivedLastResortKeyPackage(t *testing.T) {
 	a := startArchive(t, "testdata/version1.zip", 0)
-	yaw := a.openDevice("yaw-desktop")
+	config := a.buildConfig("yaw-desktop")
+	config.KeyPackageCount = -1 // A replenished pool could outlast the claims.
+	yaw := a.requireDevice(device.Open(config))
 	for minExpiry := uint64(time.Now().AddDate(0, 0, 300).Unix()); ; time.Sleep(10 * time.Millisecond) {
 		claimed, err := yaw.ClaimKeyPackage(a.ctx, yaw.User())
 		if errors.Is(err, device.ErrNoKeyPackage) { // The archive's packages expire 83 days after its creation.
