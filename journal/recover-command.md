@@ -38,9 +38,9 @@ The marks had a hole of their own: with all ledger volumes failed or slow, a lea
 | Sequences are reused if the archive and all mark volumes miss an entry, and the data is then rolled back | The restarted nodes see exactly the state of a run in which that entry never existed | Refusing messages whenever both are unavailable. Or a new incarnation after every power loss, which rebuilds every group |
 | Replaced nodes serve while they reach neither the archive nor a successor | They see exactly an outage of the archive | A lease from the archive, so its outage would stop all messages and lockouts |
 | The archive is lost or rolled back with all nodes | No record of the revocation remains, except in devices' receipts, which fence the cluster | `--revoke-all-devices`, which is offered. The command refuses by default wherever any evidence remains |
-| A recovery's clock is behind an earlier one whose archive is lost | The clock is then the only source of a higher incarnation | A random incarnation would not rise, and cursors must |
+| A recovery's clock [repeats the period](bugs/second-restore-reuses-sequences.md) of an earlier one whose archive is lost | The clock is then the only source of a higher incarnation | A random incarnation would not rise, and cursors must |
 
-Each of the first three has an expected-failure test.
+Each has an expected-failure test.
 
 ## Found by an independent model tester in the first version
 

@@ -72,6 +72,8 @@ type Options struct {
 	AcceptsLostSegments bool
 	// IsDryRun ends the run before its first change.
 	IsDryRun bool
+	// ReadTime is the clock that the incarnation follows. The default is time.Now.
+	ReadTime func() time.Time
 	// Progress, if set, receives a line for each step.
 	Progress io.Writer
 }
@@ -110,6 +112,9 @@ type rolledBackShard struct {
 // accounts and groups, and lifts the fences. It returns the new incarnation, or zero if no shard was fenced.
 func Recover(ctx context.Context, cluster Cluster, options Options) (incarnation uint64, err error) {
 	options.Progress = cmp.Or(options.Progress, io.Discard)
+	if options.ReadTime == nil {
+		options.ReadTime = time.Now
+	}
 	newRun := func() *resumption {
 		return &resumption{
 			Options: options, cluster: cluster, router: cluster.Router(), layout: cluster.Router().Layout(),
@@ -240,7 +245,7 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 	if err := r.waitForUnusedPeriod(ctx, r.incarnation); err != nil {
 		return err
 	}
-	if r.incarnation, r.openTime, err = chooseIncarnation(r.incarnation, time.Now()); err != nil {
+	if r.incarnation, r.openTime, err = chooseIncarnation(r.incarnation, r.ReadTime()); err != nil {
 		return err
 	} else if err := r.visitRolledBack(ctx, r.claimShard); err != nil {
 		return err
@@ -256,7 +261,7 @@ func (r *resumption) beginIncarnation(ctx context.Context) error {
 
 // liftFences opens the groups first, because a gateway serves no device before its account's shard opens.
 func (r *resumption) liftFences(ctx context.Context) error {
-	if !shard.SleepContext(ctx, time.Until(r.openTime)) {
+	if !shard.SleepContext(ctx, r.openTime.Sub(r.ReadTime())) {
 		return ctx.Err()
 	}
 	for _, kind := range []shard.Kind{shard.KindGroup, shard.KindAccount} {
