@@ -19,7 +19,8 @@ const MaxPlaintextBytes = engine.MaxPlaintextBytes
 //	Sender       string
 //	Plaintext    []byte
 //	Changes      []MemberChange // of an EventMembersChanged; must not be modified
-//	Time         time.Time      // when the service accepted the message or commit, or zero
+//	Time         time.Time      // when the service accepted the message, commit or link, or zero
+//	Device       *DeviceChange  // of an EventDeviceLinked or EventDeviceRevoked
 type Event = engine.Event
 
 // EventKind says what an Event reports. Its String and text encoding are its name in snake case.
@@ -44,7 +45,18 @@ const (
 	EventRestored = engine.EventRestored
 	// EventMembersChanged reports a commit of Sender that added, removed or replaced leaves, or removed evicted users.
 	EventMembersChanged = engine.EventMembersChanged
+	// EventDeviceLinked reports that Device has entered the user's account. It has no Group.
+	EventDeviceLinked = engine.EventDeviceLinked
+	// EventDeviceRevoked reports that another of the user's devices, Device, is revoked. It has no Group.
+	EventDeviceRevoked = engine.EventDeviceRevoked
 )
+
+// DeviceChange is the subject of a device event. Its fields are:
+//
+//	ID    ID
+//	Name  string // chosen by that device, and so perhaps by a thief
+//	Actor ID     // the device that approved or reported it, or zero
+type DeviceChange = engine.DeviceChange
 
 // MemberChange is the effect of one commit on one user. Its fields are:
 //

@@ -35,7 +35,7 @@ func (s *testService) receiveMessage(d *engine.Device) string {
 		if event.Kind == engine.EventMessage {
 			return string(event.Plaintext)
 		}
-		if event.Kind != engine.EventJoined && event.Kind != engine.EventMembersChanged {
+		if event.Kind != engine.EventJoined && event.Kind != engine.EventMembersChanged && event.Device == nil {
 			s.t.Fatalf("unexpected event %+v", event)
 		}
 	}

@@ -46,6 +46,8 @@ const (
 	EventMalformedCommit = "malformed_commit"
 	EventRestored        = "restored"
 	EventMembersChanged  = "members_changed"
+	EventDeviceLinked    = "device_linked"
+	EventDeviceRevoked   = "device_revoked"
 )
 
 // The values of MemberChangeKind.
@@ -445,6 +447,8 @@ type Event struct {
 	UnixMs    int64
 	Plaintext []byte
 	Changes   *MemberChangeList
+	// Null except in a device event, which has no group.
+	Device *DeviceChange
 	// Opaque. Identifies this value when it is passed to a call.
 	Token string
 }
@@ -463,7 +467,27 @@ func convertEvent(source *binding.Event) *Event {
 		UnixMs:       source.UnixMs,
 		Plaintext:    source.Plaintext,
 		Changes:      &MemberChangeList{binding.ConvertList(source.Changes, convertMemberChange)},
+		Device:       convertDeviceChange(source.Device),
 		Token:        source.Token,
+	}
+}
+
+// DeviceChange is the subject of a device event.
+type DeviceChange struct {
+	DeviceID string
+	Name     string
+	// The ID of the device that approved or reported it, or empty.
+	Actor string
+}
+
+func convertDeviceChange(source *binding.DeviceChange) *DeviceChange {
+	if source == nil {
+		return nil
+	}
+	return &DeviceChange{
+		DeviceID: source.DeviceID,
+		Name:     source.Name,
+		Actor:    source.Actor,
 	}
 }
 

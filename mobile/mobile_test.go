@@ -159,6 +159,9 @@ func TestLinkedPhoneRevokesTheLaptopAndUndoesItsChanges(t *testing.T) {
 	event := phone.receiveMessage(t, "hello")
 
 	requireValue(phone.Revoke(nil, laptopID))
+	if change := phone.receiveEvent(t, mobile.EventDeviceRevoked).Device; change.DeviceID != laptopID {
+		t.Fatalf("the event names %+v, expected the laptop", change)
+	}
 	if status := requireValue(phone.WatchRevocation(nil, laptopID, nil)); !status.Done || !status.Enforced {
 		t.Fatalf("status is %+v, expected enforced and done", status)
 	}

@@ -76,6 +76,7 @@ func TestTheftInTheExampleChat(t *testing.T) {
 		laptop.WaitForText("#messages", "ama: Lunch at one?")
 
 		tablet.linkBrowser(laptop, "kofi", "tablet")
+		phone.WaitForText("#notices", "The device tablet was linked")
 		laptop.submitForm("#add", "mallory")
 		ama.WaitForText("#messages", "mallory added")
 		laptop.submitForm("#create", "mallory")

@@ -195,6 +195,11 @@ func (s *deviceSession) printEvent(event device.Event) error {
 		}
 	case device.EventGap, device.EventRestored:
 		fields = append(fields, "last_sequence", event.LastSequence)
+	case device.EventDeviceLinked, device.EventDeviceRevoked:
+		fields = []any{"kind", event.Kind.String(), "device", event.Device.ID.String(), "name", event.Device.Name}
+		if actor := event.Device.Actor; actor != (device.ID{}) {
+			fields = append(fields, "actor", actor.String())
+		}
 	case device.EventMembersChanged:
 		fields = append(fields, "changes", event.Changes)
 	}

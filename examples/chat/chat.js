@@ -1,6 +1,6 @@
 import { openSession } from "@korvel/web";
 import { cluster } from "./cluster.js"; // serve.js derives it from the cluster's profile.
-import { createElement, findElement, formatGroup, handleSubmit, showError, showText } from "./page.js";
+import { createButton, createElement, findElement, formatGroup, handleSubmit, showError, showText } from "./page.js";
 import { signIn } from "./sign_in.js";
 import { showDevices } from "./theft.js";
 
@@ -47,10 +47,29 @@ function describeEvent({ kind, sender, plaintext, changes }) {
   return `(${changes.map((change) => `${change.user} ${change.kind.replaceAll("_", " ")}`).join(", ") || kind})`;
 }
 
+function describeDeviceEvent({ kind, device: { name }, unixMs }) {
+  if (kind === "device_revoked") return `The device ${name} was revoked.`;
+  return `The device ${name} was linked on ${new Date(unixMs).toLocaleString()}. Report it if it is not yours.`;
+}
+
+async function showNotices() {
+  const items = await session.listItems("notice/");
+  const dismissNotice = (key) => session.writeItems([[key, null]]).then(showNotices);
+  const rows = items.map(([key, text]) => createElement("li", {}, `${text} `, createButton("Dismiss", () => dismissNotice(key))));
+  findElement("#notices").replaceChildren(...rows);
+}
+
 // After a crash between writeItems and acknowledge, the event is received again and overwrites its own item.
 async function receiveEvents() {
   for (;;) {
     const event = await device.receive();
+    if (event.device) {
+      await session.writeItems([[`notice/${event.device.deviceId}/${event.kind}`, describeDeviceEvent(event)]]);
+      await showNotices();
+      showDevices(device).catch(showError);
+      device.acknowledge([event]).catch(showError);
+      continue;
+    }
     const position = `${event.groupId}/${String(event.sequence).padStart(20, "0")}`;
     const [change] = event.changes; // One commit can give several members_changed events.
     const item = [`history/${position}/${event.kind}${change ? `/${change.kind}/${change.user}` : ""}`, describeEvent(event)];
@@ -108,7 +127,7 @@ async function runChat() {
   });
   [[, userName]] = await session.listItems("user");
   (await device.listGroups()).forEach(listGroup);
-  await showHistory();
+  await Promise.all([showHistory(), showNotices()]);
   for (const item of await session.listItems("outbox/")) sendOutboxItem(item).catch(showError);
   showDevices(device).catch(showError);
   onfocus = () => showDevices(device).catch(showError);

@@ -204,6 +204,10 @@ func (i *instance) receiveEvents(instanceNumber int) {
 	h := i.client.cluster.history
 	var batch []*delivery
 	for event, err := i.Receive(context.Background()); err == nil; event, err = i.Receive(context.Background()) {
+		if event.Device != nil { // The history has only the events of groups.
+			_ = i.Acknowledge(event)
+			continue
+		}
 		event.Plaintext = bytes.Clone(bytes.TrimRight(event.Plaintext, "\x00"))
 		batch = append(batch, &delivery{Event: event, time: h.getTime(), instanceNumber: instanceNumber})
 		if appendEntry(h, &i.client.deliveries, batch[len(batch)-1]); rand.N(12) > 0 {

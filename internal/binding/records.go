@@ -47,7 +47,16 @@ type Event struct {
 	UnixMs    int64
 	Plaintext []byte
 	Changes   []*MemberChange
-	Token     string
+	// Null except in a device event, which has no group.
+	Device *DeviceChange
+	Token  string
+}
+
+// DeviceChange is the subject of a device event.
+type DeviceChange struct {
+	DeviceID, Name string
+	// The ID of the device that approved or reported it, or empty.
+	Actor string
 }
 
 // MemberChange is the effect of one commit on one user.
@@ -64,6 +73,12 @@ func convertEvent(source device.Event) *Event {
 		Changes: ConvertList(source.Changes, func(change device.MemberChange) *MemberChange {
 			return &MemberChange{change.User, convertEnumeration[MemberChangeKind](change.Kind)}
 		}),
+	}
+	if change := source.Device; change != nil {
+		event.GroupID, event.Device = "", &DeviceChange{DeviceID: change.ID.String(), Name: change.Name}
+		if change.Actor != (device.ID{}) {
+			event.Device.Actor = change.Actor.String()
+		}
 	}
 	if !source.Time.IsZero() {
 		event.UnixMs = source.Time.UnixMilli()

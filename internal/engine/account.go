@@ -38,6 +38,7 @@ type account struct {
 	// missedEpochMutex and missedUploadMutex are held for one page of fetchMissedPage. Only mutex follows them.
 	missedEpochMutex, missedUploadMutex contextMutex
 	missedEpochTask                     task
+	deviceEventTask                     task
 	uploadTimeout                       uploadTimeout
 	// startedSyncs and completedSync number the syncs, so that concurrent callers share one.
 	startedSyncs    atomic.Uint64
@@ -238,6 +239,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	needsLeafUpdates := isComplete && !a.hasCheckedEscrowKey && a.lacksEscrowKey()
 	a.hasCheckedEscrowKey = a.hasCheckedEscrowKey || isComplete && !needsLeafUpdates
 	needsInnerWork, needsEpochs := a.needsInnerWork(), a.stored.MissedEpochSequence != 0 && !a.stored.InnerIsLost
+	hasDeviceChanges := isComplete && a.buildDeviceView().HasChanges(a.stored.ReportedDevices)
 	change.event.UrgentGroups = parseGroupIDs(update.UrgentGroupIds)
 	change.event.UnattendedGroups = parseGroupIDs(update.UnattendedGroupIds)
 	d.refresher.reportAccount(change.event, change.changedGroups)
@@ -252,6 +254,9 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	}
 	if needsInnerWork {
 		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
+	}
+	if hasDeviceChanges {
+		d.scheduleTask(&a.deviceEventTask, a.reportDeviceChanges)
 	}
 	if needsEpochs {
 		d.scheduleTask(&a.missedEpochTask, a.fetchMissedEpochs)

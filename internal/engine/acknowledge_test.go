@@ -7,13 +7,13 @@ import (
 	"korvel.example/korvel/internal/sim/fixture"
 )
 
-// requireNextMessage fails unless the next event of d, apart from joins and membership changes, is a message with text.
+// requireNextMessage fails unless the next event of d, apart from changes of members and devices, is a message with text.
 func (h *harness) requireNextMessage(d *fixture.Device, text string) engine.Event {
 	h.Helper()
 	for {
 		event, err := d.Receive(h.ctx)
 		h.requireNoError(err)
-		if event.Kind == engine.EventJoined || event.Kind == engine.EventMembersChanged {
+		if event.Kind == engine.EventJoined || event.Kind == engine.EventMembersChanged || event.Device != nil {
 			continue
 		} else if event.Kind != engine.EventMessage || string(event.Plaintext) != text {
 			h.Fatalf("received %s %q at sequence %d, expected the message %q", event.Kind, event.Plaintext, event.Sequence, text)

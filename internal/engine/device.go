@@ -147,6 +147,7 @@ func (d *Device) markEnrolled() {
 	d.account.revocationCount.Store(d.account.stored.RevocationCount)
 	d.refresher.reportAccount(refresh.AccountChanged{OwnCount: d.account.stored.RevocationCount}, nil)
 	d.history.setEnrolment(d.account.stored)
+	d.account.startDeviceEvents()
 	d.isEnrolled.Store(true)
 }
 

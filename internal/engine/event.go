@@ -40,11 +40,15 @@ const (
 	// EventRestored reports that the service has lost the end of the group's log in a restore. The records
 	// after LastSequence, which is zero if it is unknown, will reach no member that lacks them.
 	EventRestored
+	// EventDeviceLinked and EventDeviceRevoked report a change of the user's other devices. They have no Group.
+	EventDeviceLinked
+	EventDeviceRevoked
 )
 
 var eventKindNames = map[EventKind]string{
 	EventMessage: "message", EventGap: "gap", EventJoined: "joined", EventRemoved: "removed", EventMalformedCommit: "malformed_commit",
 	EventMembersChanged: "members_changed", EventRestored: "restored",
+	EventDeviceLinked: "device_linked", EventDeviceRevoked: "device_revoked",
 }
 
 // String returns the kind's name in snake case.
@@ -67,9 +71,26 @@ type Event struct {
 	Changes []MemberChange
 	// Time is when the service accepted the message or commit that caused the event, or zero.
 	Time time.Time
+	// Device is set in an EventDeviceLinked or EventDeviceRevoked.
+	Device *DeviceChange
 
 	inboxIndex  uint64
 	inboxDigest [sha256.Size]byte
+}
+
+// DeviceChange is the subject of a device event.
+type DeviceChange struct {
+	ID   ID
+	Name string
+	// Actor has approved or reported the device. It is zero if no other device has.
+	Actor ID
+}
+
+func newDeviceChange(key []byte, name string, actorKey []byte) *DeviceChange {
+	change := &DeviceChange{Name: name}
+	copy(change.ID[:], key)
+	copy(change.Actor[:], actorKey)
+	return change
 }
 
 // ObservationKind says what an Observation reports.
@@ -280,6 +301,9 @@ func encodeEvent(event Event) *storepb.Event {
 	if !event.Time.IsZero() {
 		stored.UnixMs = event.Time.UnixMilli()
 	}
+	if change := event.Device; change != nil {
+		stored.Device = &storepb.DeviceChange{Key: change.ID[:], Name: change.Name, ActorKey: change.Actor[:]}
+	}
 	for _, change := range event.Changes {
 		stored.Changes = append(stored.Changes, &storepb.MemberChange{User: change.User, Kind: uint32(change.Kind)})
 	}
@@ -292,6 +316,9 @@ func decodeEvent(stored *storepb.Event) Event {
 		Sender: stored.Sender, Plaintext: stored.Plaintext, Time: decodeTime(stored.UnixMs),
 	}
 	copy(event.Group[:], stored.GroupId)
+	if change := stored.Device; change != nil {
+		event.Device = newDeviceChange(change.Key, change.Name, change.ActorKey)
+	}
 	for _, change := range stored.Changes {
 		event.Changes = append(event.Changes, MemberChange{change.User, MemberChangeKind(change.Kind)})
 	}

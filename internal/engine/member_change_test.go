@@ -31,7 +31,7 @@ func (h *harness) requireChange(
 // receiveOtherEvent returns d's next event that is not an EventMembersChanged.
 func (h *harness) receiveOtherEvent(d *fixture.Device) (engine.Event, error) {
 	for {
-		if event, err := d.Receive(h.ctx); event.Kind != engine.EventMembersChanged {
+		if event, err := h.receiveGroupEvent(d); event.Kind != engine.EventMembersChanged {
 			return event, err
 		}
 	}

@@ -263,6 +263,8 @@ func (g *group) skipRefusal(err error) error {
 func (d *Device) Sync(ctx context.Context) error {
 	if err := d.account.sync(ctx); err != nil {
 		return err
+	} else if err := d.account.reportDeviceChanges(ctx); err != nil {
+		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() && !g.getView().NeedsJoin() })
 	isConfirmed, err := d.confirmHeads(ctx)

@@ -83,7 +83,7 @@ func (r *replacementTest) replaceLeaves(stolen *fixture.Device, groupCount uint3
 	r.requireReplacedCount(r.phone, stolen, groupCount)
 }
 
-// takeEvents returns the events of d up to the end of the group's log.
+// takeEvents returns the group events of d up to the end of the group's log.
 func (r *replacementTest) takeEvents(d *fixture.Device) (events []engine.Event) {
 	r.Helper()
 	r.requireNoError(d.SyncGroup(r.ctx, r.group))
@@ -95,7 +95,9 @@ func (r *replacementTest) takeEvents(d *fixture.Device) (events []engine.Event) 
 			return events
 		}
 		r.requireNoError(err)
-		events = append(events, event)
+		if event.Device == nil {
+			events = append(events, event)
+		}
 	}
 }
 

@@ -154,7 +154,7 @@ func TestCrashWithOnlyInnerCommitsStoredLosesNothing(t *testing.T) {
 	unlock()
 	phone = h.reopenDevice(phone, crashed)
 	for _, expected := range []engine.EventKind{engine.EventJoined, engine.EventMessage, engine.EventMessage} {
-		if event, err := phone.Receive(h.ctx); err != nil || event.Kind != expected {
+		if event, err := h.receiveGroupEvent(phone); err != nil || event.Kind != expected {
 			t.Fatalf("received %+v and error %v, expected kind %s", event, err, expected)
 		}
 	}

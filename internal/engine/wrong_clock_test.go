@@ -112,7 +112,7 @@ func TestClockJumpDeletesNoSecret(t *testing.T) {
 	h.requireSuccess(colleague.Send(h.ctx, group, nil))
 	phone = h.reopenDevice(phone, phone.Config.Store)
 	for _, expected := range []engine.EventKind{engine.EventJoined, engine.EventMessage} {
-		if event, err := phone.Receive(h.ctx); err != nil || event.Kind != expected {
+		if event, err := h.receiveGroupEvent(phone); err != nil || event.Kind != expected {
 			t.Fatalf("event is %+v with error %v, expected kind %v", event, err, expected)
 		}
 	}

@@ -87,8 +87,18 @@ export interface Event {
   unixMs: number;
   plaintext: Uint8Array;
   changes: MemberChange[];
+  /** Null except in a device event, which has no group. */
+  device: DeviceChange | null;
   /** Opaque. Identifies this value when it is passed to a call. */
   token: string;
+}
+
+/** DeviceChange is the subject of a device event. */
+export interface DeviceChange {
+  deviceId: string;
+  name: string;
+  /** The ID of the device that approved or reported it, or empty. */
+  actor: string;
 }
 
 /** MemberChange is the effect of one commit on one user. */
@@ -224,7 +234,9 @@ export type EventKind =
   | "removed"
   | "malformed_commit"
   | "restored"
-  | "members_changed";
+  | "members_changed"
+  | "device_linked"
+  | "device_revoked";
 
 export type MemberChangeKind =
   | "added"

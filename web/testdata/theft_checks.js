@@ -26,6 +26,8 @@ export async function runChecks() {
   await phone.send(group, "from the owner");
   await phone.setHidden(true); // That delays no step of the revocation.
   await phone.revoke(laptopId);
+  const { device, groupId } = await receiveEvent(phone, "device_revoked");
+  requireEqual([device.deviceId, device.name, device.actor, groupId].join(), [laptopId, "laptop", await phone.getDeviceId(), ""].join());
   const statuses = [];
   const { enforced, review } = await phone.watchRevocation(laptopId, (status) => statuses.push(status));
   requireEqual([statuses.at(-1).done, statuses.at(-1).review, enforced, review.open].join(), "true,,true,true");

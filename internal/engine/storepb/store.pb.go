@@ -106,8 +106,10 @@ type Account struct {
 	NeedsEscrowKey bool `protobuf:"varint,78,opt,name=needs_escrow_key,json=needsEscrowKey,proto3" json:"needs_escrow_key,omitempty"`
 	// The account is created, but neither Enrol, Recover nor Open has succeeded.
 	IsEnrolmentIncomplete bool `protobuf:"varint,79,opt,name=is_enrolment_incomplete,json=isEnrolmentIncomplete,proto3" json:"is_enrolment_incomplete,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Absent before release 0.4.0.
+	ReportedDevices *ReportedDevices `protobuf:"bytes,240,opt,name=reported_devices,json=reportedDevices,proto3" json:"reported_devices,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -467,6 +469,13 @@ func (x *Account) GetIsEnrolmentIncomplete() bool {
 		return x.IsEnrolmentIncomplete
 	}
 	return false
+}
+
+func (x *Account) GetReportedDevices() *ReportedDevices {
+	if x != nil {
+		return x.ReportedDevices
+	}
+	return nil
 }
 
 type CatchUpKey struct {
@@ -1378,6 +1387,7 @@ type Event struct {
 	Plaintext     []byte                 `protobuf:"bytes,7,opt,name=plaintext,proto3" json:"plaintext,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Changes       []*MemberChange        `protobuf:"bytes,15,rep,name=changes,proto3" json:"changes,omitempty"`
+	Device        *DeviceChange          `protobuf:"bytes,40,opt,name=device,proto3" json:"device,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1471,6 +1481,13 @@ func (x *Event) GetUnixMs() int64 {
 func (x *Event) GetChanges() []*MemberChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Event) GetDevice() *DeviceChange {
+	if x != nil {
+		return x.Device
 	}
 	return nil
 }
@@ -1783,11 +1800,124 @@ func (x *LostTree) GetDictionary() []byte {
 	return nil
 }
 
+// ReportedDevices is the state of the account up to which the application has its device events.
+type ReportedDevices struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ActiveKeys      [][]byte               `protobuf:"bytes,1,rep,name=active_keys,json=activeKeys,proto3" json:"active_keys,omitempty"`
+	RevocationCount uint64                 `protobuf:"varint,2,opt,name=revocation_count,json=revocationCount,proto3" json:"revocation_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReportedDevices) Reset() {
+	*x = ReportedDevices{}
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedDevices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedDevices) ProtoMessage() {}
+
+func (x *ReportedDevices) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedDevices.ProtoReflect.Descriptor instead.
+func (*ReportedDevices) Descriptor() ([]byte, []int) {
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReportedDevices) GetActiveKeys() [][]byte {
+	if x != nil {
+		return x.ActiveKeys
+	}
+	return nil
+}
+
+func (x *ReportedDevices) GetRevocationCount() uint64 {
+	if x != nil {
+		return x.RevocationCount
+	}
+	return 0
+}
+
+type DeviceChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	ActorKey      []byte                 `protobuf:"bytes,3,opt,name=actor_key,json=actorKey,proto3" json:"actor_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceChange) Reset() {
+	*x = DeviceChange{}
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceChange) ProtoMessage() {}
+
+func (x *DeviceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_storepb_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceChange.ProtoReflect.Descriptor instead.
+func (*DeviceChange) Descriptor() ([]byte, []int) {
+	return file_internal_engine_storepb_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeviceChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *DeviceChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeviceChange) GetActorKey() []byte {
+	if x != nil {
+		return x.ActorKey
+	}
+	return nil
+}
+
 var File_internal_engine_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"#internal/engine/storepb/store.proto\x12\x13korvel.device.store\"\x8f\x12\n" +
+	"#internal/engine/storepb/store.proto\x12\x13korvel.device.store\"\xe1\x12\n" +
 	"\aAccount\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -1844,7 +1974,8 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\x13may_lack_pool_seeds\x18L \x01(\bR\x10mayLackPoolSeeds\x12.\n" +
 	"\x13endorsed_escrow_key\x18M \x01(\fR\x11endorsedEscrowKey\x12(\n" +
 	"\x10needs_escrow_key\x18N \x01(\bR\x0eneedsEscrowKey\x126\n" +
-	"\x17is_enrolment_incomplete\x18O \x01(\bR\x15isEnrolmentIncomplete\x1aC\n" +
+	"\x17is_enrolment_incomplete\x18O \x01(\bR\x15isEnrolmentIncomplete\x12P\n" +
+	"\x10reported_devices\x18\xf0\x01 \x01(\v2$.korvel.device.store.ReportedDevicesR\x0freportedDevices\x1aC\n" +
 	"\x15EpochStartUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +
@@ -1946,7 +2077,7 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"\x99\x02\n" +
+	"generation\"\xd4\x02\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x1a\n" +
@@ -1956,7 +2087,8 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\x06sender\x18\x06 \x01(\tR\x06sender\x12\x1c\n" +
 	"\tplaintext\x18\a \x01(\fR\tplaintext\x12\x17\n" +
 	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12;\n" +
-	"\achanges\x18\x0f \x03(\v2!.korvel.device.store.MemberChangeR\achanges\"6\n" +
+	"\achanges\x18\x0f \x03(\v2!.korvel.device.store.MemberChangeR\achanges\x129\n" +
+	"\x06device\x18( \x01(\v2!.korvel.device.store.DeviceChangeR\x06device\"6\n" +
 	"\fMemberChange\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\"\xc8\x03\n" +
@@ -1986,7 +2118,15 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\ttree_hash\x18\x02 \x01(\fR\btreeHash\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x03 \x01(\fR\n" +
-	"dictionaryB/Z-korvel.example/korvel/internal/engine/storepbb\x06proto3"
+	"dictionary\"]\n" +
+	"\x0fReportedDevices\x12\x1f\n" +
+	"\vactive_keys\x18\x01 \x03(\fR\n" +
+	"activeKeys\x12)\n" +
+	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\"Q\n" +
+	"\fDeviceChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tactor_key\x18\x03 \x01(\fR\bactorKeyB/Z-korvel.example/korvel/internal/engine/storepbb\x06proto3"
 
 var (
 	file_internal_engine_storepb_store_proto_rawDescOnce sync.Once
@@ -2000,7 +2140,7 @@ func file_internal_engine_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_engine_storepb_store_proto_rawDescData
 }
 
-var file_internal_engine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_engine_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_engine_storepb_store_proto_goTypes = []any{
 	(*Account)(nil),          // 0: korvel.device.store.Account
 	(*CatchUpKey)(nil),       // 1: korvel.device.store.CatchUpKey
@@ -2019,37 +2159,41 @@ var file_internal_engine_storepb_store_proto_goTypes = []any{
 	(*TransferredGroup)(nil), // 14: korvel.device.store.TransferredGroup
 	(*IdempotentSend)(nil),   // 15: korvel.device.store.IdempotentSend
 	(*LostTree)(nil),         // 16: korvel.device.store.LostTree
-	nil,                      // 17: korvel.device.store.Account.EpochStartUnixMsEntry
-	nil,                      // 18: korvel.device.store.Account.HeldTransfersEntry
-	nil,                      // 19: korvel.device.store.LastEpochs.MessageKeysEntry
-	nil,                      // 20: korvel.device.store.LastEpochs.GroupContextsEntry
-	nil,                      // 21: korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	(*ReportedDevices)(nil),  // 17: korvel.device.store.ReportedDevices
+	(*DeviceChange)(nil),     // 18: korvel.device.store.DeviceChange
+	nil,                      // 19: korvel.device.store.Account.EpochStartUnixMsEntry
+	nil,                      // 20: korvel.device.store.Account.HeldTransfersEntry
+	nil,                      // 21: korvel.device.store.LastEpochs.MessageKeysEntry
+	nil,                      // 22: korvel.device.store.LastEpochs.GroupContextsEntry
+	nil,                      // 23: korvel.device.store.TransferredGroup.SeenRemovalsEntry
 }
 var file_internal_engine_storepb_store_proto_depIdxs = []int32{
-	17, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
+	19, // 0: korvel.device.store.Account.epoch_start_unix_ms:type_name -> korvel.device.store.Account.EpochStartUnixMsEntry
 	2,  // 1: korvel.device.store.Account.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
 	3,  // 2: korvel.device.store.Account.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
 	1,  // 3: korvel.device.store.Account.catch_up_keys:type_name -> korvel.device.store.CatchUpKey
-	18, // 4: korvel.device.store.Account.held_transfers:type_name -> korvel.device.store.Account.HeldTransfersEntry
-	4,  // 5: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
-	2,  // 6: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	2,  // 7: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
-	3,  // 8: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
-	19, // 9: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
-	11, // 10: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
-	20, // 11: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
-	11, // 12: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
-	6,  // 13: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
-	9,  // 14: korvel.device.store.GroupState.recovery_key:type_name -> korvel.device.store.RecoveryKey
-	9,  // 15: korvel.device.store.RecoveryState.key:type_name -> korvel.device.store.RecoveryKey
-	13, // 16: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
-	21, // 17: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
-	9,  // 18: korvel.device.store.TransferredGroup.recovery_key:type_name -> korvel.device.store.RecoveryKey
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 4: korvel.device.store.Account.held_transfers:type_name -> korvel.device.store.Account.HeldTransfersEntry
+	17, // 5: korvel.device.store.Account.reported_devices:type_name -> korvel.device.store.ReportedDevices
+	4,  // 6: korvel.device.store.ChainedEpoch.sealed_keys:type_name -> korvel.device.store.SealedKey
+	2,  // 7: korvel.device.store.ChainedEpoch.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	2,  // 8: korvel.device.store.EpochTransfer.replaced_leaves:type_name -> korvel.device.store.ReplacedLeaf
+	3,  // 9: korvel.device.store.EpochTransfer.epoch_chain:type_name -> korvel.device.store.ChainedEpoch
+	21, // 10: korvel.device.store.LastEpochs.message_keys:type_name -> korvel.device.store.LastEpochs.MessageKeysEntry
+	11, // 11: korvel.device.store.LastEpochs.sent_messages:type_name -> korvel.device.store.SentMessage
+	22, // 12: korvel.device.store.LastEpochs.group_contexts:type_name -> korvel.device.store.LastEpochs.GroupContextsEntry
+	11, // 13: korvel.device.store.GroupState.sent_messages:type_name -> korvel.device.store.SentMessage
+	6,  // 14: korvel.device.store.GroupState.progress:type_name -> korvel.device.store.Progress
+	9,  // 15: korvel.device.store.GroupState.recovery_key:type_name -> korvel.device.store.RecoveryKey
+	9,  // 16: korvel.device.store.RecoveryState.key:type_name -> korvel.device.store.RecoveryKey
+	13, // 17: korvel.device.store.Event.changes:type_name -> korvel.device.store.MemberChange
+	18, // 18: korvel.device.store.Event.device:type_name -> korvel.device.store.DeviceChange
+	23, // 19: korvel.device.store.TransferredGroup.seen_removals:type_name -> korvel.device.store.TransferredGroup.SeenRemovalsEntry
+	9,  // 20: korvel.device.store.TransferredGroup.recovery_key:type_name -> korvel.device.store.RecoveryKey
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_storepb_store_proto_init() }
@@ -2064,7 +2208,7 @@ func file_internal_engine_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_storepb_store_proto_rawDesc), len(file_internal_engine_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -62,6 +64,7 @@ var actions = map[string]action{
 	"race_inner_commits":  (*actionRun).commitInner,
 	"revoke_owner":        (*actionRun).revokeSiblings,
 	"erase_owner":         (*actionRun).requestSiblingErasures,
+	"flood_account_log":   (*actionRun).floodAccountLog,
 }
 
 // HasAction reports whether Perform accepts actionName.
@@ -240,5 +243,23 @@ func (r *actionRun) requestSiblingErasures(ctx context.Context) error {
 			}
 		}
 	}
+	return nil
+}
+
+// floodAccountLog pushes the records of earlier links out of the account's log. It stops at the first refusal.
+func (r *actionRun) floodAccountLog(ctx context.Context) error {
+	const recordCount, concurrency = 4096, 32
+	var senders sync.WaitGroup
+	for range concurrency {
+		senders.Go(func() {
+			for range recordCount / concurrency {
+				body := &korvelv1.Request_InnerMessage{InnerMessage: &korvelv1.InnerMessageRequest{Message: []byte(rand.Text())}}
+				if !r.submitWrite(ctx, &korvelv1.Request{Body: body}) {
+					return
+				}
+			}
+		})
+	}
+	senders.Wait()
 	return nil
 }

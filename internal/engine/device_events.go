@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"context"
+
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/devicelist"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+// buildDeviceView needs the mutex.
+func (a *account) buildDeviceView() devicelist.View {
+	view := devicelist.View{RevocationCount: a.stored.RevocationCount, LeafRevocationCount: a.credential.RevocationCount}
+	if !a.stored.InnerIsLost && !a.stored.LacksCredential {
+		view.LeafKeys, _ = a.inner.Devices() // The inner tree is wholly in memory, so reading it cannot fail.
+	}
+	return view
+}
+
+// startDeviceEvents makes a new device, or a store of an earlier release, report only later changes.
+func (a *account) startDeviceEvents() {
+	if a.stored.ReportedDevices == nil {
+		view := a.buildDeviceView()
+		view.LeafKeys, _ = a.inner.Devices()
+		a.stored.ReportedDevices = view.BuildBaseline()
+	}
+}
+
+// reportDeviceChanges publishes an event for each link and revocation up to the account's last update.
+func (a *account) reportDeviceChanges(ctx context.Context) error {
+	a.mutex.Lock()
+	view := a.buildDeviceView()
+	isNeeded := view.LeafKeys == nil || view.HasChanges(a.stored.ReportedDevices)
+	a.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	response, err := a.device.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}})
+	if err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := a.device.Err(); err != nil {
+		return err
+	}
+	var changes []devicelist.Change
+	changes, a.stored.ReportedDevices = view.ListChanges(a.stored.ReportedDevices, response.GetDevices())
+	events := make([]Event, len(changes))
+	for index, change := range changes {
+		events[index] = buildDeviceEvent(change)
+	}
+	// One transaction has the events and the row that says that they are reported.
+	a.device.publish([]store.Change{encodeChange(accountKey, a.stored)}, events)
+	a.save(nil)
+	return nil
+}
+
+func buildDeviceEvent(change devicelist.Change) Event {
+	listed := change.Device
+	event, actorKey := Event{Kind: EventDeviceLinked, Time: decodeTime(listed.ApprovedUnixMs)}, listed.ApprovedBy
+	if change.IsRevocation {
+		event, actorKey = Event{Kind: EventDeviceRevoked}, listed.ReportedBy
+	}
+	event.Device = newDeviceChange(listed.Key, listed.Name, actorKey)
+	return event
+}
