@@ -24,6 +24,17 @@ func IsDeviceReported(reader shard.Reader, user string, deviceKey []byte) bool {
 	return device.GetState() == korvelv1.Device_REVOKED && !device.IsUnreported
 }
 
+// GetCountUnchangedSince returns the revocation count of account, which may be nil, if its latest revocation precedes
+// unixMs. Otherwise it returns 0.
+func GetCountUnchangedSince(account *accountpb.Account, unixMs int64) uint64 {
+	for _, status := range account.GetRevocations() {
+		if status.RevocationCount == account.RevocationCount && status.ReportedUnixMs < unixMs {
+			return account.RevocationCount
+		}
+	}
+	return 0
+}
+
 func (e *editor) revokeDevice(command *accountpb.Revoke) error {
 	row := getDevice(e.store, e.user, command.DeviceKey)
 	isRevoked, needsSignIn := row.GetDevice().GetState() == korvelv1.Device_REVOKED, NeedsSignIn(e.caller, command.DeviceKey)

@@ -88,6 +88,8 @@ type Identity struct {
 	IsFromFirstProvider bool
 	// Organization is empty if neither the token nor Config.Organization names one.
 	Organization string
+	// NotBefore is the node's time before which VerifyToken refuses the token. VerifyAdministrator does not set it.
+	NotBefore time.Time
 }
 
 // Verifier verifies the ID tokens of one provider and follows its key rotations. It is safe for
@@ -196,6 +198,7 @@ func (v *Verifier) verifyFreshToken(ctx context.Context, rawToken string, readTi
 		return nil, fmt.Errorf("%w: auth_time has age %s, expected 0s to %s",
 			ErrStaleSignIn, age.Round(time.Second), v.config.MaxAge)
 	}
+	identity.NotBefore = time.Unix(int64(authTime), 0).Add(-maxClockSkew)
 	return identity, nil
 }
 

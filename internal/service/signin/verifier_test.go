@@ -66,8 +66,11 @@ func TestClaimsAreChecked(t *testing.T) {
 			maps.Copy(content, test.overrides)
 			token, err := jwt.Signed(issuer.signer).Claims(content).Serialize()
 			requireError(t, err, nil)
-			_, err = verifier.VerifyToken(t.Context(), token)
+			identity, err := verifier.VerifyToken(t.Context(), token)
 			requireError(t, err, test.expectedFreshError)
+			if expected := time.Unix(now, 0).Add(-maxClockSkew); err == nil && !identity.NotBefore.Equal(expected) {
+				t.Errorf("NotBefore is %s, expected %s", identity.NotBefore, expected)
+			}
 			_, err = verifier.VerifyAdministrator(t.Context(), token)
 			requireError(t, err, test.expectedAdministratorError)
 		})

@@ -81,7 +81,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) { runWithAccountShards(t,
 
 func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture), wrappers ...func(testing.TB, shard.ServiceFactory) shard.ServiceFactory) {
 	bubble.RunTest(t, func(t *testing.T) {
-		f := &fixture{T: t, metrics: NewMetrics(), verifier: plainTokenVerifier{testOrganization}}
+		f := &fixture{T: t, metrics: NewMetrics(), verifier: plainTokenVerifier{organization: testOrganization}}
 		issuer := mustSucceed(credential.NewIssuer(newTestDevice().privateKey))
 		factory := NewFactory(Config{
 			Issuer: issuer, KeySet: mustSucceed(credential.NewKeySet(issuer.PublicKey())), SignIn: &f.verifier, Metrics: f.metrics,
@@ -113,14 +113,17 @@ func advanceClock(duration time.Duration) {
 }
 
 // plainTokenVerifier accepts tokens of the form "USER NONCE".
-type plainTokenVerifier struct{ organization string }
+type plainTokenVerifier struct {
+	organization string
+	notBefore time.Time
+}
 
 func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*signin.Identity, error) {
 	user, nonce, found := strings.Cut(token, " ")
 	if !found {
 		return nil, signin.ErrInvalidToken
 	}
-	return &signin.Identity{User: user, Subject: user, BindingVersion: 1, Nonce: nonce, Organization: v.organization}, nil
+	return &signin.Identity{User: user, Subject: user, BindingVersion: 1, Nonce: nonce, Organization: v.organization, NotBefore: v.notBefore}, nil
 }
 
 // VerifyTokenOfAge also accepts a token with a tab instead of the space, which VerifyToken takes for an expired one.

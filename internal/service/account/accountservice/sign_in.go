@@ -13,7 +13,7 @@ import (
 )
 
 // verifySignIn checks that the token is the caller's and binds action, deviceKey and the
-// revocation count, which Apply compares with the account's.
+// revocation count, which Apply compares with the account's. For a link, it fills in a count of 0 in signIn.
 func (c deviceCall) verifySignIn(
 	signIn *korvelv1.SignIn, action korvelv1.SignIn_Action, deviceKey []byte,
 ) (*servicepb.VerifiedSignIn, error) {
@@ -35,6 +35,15 @@ func (c deviceCall) verifySignIn(
 	}
 	if err := account.CheckUser(identity.User); err != nil {
 		return nil, err
+	}
+	if action == korvelv1.SignIn_LINK && signIn.RevocationCount == 0 {
+		// A new device cannot know the count. A token that is younger than the latest revocation was not used before it.
+		signIn.RevocationCount, err = readThrough(c.replica.View, func(reader shard.Reader) (uint64, error) {
+			return account.GetCountUnchangedSince(account.GetAccount(reader, c.caller.User), identity.NotBefore.UnixMilli()), nil
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	verified := buildVerifiedSignIn(identity)
 	entry, err := c.readDirectoryEntry(c.caller.User)
