@@ -127,6 +127,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [certificate-roles](certificate-roles.md): Certificates have roles, and a gateway holds no signing key.
 - [issuer-distrust](issuer-distrust.md): A leaked issuer key's credential counts only if its account has issued it.
 - [issuer-list](issuer-list.md): An offline root key signs the list of issuer keys.
+- [bound-tokens](bound-tokens.md): An administrator's token is bound to a key, so a gateway cannot reuse it.
 - [recent-sign-in](recent-sign-in.md): Administrators sign in again, and operators revoke without the provider.
 - [backup-encryption](backup-encryption.md): Backups are encrypted.
 
@@ -191,7 +192,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 | Delivery | [push-routing](push-routing.md), [push-streams](push-streams.md), [push-transport](push-transport.md), [push-bytes](push-bytes.md), [lazy-commits](lazy-commits.md), [home-gateways](home-gateways.md), [heartbeats](heartbeats.md), [gateway-cpu](gateway-cpu.md), [wake-hook](wake-hook.md), [delivery-comparison](delivery-comparison.md) |
 | Overload and failover | [overload](overload.md), [controllers](controllers.md), [full-links](full-links.md), [triple-load](triple-load.md), [slow-nodes](slow-nodes.md), [reconnects](reconnects.md), [zone-failover](zone-failover.md), [recovery](recovery.md) |
 | Replication and storage | [replication-batching](replication-batching.md), [group-state](group-state.md), [message-storage](message-storage.md), [message-hints](message-hints.md), [join-reads](join-reads.md), [segments](segments.md), [large-state](large-state.md), [server-cpu](server-cpu.md), [server-memory](server-memory.md), [memory-cap](memory-cap.md), [scale-out](scale-out.md) |
-| Keys and rights | [certificate-roles](certificate-roles.md), [issuer-list](issuer-list.md), [issuer-distrust](issuer-distrust.md), [recent-sign-in](recent-sign-in.md), [backup-encryption](backup-encryption.md) |
+| Keys and rights | [certificate-roles](certificate-roles.md), [issuer-list](issuer-list.md), [issuer-distrust](issuer-distrust.md), [recent-sign-in](recent-sign-in.md), [bound-tokens](bound-tokens.md), [backup-encryption](backup-encryption.md) |
 | Upgrades | [cluster-version](cluster-version.md), [old-log-entries](old-log-entries.md), [cost-of-the-fixes](cost-of-the-fixes.md) |
 | Disks and restores | [old-disks](old-disks.md), [damaged-files](damaged-files.md), [restore](restore.md), [ledger-damage](ledger-damage.md), [history-receipts](history-receipts.md), [log-receipts](log-receipts.md), [witness](witness.md), [archive-chunks](archive-chunks.md), [recover-command](recover-command.md), [archive-object-store](archive-object-store.md), [archive-confirmation](archive-confirmation.md) |
 | Simulation and checking | [history-checker](history-checker.md), [checker-coverage](checker-coverage.md), [planted-bugs](planted-bugs.md), [fault-test](fault-test.md), [virtual-time](virtual-time.md), [load-generator](load-generator.md), [population-setup](population-setup.md), [derived-population](derived-population.md), [one-machine](one-machine.md), [multi-machine-runs](multi-machine-runs.md), [peak](peak.md), [where-the-time-goes](where-the-time-goes.md) |

@@ -60,7 +60,7 @@ requests as an administrator, and store deactivations that lock out the help des
 
 ## What remains
 
-- A token is a bearer token, so a gateway that has seen a recent one can reuse it. Binding it to a key of the client would not help the console, whose script the gateway serves.
+- A gateway that has seen a recent token can reuse it, unless that is [bound to a key](bound-tokens.md).
 - A gateway vouches for devices, so it can make a device leave a group.
 - It could also make one revoke itself, which cannot be undone. The SDK now signs that request. The gateway reports the client version, so the shard goes by the highest one that it has stored for the device.
   The SDK of 0.3.0 signs nothing, so its devices stay exposed. Refusing their request would leave a device active whose user has asked to revoke it.

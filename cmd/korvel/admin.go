@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -143,7 +142,7 @@ func (s *adminSession) fetchToken(command *cobra.Command, cluster profile.Profil
 	if token := strings.TrimSpace(os.Getenv(adminTokenVariable)); token != "" && command.Name() != "login" {
 		return token, nil
 	}
-	return newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput)(command.Context(), rand.Text())
+	return admin.ObtainBoundToken(command.Context(), newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput))
 }
 
 // retryAdminCall repeats a call whose node is down or silent, and gives its error an exit code.

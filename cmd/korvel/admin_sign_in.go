@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/service/admin"
@@ -44,22 +44,36 @@ type adminToken struct {
 // Invoke implements grpc.ClientConnInterface.
 func (c *signedInConnection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	token := c.current.Load()
-	err := c.ClientConnInterface.Invoke(admin.AttachToken(ctx, token.idToken), method, request, reply, options...)
+	err := c.invokeWithToken(ctx, token, method, request, reply, options)
 	if _, isStale := errors.AsType[staleSignInError](err); !isStale {
 		return err
 	}
-	token.renewOnce.Do(func() { token.renewErr = c.replaceToken(ctx, "This action needs a recent sign-in.", rand.Text()) })
+	token.renewOnce.Do(func() { token.renewErr = c.replaceToken(ctx, "This action needs a recent sign-in.", c.obtainBoundToken) })
 	if token.renewErr != nil {
 		return newSignInError(fmt.Errorf("%w; signing in again failed: %w", err, token.renewErr))
 	}
-	return c.ClientConnInterface.Invoke(admin.AttachToken(ctx, c.current.Load().idToken), method, request, reply, options...)
+	return c.invokeWithToken(ctx, c.current.Load(), method, request, reply, options)
 }
 
-func (c *signedInConnection) replaceToken(ctx context.Context, reason, nonce string) error {
+func (c *signedInConnection) invokeWithToken(
+	ctx context.Context, token *adminToken, method string, request, reply any, options []grpc.CallOption,
+) error {
+	ctx, err := admin.AttachSignedRequest(ctx, token.idToken, request.(proto.Message))
+	if err != nil {
+		return err
+	}
+	return c.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+}
+
+func (c *signedInConnection) obtainBoundToken(ctx context.Context) (string, error) {
+	return admin.ObtainBoundToken(ctx, c.signIn)
+}
+
+func (c *signedInConnection) replaceToken(ctx context.Context, reason string, obtainToken func(context.Context) (string, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, repeatedSignInTimeout)
 	defer cancel()
 	fmt.Fprintln(c.prompt, reason)
-	idToken, err := c.signIn(ctx, nonce)
+	idToken, err := obtainToken(ctx)
 	if err == nil {
 		c.current.Store(&adminToken{idToken: idToken})
 	}

@@ -27,6 +27,9 @@ func TestOldTokenSignsInAgainAndOperatorRevokesDuringAnOutage(t *testing.T) {
 		_, err := h.createUser(user).CreateGroup(h.ctx)
 		h.requireNoError(err)
 	}
+	idToken, _, _ := strings.Cut(h.runAdmin(0, `^\S+\n$`, "login"), "~")
+	t.Setenv(adminTokenVariable, idToken)
+	h.runAdmin(adminExitDenied, `failed`, "revoke", "ama", "laptop") // A gateway sees only this part.
 	token, err := h.Cluster.IssueAgedToken(signin.DevelopmentAdministrator, time.Hour)
 	h.requireNoError(err)
 	t.Setenv(adminTokenVariable, token)

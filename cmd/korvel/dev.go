@@ -62,8 +62,11 @@ func keepSettings(directory deployment.Directory, config *node.Config) {
 
 func printClusterAddresses(output io.Writer, cluster *localcluster.Cluster) {
 	for _, n := range cluster.Nodes() {
-		fmt.Fprintf(output, "node %d: clients %s, console https://%s, metrics http://%s/metrics\n",
-			n.ID, n.ClientAddress, n.WebAddress, n.OperationsAddress)
+		console := "console https://" + n.WebAddress
+		if n.IsGatewayOnly() {
+			console = "gateway-only"
+		}
+		fmt.Fprintf(output, "node %d: clients %s, %s, metrics http://%s/metrics\n", n.ID, n.ClientAddress, console, n.OperationsAddress)
 	}
 	fmt.Fprintf(output, "sign-in issuer: %s (checks no password)\ndata and logs: %s\nclient profile: %s\n",
 		cluster.IssuerURL(), cluster.Directory(), cluster.ProfilePath())

@@ -61,7 +61,9 @@ func (s *adminSession) requestErasure(ctx context.Context, arguments []string) e
 	request := &korvelv1.RequestErasureRequest{
 		User: arguments[0], DeviceKey: key, SignIn: &korvelv1.SignIn{RevocationCount: target.RevocationCount, Salt: []byte(rand.Text())},
 	}
-	err = s.connection.replaceToken(ctx, "An erasure needs a sign-in of its own.", request.ComputeAdministratorNonce())
+	err = s.connection.replaceToken(ctx, "An erasure needs a sign-in of its own.", func(ctx context.Context) (string, error) {
+		return s.connection.signIn(ctx, request.ComputeAdministratorNonce())
+	})
 	if err != nil {
 		return newSignInError(err)
 	}

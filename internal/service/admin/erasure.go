@@ -20,7 +20,7 @@ func (s *Server) RequestErasure(ctx context.Context, request *korvelv1.RequestEr
 }
 
 // checkErasureNonce refuses an erasure unless the administrator has signed in for that device. A gateway sees other
-// tokens, and can revoke a device in that device's own name.
+// tokens.
 func checkErasureNonce(identity *signin.Identity, request sizedRequest) error {
 	body, _ := request.(*korvelv1.Request)
 	if erasure := body.GetRequestErasure(); erasure != nil && identity.Nonce != erasure.ComputeAdministratorNonce() {

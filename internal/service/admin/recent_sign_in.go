@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -61,14 +62,15 @@ func needsRecentSignIn(request sizedRequest) bool {
 // authenticate returns the administrator whose proof permits request, or a gRPC status error. It applies the limit on
 // auth_time of a user's sign-in, unless request only reads or is a revocation of a job.
 func (a Authenticator) authenticate(ctx context.Context, proof *servicepb.AdministratorProof, request sizedRequest) (*signin.Identity, error) {
-	identity, err := a.SignIn.VerifyAdministrator(ctx, proof.GetIdToken())
+	idToken, _, _ := strings.Cut(proof.GetIdToken(), seedSeparator)
+	identity, err := a.SignIn.VerifyAdministrator(ctx, idToken)
 	if err != nil || !needsRecentSignIn(request) {
 		return identity, convertSignInError(err)
 	}
-	if err := checkErasureNonce(identity, request); err != nil {
+	if err := checkTokenBinding(identity, proof, request); err != nil {
 		return nil, err
 	}
-	_, err = a.SignIn.VerifyToken(ctx, proof.IdToken)
+	_, err = a.SignIn.VerifyToken(ctx, idToken)
 	if !errors.Is(err, signin.ErrStaleSignIn) {
 		return identity, convertSignInError(err)
 	}
@@ -84,21 +86,24 @@ func (a Authenticator) authenticate(ctx context.Context, proof *servicepb.Admini
 
 // AuthenticateForAccount is accountservice.Config.AuthenticateAdministrator.
 func (a Authenticator) AuthenticateForAccount(
-	ctx context.Context, proof *servicepb.AdministratorProof, request *korvelv1.Request,
+	ctx context.Context, router shard.Router, input *servicepb.DeviceRequest,
 ) (*signin.Identity, error) {
+	request := input.Request
 	var checked sizedRequest = request
 	if request == nil {
-		checked = &korvelv1.DeactivateAccountRequest{}
+		checked = (*korvelv1.DeactivateAccountRequest)(nil)
 	} else if !isHelpDeskRequest(request) {
 		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "an administrator cannot make the request %T", request.Body)
 	}
-	identity, err := a.authenticate(ctx, proof, checked)
+	identity, err := a.authenticate(ctx, input.AdministratorProof, checked)
 	if status.Code(err) == codes.Unavailable {
 		return nil, korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%s", status.Convert(err).Message())
 	} else if err != nil {
 		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "%s", status.Convert(err).Message())
+	} else if request == nil {
+		err = checkDeactivatedUser(ctx, router, identity, input)
 	}
-	return identity, nil
+	return identity, err
 }
 
 // isHelpDeskRequest reports whether Server sends request. An account would also accept a device's requests from it.

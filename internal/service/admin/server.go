@@ -103,6 +103,9 @@ func readProof(ctx context.Context) *servicepb.AdministratorProof {
 	if values := metadata.ValueFromIncomingContext(ctx, jobMetadataKey); len(values) == 1 {
 		proof.JobGrant = values[0]
 	}
+	if values := metadata.ValueFromIncomingContext(ctx, signedRequestMetadataKey); len(values) == 1 {
+		proof.SignedRequest = []byte(values[0])
+	}
 	return proof
 }
 

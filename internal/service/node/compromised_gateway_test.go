@@ -60,7 +60,8 @@ func TestCompromisedGateway(t *testing.T) {
 	requireNoError(t, node.RunWithAnyRole(ctx, f.Cluster.Nodes()[1].ConfigPath, func(client *cluster.Node) error {
 		for name, test := range map[string]func(compromisedGateway){
 			"is no administrator": testGatewayIsNoAdministrator, "gets no credential of an unsigned request": testGatewayGetsNoCredential,
-			"revokes no device in its name": testGatewayRevokesNoDevice,
+			"revokes no device in its name": testGatewayRevokesNoDevice, "reuses no token": testGatewayReusesNoToken,
+			"serves no console": testGatewayServesNoConsole,
 		} {
 			t.Run(name, func(t *testing.T) { test(compromisedGateway{t, f, ctx, client.Router()}) })
 		}

@@ -337,6 +337,11 @@ func (n *node) startServers(listener net.Listener) error {
 	reflection.Register(n.server.GRPC)
 	go n.server.Serve()
 	console := admin.NewConsole(adminServer)
+	if n.config.GatewayOnly { // Whoever serves the page's script controls the administrator's token.
+		console = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "a gateway-only node serves no console: open that of a data node", http.StatusNotFound)
+		})
+	}
 	return errors.Join(
 		n.startHTTPServer("listen.web", &http.Server{
 			Addr: n.config.Listen.Web, Handler: console, TLSConfig: n.secrets.newClientTLSConfig(),

@@ -308,7 +308,9 @@ type AdministratorProof struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	IdToken string                 `protobuf:"bytes,1,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	// As in korvel.v1.RevocationJob, if the call has one.
-	JobGrant      string `protobuf:"bytes,2,opt,name=job_grant,json=jobGrant,proto3" json:"job_grant,omitempty"`
+	JobGrant string `protobuf:"bytes,2,opt,name=job_grant,json=jobGrant,proto3" json:"job_grant,omitempty"`
+	// The call's metadata "korvel-request-bin", if it has one.
+	SignedRequest []byte `protobuf:"bytes,3,opt,name=signed_request,json=signedRequest,proto3" json:"signed_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *AdministratorProof) GetJobGrant() string {
 		return x.JobGrant
 	}
 	return ""
+}
+
+func (x *AdministratorProof) GetSignedRequest() []byte {
+	if x != nil {
+		return x.SignedRequest
+	}
+	return nil
 }
 
 // JoinAttempt identifies one attempt to put a leaf of user into a group.
@@ -2076,10 +2085,11 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x11organization_hash\x18= \x01(\rR\x10organizationHash\x12\x1f\n" +
 	"\vlog_receipt\x18< \x01(\fR\n" +
 	"logReceipt\x12T\n" +
-	"\x13administrator_proof\x18\xaa\x01 \x01(\v2\".korvel.service.AdministratorProofR\x12administratorProof\"L\n" +
+	"\x13administrator_proof\x18\xaa\x01 \x01(\v2\".korvel.service.AdministratorProofR\x12administratorProof\"s\n" +
 	"\x12AdministratorProof\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12\x1b\n" +
-	"\tjob_grant\x18\x02 \x01(\tR\bjobGrant\"s\n" +
+	"\tjob_grant\x18\x02 \x01(\tR\bjobGrant\x12%\n" +
+	"\x0esigned_request\x18\x03 \x01(\fR\rsignedRequest\"s\n" +
 	"\vJoinAttempt\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x14\n" +

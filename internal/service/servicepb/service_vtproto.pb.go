@@ -106,6 +106,11 @@ func (m *AdministratorProof) CloneVT() *AdministratorProof {
 	r := new(AdministratorProof)
 	r.IdToken = m.IdToken
 	r.JobGrant = m.JobGrant
+	if rhs := m.SignedRequest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SignedRequest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1124,6 +1129,13 @@ func (m *AdministratorProof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SignedRequest) > 0 {
+		i -= len(m.SignedRequest)
+		copy(dAtA[i:], m.SignedRequest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignedRequest)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.JobGrant) > 0 {
 		i -= len(m.JobGrant)
@@ -2969,6 +2981,10 @@ func (m *AdministratorProof) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.SignedRequest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4367,6 +4383,40 @@ func (m *AdministratorProof) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.JobGrant = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedRequest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignedRequest = append(m.SignedRequest[:0], dAtA[iNdEx:postIndex]...)
+			if m.SignedRequest == nil {
+				m.SignedRequest = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -27,7 +27,7 @@ func (c deviceCall) verifyAdministrator(input *servicepb.DeviceRequest) error {
 	if !c.isFromGateway || c.caller.GetAdministrator() == "" {
 		return nil
 	}
-	identity, err := c.config.AuthenticateAdministrator(c.ctx, input.AdministratorProof, input.Request)
+	identity, err := c.config.AuthenticateAdministrator(c.ctx, c.router, input)
 	if err != nil {
 		return err
 	}

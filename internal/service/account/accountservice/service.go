@@ -41,9 +41,9 @@ type Config struct {
 	SignIn TokenVerifier
 	// ChallengeKey authenticates the challenges of sign-ins. It must be equal on all nodes. Without it there are none.
 	ChallengeKey []byte
-	// AuthenticateAdministrator returns the administrator whose proof permits request, which is nil for a deactivation.
+	// AuthenticateAdministrator returns the administrator whose proof permits the Request, which is nil for a deactivation.
 	// It may block, and is needed only with gateway-only nodes.
-	AuthenticateAdministrator func(context.Context, *servicepb.AdministratorProof, *korvelv1.Request) (*signin.Identity, error)
+	AuthenticateAdministrator func(context.Context, shard.Router, *servicepb.DeviceRequest) (*signin.Identity, error)
 	// PublishUpdate receives the changes of an account, coalesced and in order, on the leader.
 	PublishUpdate func(id shard.ID, user string, update *korvelv1.AccountUpdate)
 	// IsOnline reports whether any gateway has a session of user. The default is always true.

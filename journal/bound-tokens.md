@@ -1,0 +1,31 @@
+# An administrator's token is bound to a key
+
+## Problem
+
+The account's shard verifies an administrator's token, but a gateway sees each one that it forwards. For 5 minutes, or an hour with a job, it could then revoke,
+deactivate and approve recoveries throughout that organization. A test reused the token of a read to deactivate another user.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Only data nodes serve the help desk | A client sends its token before it learns the node's role, and a large cluster's profile lists only gateways. Not built |
+| One sign-in for each action, as on a device | A recall has thousands of actions. Not built |
+| The provider binds the token to a key | It needs an extension at the provider, and the service sees only ID tokens. Not built |
+| The gateway passes each signed call to a data node unread | It needs no comparison of requests, but adds a hop and a failover to every revocation. Not built |
+| **The nonce names a key of the client, which signs each request** | Chosen. It needs nothing of the provider, and no state |
+
+The token itself says that it is bound, so a gateway cannot remove the requirement, and cannot use the token at a data node's client port either.
+The signature covers the request as the client has made it. The shard compares it with the forwarded one, and resolves the name of a deactivation again.
+Reads need no signature, since a gateway can make them with its certificate.
+
+## Wrong guesses
+
+- I had dismissed a key because the gateway serves the console's script. That argues against a console on gateways, which now have none.
+- I first covered only the help desk's clients. An administrator who links an own device sends a fresh token with the administrator's claim through a gateway too. Its nonce is a bare digest,
+  and the SDK of 0.3.0 cannot add a prefix. So a nonce of that form permits no action but the erasure that it binds. An API client whose library makes such nonces must choose another.
+
+## What remains
+
+- A token that is not bound, as from `korvel admin` of 0.3.0, is still a bearer token. Refusing it at gateways would not help: they have seen it by then, and can take it to a data node.
+- A gateway can repeat a signed request for as long as the sign-in counts. Only an approval is not idempotent: the repetition replaces a later approval for that user.
