@@ -49,3 +49,4 @@ The machine was busy, so the second row shows only that the cost is below its no
 ## Limits
 
 Sequences are still used again until the first holder of a lost receipt connects. A receipt tells a member how many commands its shard has applied.
+At first it told any unknown key too, which could poll that count for the shard of a named account. The refusals of the three requests that such a key can make now have no receipt, and report no write.

@@ -48,7 +48,9 @@ func (c *signedInConnection) Invoke(ctx context.Context, method string, request,
 	if _, isStale := errors.AsType[staleSignInError](err); !isStale {
 		return err
 	}
-	token.renewOnce.Do(func() { token.renewErr = c.replaceToken(ctx, "This action needs a recent sign-in.", c.obtainBoundToken) })
+	token.renewOnce.Do(func() {
+		token.renewErr = c.replaceToken(ctx, "This action needs a recent sign-in.", c.obtainBoundToken)
+	})
 	if token.renewErr != nil {
 		return newSignInError(fmt.Errorf("%w; signing in again failed: %w", err, token.renewErr))
 	}

@@ -115,7 +115,7 @@ func advanceClock(duration time.Duration) {
 // plainTokenVerifier accepts tokens of the form "USER NONCE".
 type plainTokenVerifier struct {
 	organization string
-	notBefore time.Time
+	notBefore    time.Time
 }
 
 func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*signin.Identity, error) {

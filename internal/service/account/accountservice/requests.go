@@ -38,7 +38,8 @@ func isFromGateway(request shard.Request) bool {
 
 // serveDevice replies with a refusal as a Response, and with an error of the shard as an error.
 func (s *service) serveDevice(request shard.Request) {
-	request.Reply = ledger.AttachLogReceipt(s.replica, request.Reply)
+	replyWithoutReceipt, reply := request.Reply, ledger.AttachLogReceipt(s.replica, request.Reply)
+	request.Reply = func(response []byte, err error) { reply(response, err) }
 	servicepb.ServeDevice.ServeInGoroutine(request, func(ctx context.Context, input *servicepb.DeviceRequest) (*korvelv1.Response, error) {
 		var response *korvelv1.Response
 		c := deviceCall{s, ctx, input.Caller, request.Deadline, isFromGateway(request)}
@@ -47,6 +48,9 @@ func (s *service) serveDevice(request shard.Request) {
 			response, err = c.dispatchRequest(input.Request)
 		}
 		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
+			if isOpenToUnknownKeys(input.Request) { // A receipt has the shard's count of commands, which reveals an account's activity.
+				reply = replyWithoutReceipt
+			}
 			return servicepb.NewErrorResponse(refusal), nil
 		}
 		if response.GetAccount() != nil || response.GetRevocation() != nil || response.GetUndo() != nil {
@@ -54,6 +58,10 @@ func (s *service) serveDevice(request shard.Request) {
 		}
 		return response, err
 	})
+}
+
+func isOpenToUnknownKeys(request *korvelv1.Request) bool {
+	return request.GetEnrol() != nil || request.GetRequestLink() != nil || request.GetGetLink() != nil
 }
 
 func (c deviceCall) dispatchRequest(request *korvelv1.Request) (*korvelv1.Response, error) {
