@@ -249,12 +249,18 @@ func (r *actionRun) requestSiblingErasures(ctx context.Context) error {
 // floodAccountLog pushes the records of earlier links out of the account's log. It stops at the first refusal.
 func (r *actionRun) floodAccountLog(ctx context.Context) error {
 	const recordCount, concurrency = 4096, 32
+	appendRecord := func() bool {
+		body := &korvelv1.Request_InnerMessage{InnerMessage: &korvelv1.InnerMessageRequest{Message: []byte(rand.Text())}}
+		return r.submitWrite(ctx, &korvelv1.Request{Body: body})
+	}
+	if !appendRecord() {
+		return nil
+	}
 	var senders sync.WaitGroup
 	for range concurrency {
 		senders.Go(func() {
 			for range recordCount / concurrency {
-				body := &korvelv1.Request_InnerMessage{InnerMessage: &korvelv1.InnerMessageRequest{Message: []byte(rand.Text())}}
-				if !r.submitWrite(ctx, &korvelv1.Request{Body: body}) {
+				if !appendRecord() {
 					return
 				}
 			}
