@@ -3,14 +3,11 @@ package engine
 import (
 	"errors"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
-
-// minAbridgedRecipientCount is the number of encrypted path secrets from which abridging a commit is worth a
-// second signature. See journal/abridged-commits.md.
-const minAbridgedRecipientCount = 6
 
 // errCommitAbridged reports that only the complete commit can show why its abridged form does not apply.
 var errCommitAbridged = errors.New("device: the abridged commit does not apply")
@@ -19,7 +16,7 @@ var errCommitAbridged = errors.New("device: the abridged commit does not apply")
 // follows the verification of the signature and the content. The service could cause it in either form, by a wrong
 // confirmation tag.
 func isDefectOfBothForms(err error) bool {
-	return isSecretDefect(err) && !isAnyError(err, mls.ErrMembershipTag, mls.ErrMissingCiphertext)
+	return isSecretDefect(err) && !failure.IsAny(err, mls.ErrMembershipTag, mls.ErrMissingCiphertext)
 }
 
 // signAbridgedCommit returns CommitRequest.abridged_signature for result, a commit of the current epoch.

@@ -10,10 +10,13 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
-	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -29,16 +32,16 @@ type account struct {
 	// retentionEndUnixMs is until when consumeOperation defers its deletions.
 	retentionEndUnixMs atomic.Int64
 	// changed is broadcast after each update.
-	changed signal
+	changed concurrency.Signal
 
 	// operationMutex serialises inner commits and reservations. uploadMutex precedes it, and
 	// syncMutex follows it.
-	uploadMutex, operationMutex, syncMutex                              contextMutex
-	followTask, innerTask, reserveTask, keyPackageTask, replacementTask task
+	uploadMutex, operationMutex, syncMutex                              concurrency.ContextMutex
+	followTask, innerTask, reserveTask, keyPackageTask, replacementTask session.Task
 	// missedEpochMutex and missedUploadMutex are held for one page of fetchMissedPage. Only mutex follows them.
-	missedEpochMutex, missedUploadMutex contextMutex
-	missedEpochTask                     task
-	deviceEventTask                     task
+	missedEpochMutex, missedUploadMutex concurrency.ContextMutex
+	missedEpochTask                     session.Task
+	deviceEventTask                     session.Task
 	uploadTimeout                       uploadTimeout
 	// startedSyncs and completedSync number the syncs, so that concurrent callers share one.
 	startedSyncs    atomic.Uint64
@@ -80,13 +83,9 @@ type account struct {
 	approvalCount atomic.Int32
 	// hasCheckedEscrowKey is set while the keyring needs no escrowKeyTask. The mutex guards it.
 	hasCheckedEscrowKey bool
-	escrowKeyTask       task
+	escrowKeyTask       session.Task
 	// epochsWithoutEscrowKey is nil, or has the credential epochs whose leaves scheduleEscrowKeyUpdate replaces.
 	epochsWithoutEscrowKey atomic.Pointer[[]uint64]
-}
-
-func (a *account) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
-	return a.device.call(transport.WithPriority(ctx), request)
 }
 
 // update runs change under the mutex, and stores the account afterwards.
@@ -102,8 +101,8 @@ func (a *account) save(changes []store.Change) {
 	changes = append(changes, a.dropObsoletePending()...)
 	if d := a.device; d.writer != nil {
 		d.saveKeyring()
-		row := encodeChange(accountKey, a.stored)
-		d.writer.Enqueue(append(changes, row, store.Change{Key: accountCopyKey, Value: row.Value}))
+		row := persist.EncodeChange(persist.AccountKey, a.stored)
+		d.writer.Enqueue(append(changes, row, store.Change{Key: persist.AccountCopyKey, Value: row.Value}))
 	}
 }
 
@@ -112,7 +111,7 @@ func (d *Device) saveKeyring() {
 	_ = d.keyring.SaveChanges(func(records []virtualclient.Record) error {
 		changes := make([]store.Change, len(records))
 		for index, record := range records {
-			changes[index] = store.Change{Key: keyringPrefix + hex.EncodeToString(record.Key), Value: record.Value}
+			changes[index] = store.Change{Key: persist.KeyringPrefix + hex.EncodeToString(record.Key), Value: record.Value}
 		}
 		d.writer.Enqueue(changes)
 		return nil
@@ -126,10 +125,10 @@ func (a *account) getExternalSenders() []byte {
 }
 
 func (a *account) handlePush(update *korvelv1.AccountUpdate) {
-	if !a.device.isEnrolled.Load() {
+	if !a.device.session.IsEnrolled() {
 		return
 	}
-	a.device.history.keepReceipt(a.device.writer, update.HistoryReceipt, false)
+	a.device.session.KeepReceipt(update.HistoryReceipt, false)
 	a.pushMutex.Lock()
 	if len(a.pushes) < maxPushedUpdates {
 		a.pushes = append(a.pushes, update)
@@ -137,13 +136,13 @@ func (a *account) handlePush(update *korvelv1.AccountUpdate) {
 		a.isSyncRequested.Store(true)
 	}
 	a.pushMutex.Unlock()
-	a.device.scheduleTask(&a.followTask, a.followLog)
+	a.device.session.ScheduleTask(&a.followTask, a.followLog)
 }
 
 // requestSync starts a sync in the background.
 func (a *account) requestSync() {
 	a.isSyncRequested.Store(true)
-	a.device.scheduleTask(&a.followTask, a.followLog)
+	a.device.session.ScheduleTask(&a.followTask, a.followLog)
 }
 
 // followLog is the background work that applies pushes and fills the holes between them.
@@ -176,22 +175,22 @@ func (a *account) buildSyncRequest() *korvelv1.SyncAccountRequest {
 // sync applies everything that the account recorded before this call.
 func (a *account) sync(ctx context.Context) error {
 	earlierSyncs := a.startedSyncs.Load()
-	c, err := a.device.getConnection()
+	c, err := a.device.session.GetConnection()
 	if err != nil {
 		return err
 	}
-	if err := a.syncMutex.lock(ctx); err != nil {
+	if err := a.syncMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer a.syncMutex.unlock()
+	defer a.syncMutex.Unlock()
 	for a.completedSync <= earlierSyncs {
 		number, knownCount := a.startedSyncs.Add(1), a.revocationCount.Load()
-		response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()}})
+		response, err := a.device.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()}})
 		if err != nil {
 			return err
 		}
 		if update := response.GetAccount(); korvelv1.GetIncarnation(update.GetHeadSequence()) > 0 && update.RevocationCount < knownCount {
-			a.device.stop(errLostRevocation)
+			a.device.session.Stop(errLostRevocation)
 			return errLostRevocation
 		}
 		if isComplete, err := a.applySyncResponse(response); err != nil {
@@ -200,7 +199,7 @@ func (a *account) sync(ctx context.Context) error {
 			a.completedSync = number
 		}
 	}
-	c.markAccountKnown()
+	c.MarkAccountKnown()
 	return nil
 }
 
@@ -209,7 +208,7 @@ func (a *account) sync(ctx context.Context) error {
 func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete bool, err error) {
 	update := response.GetAccount()
 	if update == nil {
-		return false, fmt.Errorf("%w: no AccountUpdate", errInvalidResponse)
+		return false, fmt.Errorf("%w: no AccountUpdate", failure.ErrInvalidResponse)
 	}
 	a.mutex.Lock()
 	if len(update.Records) > 0 && update.Records[0].Sequence > a.stored.Sequence && !a.isNextRecord(update.Records[0]) {
@@ -244,25 +243,25 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	change.event.UnattendedGroups = parseGroupIDs(update.UnattendedGroupIds)
 	d.refresher.reportAccount(change.event, change.changedGroups)
 	a.mutex.Unlock()
-	a.changed.broadcast()
+	a.changed.Broadcast()
 
 	for _, g := range change.changedGroups {
 		g.schedule()
 	}
-	if c := d.connection.Load(); c != nil && len(change.joinedGroups) > 0 {
-		c.spawn(func() { d.subscribe(c.ctx, change.joinedGroups) })
+	if c := d.session.FindConnection(); c != nil && len(change.joinedGroups) > 0 {
+		c.Spawn(func() { d.subscribe(c.Context(), change.joinedGroups) })
 	}
 	if needsInnerWork {
-		d.scheduleTask(&a.innerTask, a.maintainInnerGroup)
+		d.session.ScheduleTask(&a.innerTask, a.maintainInnerGroup)
 	}
 	if hasDeviceChanges {
-		d.scheduleTask(&a.deviceEventTask, a.reportDeviceChanges)
+		d.session.ScheduleTask(&a.deviceEventTask, a.reportDeviceChanges)
 	}
 	if needsEpochs {
-		d.scheduleTask(&a.missedEpochTask, a.fetchMissedEpochs)
+		d.session.ScheduleTask(&a.missedEpochTask, a.fetchMissedEpochs)
 	}
 	if needsLeafUpdates {
-		d.scheduleTask(&a.escrowKeyTask, a.updateLeavesWithoutEscrowKey)
+		d.session.ScheduleTask(&a.escrowKeyTask, a.updateLeavesWithoutEscrowKey)
 	}
 	hasLastResort := update.HasLastResort && !update.IsLastResortShortLived
 	isPoolLow := d.isPoolLow(update.KeyPackageCount, hasLastResort)
@@ -270,7 +269,7 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 		a.mayNeedUpload.Store(true)
 	}
 	if isPoolLow && queryScheduler(&d.refresher, (*refresh.Scheduler).IsResponsible) {
-		d.scheduleTask(&a.keyPackageTask, d.replenishKeyPackages)
+		d.session.ScheduleTask(&a.keyPackageTask, d.replenishKeyPackages)
 	}
 	return isComplete, err
 }
@@ -278,8 +277,8 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 // parseGroupIDs omits those of a wrong length.
 func parseGroupIDs(encoded [][]byte) (ids []refresh.GroupID) {
 	for _, id := range encoded {
-		if len(id) == len(GroupID{}) {
-			ids = append(ids, GroupID(id))
+		if len(id) == len(api.GroupID{}) {
+			ids = append(ids, api.GroupID(id))
 		}
 	}
 	return ids
@@ -339,10 +338,10 @@ func (c *accountChange) apply(update *korvelv1.AccountUpdate) error {
 }
 
 func (c *accountChange) applyMembership(membership *korvelv1.Membership) {
-	if len(membership.GroupId) != len(GroupID{}) {
+	if len(membership.GroupId) != len(api.GroupID{}) {
 		return
 	}
-	g := c.device.getOrAddGroup(GroupID(membership.GroupId))
+	g := c.device.getOrAddGroup(api.GroupID(membership.GroupId))
 	previous := g.getView().Membership // The account's mutex serializes its changes.
 	g.handleEvent(groupstate.MembershipChanged{Membership: membership})
 	c.changedGroups = append(c.changedGroups, g)
@@ -351,6 +350,6 @@ func (c *accountChange) applyMembership(membership *korvelv1.Membership) {
 		c.joinedGroups = append(c.joinedGroups, g)
 	}
 	if c.device.writer != nil {
-		c.changes = append(c.changes, encodeChange(membershipPrefix+g.id.String(), membership))
+		c.changes = append(c.changes, persist.EncodeChange(persist.MembershipPrefix+g.id.String(), membership))
 	}
 }

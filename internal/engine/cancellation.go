@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/username"
 	"korvel.example/korvel/mls"
@@ -38,14 +41,14 @@ func (c *cancellation) encodeUsers(evictedUsers []string, removedCount int) []by
 // reportCancellations adds MemberRemoved to the committer's event for each user whom the commit in record cancels. It
 // omits users with a leaf in previous or from the commit, so that a false cancellation cannot hide a reader.
 func (t *transaction) reportCancellations(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
-	var changes []MemberChange
+	var changes []inbox.MemberChange
 	for _, user := range slices.Compact(slices.Sorted(slices.Values(escrow.ParseCancellation(summary.AuthenticatedData)))) {
 		_, leaf, err := previous.Tree().FindLeaf([]byte(user))
 		isAdded := slices.ContainsFunc(summary.Added, func(addition mls.LeafChange) bool {
-			return readCredential(addition.New.Credential).User == user
+			return trust.ReadCredential(addition.New.Credential).User == user
 		})
 		if err == nil && leaf == nil && !isAdded {
-			changes = append(changes, MemberChange{user, MemberRemoved})
+			changes = append(changes, inbox.MemberChange{User: user, Kind: inbox.MemberRemoved})
 			t.rememberRemoval(user, record.Sequence)
 		}
 	}
@@ -53,8 +56,8 @@ func (t *transaction) reportCancellations(previous *mls.PublicGroup, record *kor
 		return
 	}
 	// A commit with a cancellation carries no other member's edit, so it has at most one event.
-	if count := len(t.events); count == 0 || t.events[count-1].Kind != EventMembersChanged || t.events[count-1].Sequence != record.Sequence {
-		t.addEvent(EventMembersChanged, record, nil).Sender = readCredential(summary.CommitterLeaf.Credential).User
+	if count := len(t.events); count == 0 || t.events[count-1].Kind != inbox.EventMembersChanged || t.events[count-1].Sequence != record.Sequence {
+		t.addEvent(inbox.EventMembersChanged, record, nil).Sender = trust.ReadCredential(summary.CommitterLeaf.Credential).User
 	}
 	event := &t.events[len(t.events)-1]
 	event.Changes = slices.Concat(event.Changes, changes)
@@ -62,12 +65,12 @@ func (t *transaction) reportCancellations(previous *mls.PublicGroup, record *kor
 
 // commitCancellations is commit for a plan whose removed users may have no leaf. The Position is zero if plan
 // changes no leaf.
-func (g *group) commitCancellations(ctx context.Context, plan commitPlan) (Position, error) {
+func (g *group) commitCancellations(ctx context.Context, plan commitPlan) (api.Position, error) {
 	c := &cancellation{}
 	plan.cancellation = c
 	position, err := g.commit(ctx, plan)
 	if len(plan.add) == 0 && !plan.needsPath && !c.removesLeaf {
-		position = Position{}
+		position = api.Position{}
 	}
 	for err == nil && len(c.deferredUsers) > 0 {
 		_, err = g.commit(ctx, commitPlan{remove: c.deferredUsers, cancellation: c})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -89,7 +90,7 @@ func (a *account) deleteUsedCatchUpKeys() (isChanged bool) {
 	if a.stored.InnerIsLost || a.stored.MissedEpochSequence != 0 {
 		return false
 	}
-	announced := a.findCatchUpKey(a.device.getPublicKey())
+	announced := a.findCatchUpKey(a.device.session.PublicKey())
 	if announced.GetIndex() <= a.stored.CatchUpIndex {
 		return false
 	}
@@ -109,7 +110,7 @@ func (a *account) deleteCatchUpKey(deviceKey []byte) {
 
 // announceFirstCatchUpKey precedes the device's first sibling, or follows its link.
 func (a *account) announceFirstCatchUpKey(ctx context.Context) error {
-	if readLocked(a, func() bool { return a.findCatchUpKey(a.device.getPublicKey()) != nil }) {
+	if readLocked(a, func() bool { return a.findCatchUpKey(a.device.session.PublicKey()) != nil }) {
 		return nil
 	}
 	return a.announceCatchUpKey(ctx)
@@ -130,7 +131,7 @@ func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
 	d, key := a.device, &korvelv1.CatchUpKey{}
 	a.mutex.Lock()
 	endEpoch := a.inner.Group().Epoch() + 1
-	key.Index = max(a.findCatchUpKey(d.getPublicKey()).GetIndex()+1, a.stored.CatchUpIndex)
+	key.Index = max(a.findCatchUpKey(d.session.PublicKey()).GetIndex()+1, a.stored.CatchUpIndex)
 	secret := a.deriveCatchUpSecret(key.Index)
 	isNewRatchet := secret == nil
 	if isNewRatchet {
@@ -140,7 +141,7 @@ func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
 	}
 	a.mutex.Unlock()
 	key.PublicKey = secret.DeriveKey().Public
-	key.Signature, err = virtualclient.SignCatchUpKey(d.key, key.Index, key.PublicKey)
+	key.Signature, err = virtualclient.SignCatchUpKey(d.session.Key(), key.Index, key.PublicKey)
 	if err == nil && isNewRatchet {
 		err = d.writer.Flush(ctx)
 	}
@@ -148,13 +149,13 @@ func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
 		return err
 	}
 	request := &korvelv1.AnnounceCatchUpKeyRequest{Key: key}
-	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AnnounceCatchUpKey{AnnounceCatchUpKey: request}})
+	response, err := d.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AnnounceCatchUpKey{AnnounceCatchUpKey: request}})
 	if err != nil {
 		return err
 	}
 	update := response.GetAccount()
 	if update == nil {
-		return fmt.Errorf("%w: no AccountUpdate", errInvalidResponse)
+		return fmt.Errorf("%w: no AccountUpdate", failure.ErrInvalidResponse)
 	}
 	isComplete, err := a.applyUpdate(update, nil)
 	if err == nil && !isComplete { // The earlier keys are deleted only at the head of the log.
@@ -162,7 +163,7 @@ func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
 	}
 	return cmp.Or(err, a.update(func() error {
 		// Otherwise the service has a later key, which the device has now learnt.
-		if bytes.Equal(a.findCatchUpKey(d.getPublicKey()).GetPublicKey(), key.PublicKey) {
+		if bytes.Equal(a.findCatchUpKey(d.session.PublicKey()).GetPublicKey(), key.PublicKey) {
 			a.stored.CatchUpKeyEndEpoch = endEpoch
 		}
 		return nil

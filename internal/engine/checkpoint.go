@@ -6,7 +6,9 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
@@ -19,7 +21,7 @@ const treeHashPrefix = "tree-hash/"
 // secrets. The trees, which many devices of a process share, are passed to saveTree instead.
 func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Change, error) {
 	if d.writer != nil {
-		return nil, fmt.Errorf("%w: a checkpoint needs Config.Store to be nil", ErrInvalidArgument)
+		return nil, fmt.Errorf("%w: a checkpoint needs Config.Store to be nil", failure.ErrInvalidArgument)
 	}
 	if err := d.Close(); err != nil {
 		return nil, err
@@ -28,26 +30,26 @@ func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Chang
 	if d.account.stored.InnerGroup, err = d.account.inner.Marshal(); err != nil {
 		return nil, err
 	}
-	entries := []store.Change{encodeChange(accountKey, d.account.stored)}
+	entries := []store.Change{persist.EncodeChange(persist.AccountKey, d.account.stored)}
 	for _, g := range d.getGroups() {
 		view, name := g.getView(), g.id.String()
 		entries = append(entries, encodeProgress(g.id, view.Progress))
 		if view.Membership != nil {
-			entries = append(entries, encodeChange(membershipPrefix+name, view.Membership))
+			entries = append(entries, persist.EncodeChange(persist.MembershipPrefix+name, view.Membership))
 		}
 		if state := g.secrets.secretState; state.mls != nil {
 			if err := saveTree(state.mls.Tree()); err != nil {
 				return nil, err
 			}
 			entries = append(entries, store.Change{Key: treeHashPrefix + name, Value: state.mls.Tree().Hash()},
-				encodeChange(statePrefix+name, &storepb.GroupState{
+				persist.EncodeChange(persist.StatePrefix+name, &storepb.GroupState{
 					MlsState: state.mls.MarshalState(), Proposals: state.proposals, SentMessages: state.sentMessages,
 				}))
 		}
 	}
 	err = d.keyring.Clone().SaveChanges(func(records []virtualclient.Record) error {
 		for _, record := range records {
-			entries = append(entries, store.Change{Key: keyringPrefix + hex.EncodeToString(record.Key), Value: record.Value})
+			entries = append(entries, store.Change{Key: persist.KeyringPrefix + hex.EncodeToString(record.Key), Value: record.Value})
 		}
 		return nil
 	})
@@ -61,7 +63,7 @@ func RestoreCheckpoint(
 	config Config, checkpoint []store.Change, loadTree func(config *mls.Config, hash []byte) (*mls.Tree, error),
 ) (*Device, error) {
 	if config.Store != nil {
-		return nil, fmt.Errorf("%w: a checkpoint needs Config.Store to be nil", ErrInvalidArgument)
+		return nil, fmt.Errorf("%w: a checkpoint needs Config.Store to be nil", failure.ErrInvalidArgument)
 	}
 	source := store.NewMemory()
 	if err := cmp.Or(config.applyDefaults(), source.Write(checkpoint)); err != nil {
@@ -75,7 +77,7 @@ func RestoreCheckpoint(
 		// Unlike a backup, a checkpoint is the device's last state.
 		g.handleEvent(groupstate.HeadVerified{})
 		if err := g.restoreState(source, loadTree); err != nil {
-			return nil, fmt.Errorf("%w: group %s: %w", ErrStorage, g.id, err)
+			return nil, fmt.Errorf("%w: group %s: %w", failure.ErrStorage, g.id, err)
 		}
 	}
 	return d, nil
@@ -87,7 +89,7 @@ func (g *group) restoreState(source store.Store, loadTree func(*mls.Config, []by
 		return err
 	}
 	var stored storepb.GroupState
-	value, err := source.Get(statePrefix + g.id.String())
+	value, err := source.Get(persist.StatePrefix + g.id.String())
 	tree, treeErr := loadTree(g.device.mlsConfig, hash)
 	if err := cmp.Or(err, treeErr, stored.UnmarshalVT(value)); err != nil {
 		return err

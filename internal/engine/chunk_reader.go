@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/persist"
 )
 
 // chunkReader reads the snapshot of a group's tree from the store.
@@ -63,7 +64,7 @@ func (c *chunkCache) readChunk(r *chunkReader, index int) (_ []byte, err error) 
 	c.readCount++
 	chunk := &c.chunks[c.readCount%len(c.chunks)]
 	chunk.reader = nil
-	chunk.data, err = r.group.device.writer.AppendValue(chunk.data[:0], formatTreeKey(chunkPrefix, r.group.id, index))
+	chunk.data, err = r.group.device.writer.AppendValue(chunk.data[:0], formatTreeKey(persist.ChunkPrefix, r.group.id, index))
 	if err == nil {
 		chunk.reader, chunk.index = r, index
 	} else if errors.Is(err, store.ErrCorrupt) {

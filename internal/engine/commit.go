@@ -11,8 +11,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
@@ -31,12 +34,6 @@ const (
 
 // errStateChanged reports that the group has changed since the attempt was planned.
 var errStateChanged = errors.New("device: the attempt must be planned again")
-
-// Position locates an accepted record in its group's log.
-type Position struct {
-	// Epoch is the epoch in which the record was sent.
-	Sequence, Epoch uint64
-}
 
 // commitPlan is the content of a commit. The zero value updates the own leaf.
 type commitPlan struct {
@@ -78,14 +75,14 @@ type ownProposal struct {
 	body      []byte
 	operation *virtualclient.Operation
 	// position is set when the device applies a commit that covers the proposal.
-	position atomic.Pointer[Position]
+	position atomic.Pointer[api.Position]
 	// updateCallCount is leafUpdate.callCount for the proposal's leaf.
 	updateCallCount uint64
 }
 
 // attemptResult is the outcome of one submission. Unless accepted is set, try again.
 type attemptResult struct {
-	accepted Position
+	accepted api.Position
 	conflict *korvelv1.Conflict
 	proposal *ownProposal
 }
@@ -93,7 +90,7 @@ type attemptResult struct {
 // submission is a handshake message that is ready to be sent.
 type submission struct {
 	request       *korvelv1.Request
-	observation   Observation
+	observation   api.Observation
 	operation     *virtualclient.Operation
 	heldProposals [][]byte
 	proposal      *ownProposal
@@ -106,14 +103,14 @@ type submission struct {
 }
 
 // commit submits plan until a commit is accepted.
-func (g *group) commit(ctx context.Context, plan commitPlan) (Position, error) {
+func (g *group) commit(ctx context.Context, plan commitPlan) (api.Position, error) {
 	if err := g.rebuildBeforeCommit(ctx, plan); err != nil {
-		return Position{}, err
+		return api.Position{}, err
 	}
 	commitTurn := g.openSendWindow().commitTurn
 	defer g.closeSendWindow()
 	if !g.acquireUnlessObsolete(ctx, commitTurn, plan) {
-		return Position{}, context.Cause(ctx)
+		return api.Position{}, context.Cause(ctx)
 	}
 	defer commitTurn.Release(1)
 	return g.submitUntilAccepted(ctx, plan, g.ensureCurrent)
@@ -140,21 +137,21 @@ func (g *group) acquireUnlessObsolete(ctx context.Context, commitTurn *semaphore
 // submitUntilAccepted is commit without commitTurn. prepareState precedes each attempt.
 func (g *group) submitUntilAccepted(
 	ctx context.Context, plan commitPlan, prepareState func(context.Context) error,
-) (Position, error) {
+) (api.Position, error) {
 	defer g.schedule()
 	var result attemptResult
 	var proposals []*ownProposal
 	for attemptCount := 1; ; attemptCount++ {
 		ctx := ctx
 		if result.conflict != nil || plan.onlyEndsEpoch && !plan.isMaintenance {
-			ctx = withConflict(ctx)
+			ctx = session.WithConflict(ctx)
 		}
 		if result.conflict.GetReservedMs() > 0 {
-			ctx = withRetryPriority(ctx)
+			ctx = session.WithRetryPriority(ctx)
 		}
 		err := prepareState(ctx)
 		if err != nil || plan.isObsolete != nil && plan.isObsolete(g.getView()) {
-			return Position{}, err
+			return api.Position{}, err
 		}
 		for _, proposal := range proposals {
 			if position := proposal.position.Load(); position != nil {
@@ -168,14 +165,14 @@ func (g *group) submitUntilAccepted(
 			proposals = append(proposals, result.proposal)
 		} else if errors.Is(err, errRemovalProposed) {
 			_, err = g.submitUntilAccepted(ctx, planEpochEnd(epoch), prepareState)
-		} else if isAnyError(err, ErrNotMember, ErrAlreadyMember) && attemptCount == 1 {
+		} else if failure.IsAny(err, failure.ErrNotMember, failure.ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.
 			err = g.syncLeaves(ctx, err)
-		} else if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) && len(plan.add) > 0 {
+		} else if failure.HasCode(err, korvelv1.Error_REBUILD_REQUIRED) && len(plan.add) > 0 {
 			_, err = g.ensureRebuilt(ctx)
 		}
 		if err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		}
 		if result.accepted.Sequence != 0 {
 			// The commit is accepted whatever happens here, and followLog repeats a failed catch-up.
@@ -184,21 +181,9 @@ func (g *group) submitUntilAccepted(
 			return result.accepted, nil
 		}
 		if err := backoff.Sleep(ctx, computeConflictDelay(result.conflict, attemptCount)); err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		}
 	}
-}
-
-// withRetryPriority marks an attempt that may hold a commit lease, for which other members wait.
-func withRetryPriority(ctx context.Context) context.Context {
-	return transport.WithPriority(withPriority(ctx, priorityRetry))
-}
-
-type conflictKey struct{}
-
-// withConflict returns a context whose requests have FollowsConflict set.
-func withConflict(ctx context.Context) context.Context {
-	return context.WithValue(ctx, conflictKey{}, true)
 }
 
 func computeConflictDelay(conflict *korvelv1.Conflict, attemptCount int) time.Duration {
@@ -231,13 +216,13 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 	onlyAdds := len(plan.add) > 0 && len(plan.remove) == 0 && !plan.needsPath &&
 		len(conflict.GetProposals()) == 0 && !slices.ContainsFunc(conflict.GetChanges(), pendingchange.HasRemoval)
 	if onlyAdds && view.RepairTime == 0 && view.RevocationCount >= a.revocationCount.Load() {
-		if err = attempt(generation{}); hasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
+		if err = attempt(generation{}); failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
 			err = a.sync(ctx)
 		}
 	} else {
 		err = a.useGeneration(ctx, virtualclient.OperationLeafNode, attempt)
 	}
-	if isAnyError(err, errNotActive, errStateChanged) {
+	if failure.IsAny(err, errNotActive, errStateChanged) {
 		return attemptResult{}, nil
 	}
 	return result, err
@@ -260,7 +245,7 @@ func (t *transaction) revalidatePlan(plan commitPlan) error {
 // proposal that conflict asks for.
 func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Conflict, generation generation) (*submission, error) {
 	if generation.EpochID != nil && generation.credentialEpoch < t.CredentialEpoch {
-		return nil, errAccountBehind
+		return nil, failure.ErrAccountBehind
 	}
 	if conflict.GetEpoch() != t.Epoch {
 		conflict = nil
@@ -289,7 +274,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	if prepared.request.GetCommit().PendingChange, err = t.signEdit(plan); err != nil {
 		return nil, err
 	}
-	prepared.request.GetCommit().RoundTripMs = t.group.device.getRoundTripMs()
+	prepared.request.GetCommit().RoundTripMs = t.group.device.session.GetRoundTripMs()
 	prepared.baseSequence, prepared.servesOtherUser = t.Sequence, servesOtherUser(committed.Summary)
 	prepared.heldProposals, prepared.request.GetCommit().CanPropose = held, canPropose
 	prepared.request.GetCommit().OnlyEndsEpoch = plan.onlyEndsEpoch
@@ -338,14 +323,14 @@ func (t *transaction) buildCommitOptions(
 		options.AuthenticatedData = plan.cancellation.encodeUsers(evictedUsers, len(plan.remove))
 	}
 	for _, keyPackage := range plan.add {
-		user := ReadIdentity(keyPackage.Leaf.Credential)
+		user := trust.ReadIdentity(keyPackage.Leaf.Credential)
 		if index, _, err := t.mls.Tree().FindLeaf(user); err != nil {
 			return options, err
 		} else if index != mls.NoLeaf && !slices.Contains(removed, index) {
 			if t.hasRemoveProposal(index) {
 				return options, errRemovalProposed
 			}
-			return options, fmt.Errorf("%w: user %q, group %s", ErrAlreadyMember, user, t.group.id)
+			return options, fmt.Errorf("%w: user %q, group %s", failure.ErrAlreadyMember, user, t.group.id)
 		}
 		options.Proposals = append(options.Proposals, mls.NewAddProposal(keyPackage))
 	}
@@ -358,7 +343,7 @@ func (t *transaction) buildCommitOptions(
 }
 
 // errRemovalProposed reports that an added user's leaf must be removed first. Its membership may already have ended.
-var errRemovalProposed = fmt.Errorf("%w: the service has proposed the user's removal", ErrAlreadyMember)
+var errRemovalProposed = fmt.Errorf("%w: the service has proposed the user's removal", failure.ErrAlreadyMember)
 
 // hasRemoveProposal reports whether this member can commit a proposal of the service that removes index.
 func (t *transaction) hasRemoveProposal(index mls.LeafIndex) bool {
@@ -394,10 +379,10 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 	}
 	proposal := &ownProposal{body: proposed.Message.Marshal(), operation: proposed.Operation}
 	t.proposed = append(slices.Clip(t.proposed), proposal)
-	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.Sequence, RoundTripMs: t.group.device.getRoundTripMs()}
+	request := &korvelv1.ProposeUpdateRequest{Proposal: proposal.body, AfterSequence: t.Sequence, RoundTripMs: t.group.device.session.GetRoundTripMs()}
 	return &submission{
 		request:         &korvelv1.Request{Body: &korvelv1.Request_ProposeUpdate{ProposeUpdate: request}},
-		observation:     Observation{Epoch: t.Epoch, Commit: request.Proposal},
+		observation:     api.Observation{Epoch: t.Epoch, Commit: request.Proposal},
 		proposal:        proposal,
 		baseSequence:    t.Sequence,
 		revocationCount: generation.revocationCount,
@@ -408,7 +393,7 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 func (t *transaction) markCoveredProposals(record *korvelv1.Record) {
 	for _, proposal := range t.proposed {
 		if slices.ContainsFunc(record.Proposals, func(body []byte) bool { return bytes.Equal(body, proposal.body) }) {
-			proposal.position.Store(&Position{record.Sequence, record.Epoch})
+			proposal.position.Store(&api.Position{Sequence: record.Sequence, Epoch: record.Epoch})
 		}
 	}
 }
@@ -422,15 +407,15 @@ func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint6
 	}
 	return &submission{
 		request:         &korvelv1.Request{Body: &korvelv1.Request_Commit{Commit: request}},
-		observation:     Observation{Epoch: committed.Group.Epoch() - 1, Commit: request.Commit, External: committed.Summary.External},
+		observation:     api.Observation{Epoch: committed.Group.Epoch() - 1, Commit: request.Commit, External: committed.Summary.External},
 		operation:       committed.Operation,
 		revocationCount: generation.revocationCount,
 	}
 }
 
-func (g *group) observeAttempt(prepared *submission) Observation {
+func (g *group) observeAttempt(prepared *submission) api.Observation {
 	attempt := prepared.observation
-	attempt.Kind, attempt.Group, attempt.Sender = ObservedCommitAttempt, g.id, g.device.User()
+	attempt.Kind, attempt.Group, attempt.Sender = api.ObservedCommitAttempt, g.id, g.device.User()
 	attempt.Refresh = g.getView().IsStale(prepared.revocationCount)
 	if operation := prepared.operation; operation != nil {
 		attempt.EpochID, attempt.OperationType, attempt.Generation = operation.EpochID, uint8(operation.Type), operation.Generation
@@ -446,7 +431,7 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	response, err := g.call(ctx, prepared.request)
 	if err != nil {
 		d.consumeIfRefused(prepared.operation, err)
-		if hasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
+		if failure.HasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
 			// Only the head distinguishes an invalid request from one whose epoch a restore has lost.
 			fetchErr := g.fetchRecords(ctx, 1)
 			if fetchErr != nil || isLaterIncarnation(g.getView().Head, prepared.baseSequence) {
@@ -468,11 +453,11 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	g.handleEvent(accepted)
 	record := &korvelv1.Record{
 		Sequence: reply.Sequence, Kind: korvelv1.Record_COMMIT, Epoch: attempt.Epoch, User: d.User(), Body: attempt.Commit,
-		Proposals: prepared.heldProposals, UnixMs: d.clock.readTime().UnixMilli(),
+		Proposals: prepared.heldProposals, UnixMs: d.session.Clock().ReadTime().UnixMilli(),
 	}
 	if reply.NeedsAttestation {
 		g.requestAttestation(attempt.Epoch + 1)
 	}
 	g.enqueue(reply.Sequence, record)
-	return attemptResult{accepted: Position{reply.Sequence, attempt.Epoch}}, nil
+	return attemptResult{accepted: api.Position{Sequence: reply.Sequence, Epoch: attempt.Epoch}}, nil
 }

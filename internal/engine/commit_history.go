@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -40,16 +41,16 @@ func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, pub
 		if err != nil {
 			return err
 		} else if public.Epoch() != epoch || len(page.GetCommits()) == 0 {
-			return fmt.Errorf("%w: the history has no commit of epoch %d", errUnusableJoin, epoch)
+			return fmt.Errorf("%w: the history has no commit of epoch %d", failure.ErrUnusableJoin, epoch)
 		}
 		for _, commit := range page.Commits {
-			err := g.device.config.Shared.limiter.run(ctx, func() error {
+			err := g.device.config.Shared.limiter.Run(ctx, func() error {
 				next, summary, err := processPublicCommit(public, commit, nil)
 				if err == nil {
 					visit(public.Context(), summary)
 				}
 				public = next
-				return markUnusable(err)
+				return failure.MarkUnusable(err)
 			})
 			if err != nil {
 				return err
@@ -58,7 +59,7 @@ func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, pub
 	}
 	if public != nil && !bytes.Equal(public.Context().Marshal(), h.end.Marshal()) {
 		return fmt.Errorf("%w: the commits from epoch %d do not lead to the device's epoch %d",
-			errUnusableJoin, firstEpoch, h.end.Epoch)
+			failure.ErrUnusableJoin, firstEpoch, h.end.Epoch)
 	}
 	return nil
 }

@@ -14,9 +14,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 )
 
@@ -53,8 +58,8 @@ type Config struct {
 	DisableSharedRefresh bool
 
 	DeliverOwnMessages bool
-	HandleEvent        func(Event)
-	Observe            func(Observation)
+	HandleEvent        func(inbox.Event)
+	Observe            func(api.Observation)
 	Logger             *slog.Logger
 
 	// Hooks is not available through package device.
@@ -63,7 +68,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() error {
 	if c.Client == nil {
-		return fmt.Errorf("%w: Config.Client is nil", ErrInvalidArgument)
+		return fmt.Errorf("%w: Config.Client is nil", failure.ErrInvalidArgument)
 	}
 	c.IssuerKeys = slices.Clone(c.IssuerKeys) // Each authentication reads them again.
 	for index, key := range c.IssuerKeys {
@@ -84,26 +89,25 @@ func (c *Config) applyDefaults() error {
 // Shared holds what the devices of one process and one service may share: trusted issuer keys,
 // validated public trees, signature results and the CPU limiter. It holds no secret.
 type Shared struct {
-	limiter         *cpuLimiter
+	limiter         *cpulimit.Limiter
 	cacheEntries    int
-	downloadMutexes [downloadMutexCount]contextMutex
+	downloadMutexes [downloadMutexCount]concurrency.ContextMutex
 	// parsedCommits is a direct-mapped cache. It is empty without an mls cache.
 	parsedCommits []atomic.Pointer[parsedCommit]
 	commits       atomic.Pointer[sharedCommits]
 
-	mutex        sync.Mutex
-	trustDomains map[string]*trustDomain
+	trustDomains trust.Domains
 }
 
 // NewShared returns a Shared whose cache holds cacheEntries results. Only devices without a store
 // use the cache.
 func NewShared(cacheEntries int) *Shared {
 	s := &Shared{
-		limiter: newCPULimiter(runtime.GOMAXPROCS(0)), cacheEntries: cacheEntries, trustDomains: map[string]*trustDomain{},
+		limiter: cpulimit.New(runtime.GOMAXPROCS(0)), cacheEntries: cacheEntries,
 	}
 	if cacheEntries > 0 {
 		// Most receivers of a commit hold a slot only to wait for the one that verifies it.
-		s.limiter.slotCount *= 4
+		s.limiter.SetSlotCount(4 * runtime.GOMAXPROCS(0))
 		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
 	}
 	return s
@@ -113,22 +117,10 @@ func NewShared(cacheEntries int) *Shared {
 // the previous bound. The default occupies every core during a backlog, which delays sends and the
 // network. A process that shares its cores should set less than GOMAXPROCS; see journal/one-machine.md.
 // Refreshes may exceed the bound by half.
-func (s *Shared) SetSlotCount(count int) (previous int) {
-	s.limiter.mutex.Lock()
-	defer s.limiter.mutex.Unlock()
-	previous, s.limiter.slotCount = s.limiter.slotCount, max(count, 1)
-	return previous
-}
+func (s *Shared) SetSlotCount(count int) (previous int) { return s.limiter.SetSlotCount(count) }
 
 // CountQueuedJobs returns the number of computations that wait for a CPU slot.
-func (s *Shared) CountQueuedJobs() (count int) {
-	s.limiter.mutex.Lock()
-	defer s.limiter.mutex.Unlock()
-	for _, queue := range s.limiter.jobs {
-		count += len(queue)
-	}
-	return count
-}
+func (s *Shared) CountQueuedJobs() int { return s.limiter.CountQueuedJobs() }
 
 type parsedCommit struct {
 	body        []byte
@@ -165,19 +157,4 @@ func (s *Shared) parseCommit(body []byte) (*mls.Message, error) {
 		slot.Store(&parsedCommit{body: body, message: message})
 	}
 	return message, err
-}
-
-// readCredential parses a leaf's credential without verification. It returns the zero credential
-// for malformed input, which validateLeaf keeps out of every tree.
-func readCredential(leafCredential mls.Credential) *credential.Credential {
-	parsed, err := credential.Parse(leafCredential.Identity)
-	if err != nil {
-		return &credential.Credential{}
-	}
-	return parsed
-}
-
-// ReadIdentity is the mls.Config.Identity of outer groups.
-func ReadIdentity(leafCredential mls.Credential) []byte {
-	return []byte(readCredential(leafCredential).User)
 }

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -26,8 +28,8 @@ type consumedSecretBatch struct {
 // pendingBatch is the oldest batch that awaits unread records. Later secrets wait for the next one, so a device that
 // always has unread records still deletes each secret.
 type pendingBatch struct {
-	task  task
-	mutex contextMutex
+	task  session.Task
+	mutex concurrency.ContextMutex
 	batch *consumedSecretBatch
 }
 
@@ -50,7 +52,7 @@ func (d *Device) buildConsumedSecretBatch(ctx context.Context) (*consumedSecretB
 		return nil, err
 	}
 	defer d.scheduleDownloads()
-	err = runParallel(ctx, len(unconfirmed), maxParallelCalls, func(ctx context.Context, index int) error {
+	err = concurrency.RunParallel(ctx, len(unconfirmed), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		g := unconfirmed[index]
 		if !g.getView().IsActive() {
 			return nil
@@ -91,11 +93,11 @@ func (d *Device) dropBatchIfRead() {
 // dropUnneededSecrets deletes the consumed secrets that no unread record can need.
 func (d *Device) dropUnneededSecrets(ctx context.Context) error {
 	pending := &d.consumedSecrets
-	err := pending.mutex.lock(ctx)
+	err := pending.mutex.Lock(ctx)
 	if err != nil {
 		return err
 	}
-	defer pending.mutex.unlock()
+	defer pending.mutex.Unlock()
 	d.dropBatchIfRead()
 	if pending.batch == nil {
 		pending.batch, err = d.buildConsumedSecretBatch(ctx)
@@ -107,13 +109,13 @@ func (d *Device) dropUnneededSecrets(ctx context.Context) error {
 // dropSecretsBeforeDisconnect makes no request while the device has no node or a known backlog. The secrets then
 // stay in the store until a later connection.
 func (d *Device) dropSecretsBeforeDisconnect() {
-	c, err := d.getConnection()
+	c, err := d.session.GetConnection()
 	hasBacklog := func(view groupstate.State) bool { return view.NeedsJoin() || view.NeedsRecords() }
-	if err != nil || !isClosed(c.accountKnown) || c.session.GetWaitReason() != nil ||
+	if err != nil || !c.IsAccountKnown() || c.IsWaiting() ||
 		d.keyring.ListConsumedSecrets().IsEmpty() || d.hasGroupWith(hasBacklog) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, disconnectTimeout)
+	ctx, cancel := context.WithTimeout(c.Context(), disconnectTimeout)
 	defer cancel()
 	err = d.dropUnneededSecrets(ctx)
 	if err != nil {

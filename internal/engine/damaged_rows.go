@@ -11,56 +11,23 @@ import (
 	"strings"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 )
 
 // A damaged row costs only what it held, and a loss of records is a gap (P7). Only store.ErrCorrupt means damage:
 // another failure may be temporary, and deletes nothing. See journal/bugs/damaged-row.md.
 
-// intactRows is a Store whose scans omit damaged rows.
-type intactRows struct {
-	store.Store
-	damagedKeys []string
-}
-
-// Scan implements store.Store.
-func (r *intactRows) Scan(prefix string, visit func(key string, value []byte) error) error {
-	var lastKey string
-	err := r.Store.Scan(prefix, func(key string, value []byte) error {
-		lastKey = key
-		return visit(key, value)
-	})
-	if !errors.Is(err, store.ErrCorrupt) {
-		return err
-	}
-	return store.ScanKeys(r.Store, prefix, func(key string) error {
-		if key <= lastKey {
-			return nil
-		}
-		value, err := r.Get(key)
-		if value == nil {
-			return err
-		}
-		return visit(key, value)
-	})
-}
-
-// Get implements store.Store. A damaged row is absent.
-func (r *intactRows) Get(key string) ([]byte, error) {
-	value, err := r.Store.Get(key)
-	if errors.Is(err, store.ErrCorrupt) {
-		r.damagedKeys = append(r.damagedKeys, key)
-		return nil, nil
-	}
-	return value, err
-}
-
 // readAccountRow returns the account's row or, if that is damaged, its copy. The next save replaces both.
 func readAccountRow(source store.Store) ([]byte, error) {
-	value, err := source.Get(accountKey)
+	value, err := source.Get(persist.AccountKey)
 	if errors.Is(err, store.ErrCorrupt) {
-		if copied, copyErr := source.Get(accountCopyKey); copyErr == nil && copied != nil {
+		if copied, copyErr := source.Get(persist.AccountCopyKey); copyErr == nil && copied != nil {
 			return copied, nil
 		}
 	}
@@ -69,10 +36,10 @@ func readAccountRow(source store.Store) ([]byte, error) {
 
 // loadRows reads what Open needs beside the account's row, and replaces the damaged rows among those.
 func (d *Device) loadRows(source store.Store) error {
-	rows := &intactRows{Store: source}
-	err := cmp.Or(d.account.load(rows), d.loadGroups(rows), d.history.load(rows))
-	invalidKeys, inboxErr := d.inbox.load(source)
-	damagedKeys := append(rows.damagedKeys, invalidKeys...)
+	rows := &persist.IntactRows{Store: source}
+	err := cmp.Or(d.account.load(rows), d.loadGroups(rows), d.session.LoadReceipts(rows))
+	invalidKeys, inboxErr := d.inbox.Load(source)
+	damagedKeys := append(rows.DamagedKeys, invalidKeys...)
 	if err = cmp.Or(err, inboxErr); err != nil || len(damagedKeys) == 0 {
 		return err
 	}
@@ -81,22 +48,22 @@ func (d *Device) loadRows(source store.Store) error {
 	for _, key := range damagedKeys {
 		d.config.Logger.Warn("a row of the store is damaged", "key", key)
 		switch {
-		case strings.HasPrefix(key, progressPrefix):
+		case strings.HasPrefix(key, persist.ProgressPrefix):
 			hasDamagedProgress = true
-			if id, err := ParseGroupID(strings.TrimPrefix(key, progressPrefix)); err == nil && d.hasStateRow(id) {
+			if id, err := api.ParseGroupID(strings.TrimPrefix(key, persist.ProgressPrefix)); err == nil && d.hasStateRow(id) {
 				continue // restoreProgress overwrites it.
 			}
-		case strings.HasPrefix(key, membershipPrefix): // The next sync reads the whole index.
+		case strings.HasPrefix(key, persist.MembershipPrefix): // The next sync reads the whole index.
 			d.account.stored.MembershipVersion = 0
-		case strings.HasPrefix(key, keyringPrefix): // The resync starts a derivation epoch, and siblings send the others.
+		case strings.HasPrefix(key, persist.KeyringPrefix): // The resync starts a derivation epoch, and siblings send the others.
 			d.account.stored.InnerIsLost = true
-		case strings.HasPrefix(key, inboxPrefix):
-			d.publish(nil, []Event{{Kind: EventGap}})
+		case strings.HasPrefix(key, persist.InboxPrefix):
+			d.inbox.Publish(nil, []inbox.Event{{Kind: inbox.EventGap}})
 		}
 		deletions = append(deletions, store.Change{Key: key})
 	}
 	if hasDamagedProgress {
-		if err := store.ScanKeys(source, statePrefix, d.restoreProgress); err != nil {
+		if err := store.ScanKeys(source, persist.StatePrefix, d.restoreProgress); err != nil {
 			return err
 		}
 	}
@@ -104,14 +71,14 @@ func (d *Device) loadRows(source store.Store) error {
 	return nil
 }
 
-func (d *Device) hasStateRow(id GroupID) bool {
-	value, err := d.writer.Find(statePrefix + id.String())
+func (d *Device) hasStateRow(id api.GroupID) bool {
+	value, err := d.writer.Find(persist.StatePrefix + id.String())
 	return value != nil || err != nil
 }
 
 // restoreProgress gives the group of stateKey the copy of its progress in that row, unless it has a progress.
 func (d *Device) restoreProgress(stateKey string) error {
-	id, err := ParseGroupID(strings.TrimPrefix(stateKey, statePrefix))
+	id, err := api.ParseGroupID(strings.TrimPrefix(stateKey, persist.StatePrefix))
 	if err != nil || !d.getOrAddGroup(id).getView().IsNew() {
 		return nil
 	}
@@ -147,7 +114,7 @@ func (g *group) ensureLoaded() (err error) {
 		err = g.discardDamagedState()
 	}
 	if err != nil {
-		return fmt.Errorf("%w: loading group %s: %w", ErrStorage, g.id, err)
+		return fmt.Errorf("%w: loading group %s: %w", failure.ErrStorage, g.id, err)
 	}
 	return nil
 }
@@ -166,19 +133,19 @@ func (g *group) discardDamagedState() error {
 		err = t.commit()
 	}
 	// schedule may need the secrets.
-	g.device.scheduleTask(&task{}, func(context.Context) error { g.schedule(); return nil })
+	g.device.session.ScheduleTask(&session.Task{}, func(context.Context) error { g.schedule(); return nil })
 	return err
 }
 
 // discardStoredState is loseSecrets for a state that may not describe the rows of its tree.
 func (t *transaction) discardStoredState() error {
-	for _, prefix := range []string{chunkPrefix, deltaPrefix} {
+	for _, prefix := range []string{persist.ChunkPrefix, persist.DeltaPrefix} {
 		err := t.group.device.writer.ScanKeys(prefix+t.group.id.String(), func(key string) error {
 			t.removalChanges = append(t.removalChanges, store.Change{Key: key})
 			return nil
 		})
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrStorage, err)
+			return fmt.Errorf("%w: %w", failure.ErrStorage, err)
 		}
 	}
 	t.loseSecrets(0)

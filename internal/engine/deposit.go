@@ -5,6 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
 	"korvel.example/korvel/mls"
@@ -18,13 +21,13 @@ var errDepositPending = errors.New("device: a deposit must precede the decryptio
 type escrowState struct {
 	// needsAttestation is set from an own commit, which started lastOwnEpoch, until attestationTask is scheduled.
 	needsAttestation atomic.Bool
-	attestationTask  task
+	attestationTask  session.Task
 	lastOwnEpoch     atomic.Uint64
 	// lastDepositCheck is the latest record for which supplyPendingDeposit has succeeded.
-	lastDepositCheck atomic.Pointer[Position]
+	lastDepositCheck atomic.Pointer[api.Position]
 	// While hasReportedEvictions is set, endCheckTask runs for each epoch other than lastCheckedEpoch.
 	hasReportedEvictions atomic.Bool
-	endCheckTask         task
+	endCheckTask         session.Task
 	lastCheckedEpoch     atomic.Uint64
 
 	// group.secrets.mutex guards the rest. lastChangeEpoch follows the latest commit that affected an eviction.
@@ -59,7 +62,7 @@ func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *kor
 		orderedEvictions[index] = evictions[user]
 	}
 	body := &korvelv1.Request_DepositEscrow{}
-	err = g.device.config.Shared.limiter.run(ctx, func() error {
+	err = g.device.config.Shared.limiter.Run(ctx, func() error {
 		innerLayer, userKeys, err := escrow.EncryptForEvictions(g.id[:], epoch, messageKeys, orderedEvictions)
 		if err == nil {
 			body.DepositEscrow, err = escrow.EncryptDeposit(g.id[:], epoch, innerLayer, recipients)
@@ -89,10 +92,10 @@ func (g *group) supplyPendingDeposit(ctx context.Context) error {
 		err = g.submitDeposit(ctx, record.Epoch, refusal.EscrowRecipients)
 	}
 	// With ErrQuotaExceeded, the deposit is left to the other members.
-	if err != nil && !isUnusable(err) && !isAnyError(err, errNotActive, mls.ErrWrongEpoch, ErrQuotaExceeded) {
+	if err != nil && !failure.IsUnusable(err) && !failure.IsAny(err, errNotActive, mls.ErrWrongEpoch, failure.ErrQuotaExceeded) {
 		return err
 	}
-	g.escrow.lastDepositCheck.Store(&Position{Sequence: record.Sequence, Epoch: record.Epoch})
+	g.escrow.lastDepositCheck.Store(&api.Position{Sequence: record.Sequence, Epoch: record.Epoch})
 	return nil
 }
 

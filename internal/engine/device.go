@@ -13,10 +13,17 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -30,55 +37,51 @@ type Device struct {
 	// senderTag is SendRequest.sender_tag. It is not stored, so a copy of the store has another.
 	senderTag uint32
 
-	config     Config
-	key        ed25519.PrivateKey
-	trust      *trustDomain
-	clock      *serviceClock
-	mlsConfig  *mls.Config
-	keyring    *virtualclient.Keyring
-	account    *account
-	writer     *persist.Writer
-	inbox      inbox
-	sendLog    sendLog
-	history    historyEvidence
+	config  Config
+	session *session.Session
+	trust   *trust.Domain
+
+	mlsConfig *mls.Config
+	keyring   *virtualclient.Keyring
+	account   *account
+	writer    *persist.Writer
+	inbox     *inbox.Inbox
+	sendLog   sendLog
+
 	refresher  refresher
 	stateCache stateCache
 	// repairChanged is broadcast when groupstate.State.AwaitsRepair of any group may have changed.
-	repairChanged signal
+	repairChanged concurrency.Signal
 
-	// ctx ends, with the cause that Err returns, when the device stops for good.
-	ctx                            context.Context
-	cancel                         context.CancelCauseFunc
-	isEnrolled, isClosed, isErased atomic.Bool
+	keyringTask session.Task
 
-	lifecycleMutex               sync.Mutex
-	connection                   atomic.Pointer[connection]
-	maintenanceTask, keyringTask task
-
-	downloadTask task
+	downloadTask session.Task
 	// downloadMutex serialises downloadBatch.
-	downloadMutex contextMutex
+	downloadMutex concurrency.ContextMutex
 	// queuedBytes is the size of all groups' queues.
 	queuedBytes atomic.Int64
 	// capacityChanged is broadcast when the queues gain capacity, and when the inbox gains or loses it.
-	capacityChanged signal
+	capacityChanged concurrency.Signal
 
 	groupsMutex sync.RWMutex
-	groups      map[GroupID]*group
+	groups      map[api.GroupID]*group
 
 	consumedSecrets pendingBatch
 }
 
 func newDevice(config Config, stored *storepb.Account) *Device {
 	config.User, config.Name = stored.User, stored.DeviceName
-	d := &Device{config: config, key: ed25519.NewKeyFromSeed(stored.DeviceKeySeed), groups: map[GroupID]*group{}}
+	d := &Device{config: config, groups: map[api.GroupID]*group{}}
 	d.senderTag = rand.Uint32()
-	d.ctx, d.cancel = context.WithCancelCause(context.Background())
-	d.trust, d.clock = config.Shared.getTrustDomain(config.RootKey, config.IssuerKeys), &serviceClock{}
-	d.mlsConfig = d.trust.buildMLSConfig(d.clock, config.Store != nil)
 	if config.Store != nil {
-		d.writer = persist.NewWriter(config.Store, d.stop)
+		d.writer = persist.NewWriter(config.Store, func(err error) { d.session.Stop(err) })
 	}
+	d.session = session.New(session.Config{
+		User: stored.User, Client: config.Client, ClientVersion: config.Hooks.ClientVersion, Logger: config.Logger,
+	}, ed25519.NewKeyFromSeed(stored.DeviceKeySeed), d.writer, sessionHandler{d})
+	d.inbox = inbox.New(d.writer, d.session, config.HandleEvent, &d.capacityChanged)
+	d.trust = config.Shared.trustDomains.GetDomain(config.RootKey, config.IssuerKeys, config.Shared.cacheEntries)
+	d.mlsConfig = d.trust.BuildMLSConfig(d.session.Clock().ReadTime, config.Store != nil)
 	d.refresher.initialize(d)
 	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
 	d.keyring.KeepConsumedSecrets()
@@ -97,7 +100,7 @@ func Open(config Config) (*Device, error) {
 		return nil, checkForErasure(config, err)
 	}
 	d.account.stored.IsEnrolmentIncomplete = false
-	d.Connect()
+	d.session.Connect()
 	return d, nil
 }
 
@@ -110,18 +113,18 @@ func readAccount(source store.Store) (*storepb.Account, error) {
 	value, err := readAccountRow(source)
 	switch err = cmp.Or(err, stored.UnmarshalVT(value)); {
 	case err != nil:
-		return nil, fmt.Errorf("%w: reading key %q: %w", ErrStorage, accountKey, err)
+		return nil, fmt.Errorf("%w: reading key %q: %w", failure.ErrStorage, persist.AccountKey, err)
 	case value == nil: // On a full disk, a lockout replaces the device.
-		return nil, checkLockout(source)
-	case stored.FormatVersion == 0 || stored.FormatVersion > storeFormatVersion:
-		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", ErrStorage, stored.FormatVersion, storeFormatVersion)
+		return nil, session.CheckLockout(source)
+	case stored.FormatVersion == 0 || stored.FormatVersion > persist.StoreFormatVersion:
+		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", failure.ErrStorage, stored.FormatVersion, persist.StoreFormatVersion)
 	case len(stored.DeviceKeySeed) != ed25519.SeedSize:
 		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d",
-			ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
+			failure.ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
 	}
 	stored.NeedsEscrowKey = stored.NeedsEscrowKey || stored.FormatVersion < firstEscrowKeyFormatVersion && len(stored.InnerGroup) > 0
 	upgradeReplacedLeaves(stored)
-	stored.FormatVersion = storeFormatVersion
+	stored.FormatVersion = persist.StoreFormatVersion
 	return stored, nil
 }
 
@@ -130,13 +133,13 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 	if err != nil {
 		return nil, err
 	} else if len(stored.GetInnerGroup()) == 0 {
-		return nil, ErrNotEnrolled
-	} else if err := checkLockout(source); err != nil {
+		return nil, failure.ErrNotEnrolled
+	} else if err := session.CheckLockout(source); err != nil {
 		return nil, err
 	}
 	d := newDevice(config, stored)
 	if err := d.loadRows(source); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrStorage, err)
+		return nil, fmt.Errorf("%w: %w", failure.ErrStorage, err)
 	}
 	stored.NeedsEscrowKey = stored.NeedsEscrowKey && d.account.lacksEscrowKey()
 	d.markEnrolled()
@@ -146,9 +149,8 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 func (d *Device) markEnrolled() {
 	d.account.revocationCount.Store(d.account.stored.RevocationCount)
 	d.refresher.reportAccount(refresh.AccountChanged{OwnCount: d.account.stored.RevocationCount}, nil)
-	d.history.setEnrolment(d.account.stored)
 	d.account.startDeviceEvents()
-	d.isEnrolled.Store(true)
+	d.session.MarkEnrolled(d.account.stored)
 }
 
 func (a *account) load(source store.Store) (err error) {
@@ -159,13 +161,13 @@ func (a *account) load(source store.Store) (err error) {
 		return err
 	}
 	loadEpoch := func(_ string, value []byte) error { return a.device.keyring.Load(value) }
-	return cmp.Or(a.trustIssuers(), source.Scan(keyringPrefix, loadEpoch), source.Scan(pendingPrefix, a.loadPending))
+	return cmp.Or(a.trustIssuers(), source.Scan(persist.KeyringPrefix, loadEpoch), source.Scan(persist.PendingPrefix, a.loadPending))
 }
 
 func (d *Device) loadGroups(source store.Store) error {
 	scan := func(prefix string, load func(*group, []byte) error) error {
 		return source.Scan(prefix, func(key string, value []byte) error {
-			id, err := ParseGroupID(strings.TrimPrefix(key, prefix))
+			id, err := api.ParseGroupID(strings.TrimPrefix(key, prefix))
 			if err != nil {
 				return err
 			}
@@ -175,13 +177,13 @@ func (d *Device) loadGroups(source store.Store) error {
 		})
 	}
 	return cmp.Or(
-		scan(progressPrefix, func(g *group, value []byte) error {
+		scan(persist.ProgressPrefix, func(g *group, value []byte) error {
 			var stored storepb.Progress
 			err := stored.UnmarshalVT(value)
 			g.adoptStoredProgress(&stored)
 			return err
 		}),
-		scan(membershipPrefix, func(g *group, value []byte) error {
+		scan(persist.MembershipPrefix, func(g *group, value []byte) error {
 			membership := &korvelv1.Membership{}
 			err := membership.UnmarshalVT(value)
 			g.handleEvent(groupstate.MembershipChanged{Membership: membership})
@@ -191,47 +193,39 @@ func (d *Device) loadGroups(source store.Store) error {
 }
 
 // ID returns the device's identifier.
-func (d *Device) ID() ID { return ID(d.getPublicKey()) }
+func (d *Device) ID() ID { return ID(d.session.PublicKey()) }
 
 // User returns the name of the device's account.
-func (d *Device) User() string { return d.config.User }
+func (d *Device) User() string { return d.session.User() }
 
 // PrivateKey returns a copy of the device key, for opening further sessions as this device.
-func (d *Device) PrivateKey() ed25519.PrivateKey { return slices.Clone(d.key) }
-
-func (d *Device) getPublicKey() ed25519.PublicKey { return d.key.Public().(ed25519.PublicKey) }
+func (d *Device) PrivateKey() ed25519.PrivateKey { return slices.Clone(d.session.Key()) }
 
 // Err returns why the device has stopped (ErrClosed, ErrRevoked, ErrDeactivated or ErrStorage), or nil.
-func (d *Device) Err() error {
-	if d.isClosed.Load() {
-		return ErrClosed
-	} else if d.isErased.Load() {
-		return ErrErased
-	}
-	return context.Cause(d.ctx)
+func (d *Device) Err() error { return d.session.Err() }
+
+// Connect resumes work after Disconnect. It does not wait for the network.
+func (d *Device) Connect() { d.session.Connect() }
+
+// Disconnect closes the session and ends all background work. The state is kept.
+func (d *Device) Disconnect() {
+	d.dropSecretsBeforeDisconnect()
+	d.session.Disconnect()
 }
 
-// stop ends all network activity for good. It does not block.
-func (d *Device) stop(cause error) {
-	if !isAnyError(context.Cause(d.ctx), ErrRevoked, ErrDeactivated) {
-		d.saveLockout(cause)
-	}
-	d.watchForErasure(cause) // The application may call Close as soon as it sees cause.
-	d.cancel(cause)
-	if c := d.connection.Load(); c != nil {
-		go c.close(cause)
-	}
-}
+// SetClient replaces Config.Client for the next Connect. The device must be disconnected.
+func (d *Device) SetClient(client *transport.Client) error { return d.session.SetClient(client) }
+
+// Receive waits for the next event, as inbox.Inbox.Receive describes.
+func (d *Device) Receive(ctx context.Context) (Event, error) { return d.inbox.Receive(ctx) }
+
+// Acknowledge durably deletes events, which Receive returned, from the inbox.
+func (d *Device) Acknowledge(events ...Event) error { return d.inbox.Acknowledge(events...) }
 
 // Close stops the device and waits until its state is durable.
 func (d *Device) Close() error {
 	d.dropSecretsBeforeDisconnect()
-	if d.isClosed.Swap(true) {
-		return nil
-	}
-	d.cancel(ErrClosed)
-	d.Disconnect()
-	if d.writer == nil || d.isErased.Load() {
+	if !d.session.Close() || d.writer == nil || d.session.IsErased() {
 		return nil
 	}
 	d.saveKeyring()
@@ -242,4 +236,23 @@ func (d *Device) scheduleGroups() {
 	for _, g := range d.getGroups() {
 		g.schedule()
 	}
+}
+
+func (d *Device) observe(observation api.Observation) {
+	if d.config.Observe != nil {
+		d.config.Observe(observation)
+	}
+}
+
+// Erase closes the device and deletes everything in its store. It does not revoke the device.
+func (d *Device) Erase() error {
+	_ = d.Close() // It fails only if the state could not be written.
+	if d.writer == nil {
+		return nil
+	}
+	_ = d.writer.Close() // A concurrent Close may still be writing.
+	if err := store.Erase(d.config.Store); err != nil {
+		return fmt.Errorf("%w: %w", failure.ErrStorage, err)
+	}
+	return nil
 }

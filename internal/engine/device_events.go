@@ -5,6 +5,8 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine/devicelist"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/persist"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -35,33 +37,33 @@ func (a *account) reportDeviceChanges(ctx context.Context) error {
 	if !isNeeded {
 		return nil
 	}
-	response, err := a.device.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}})
+	response, err := a.device.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}})
 	if err != nil {
 		return err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err := a.device.Err(); err != nil {
+	if err := a.device.session.Err(); err != nil {
 		return err
 	}
 	var changes []devicelist.Change
 	changes, a.stored.ReportedDevices = view.ListChanges(a.stored.ReportedDevices, response.GetDevices())
-	events := make([]Event, len(changes))
+	events := make([]inbox.Event, len(changes))
 	for index, change := range changes {
 		events[index] = buildDeviceEvent(change)
 	}
 	// One transaction has the events and the row that says that they are reported.
-	a.device.publish([]store.Change{encodeChange(accountKey, a.stored)}, events)
+	a.device.inbox.Publish([]store.Change{persist.EncodeChange(persist.AccountKey, a.stored)}, events)
 	a.save(nil)
 	return nil
 }
 
-func buildDeviceEvent(change devicelist.Change) Event {
+func buildDeviceEvent(change devicelist.Change) inbox.Event {
 	listed := change.Device
-	event, actorKey := Event{Kind: EventDeviceLinked, Time: decodeTime(listed.ApprovedUnixMs)}, listed.ApprovedBy
+	event, actorKey := inbox.Event{Kind: inbox.EventDeviceLinked, Time: inbox.DecodeTime(listed.ApprovedUnixMs)}, listed.ApprovedBy
 	if change.IsRevocation {
-		event, actorKey = Event{Kind: EventDeviceRevoked}, listed.ReportedBy
+		event, actorKey = inbox.Event{Kind: inbox.EventDeviceRevoked}, listed.ReportedBy
 	}
-	event.Device = newDeviceChange(listed.Key, listed.Name, actorKey)
+	event.Device = inbox.NewDeviceChange(listed.Key, listed.Name, actorKey)
 	return event
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -19,12 +20,12 @@ type download struct {
 
 // scheduleDownloads starts the device's only background task that asks for missed records.
 func (d *Device) scheduleDownloads() {
-	d.scheduleTask(&d.downloadTask, func(ctx context.Context) error {
+	d.session.ScheduleTask(&d.downloadTask, func(ctx context.Context) error {
 		waitForTurn := func(ctx context.Context) error {
-			if err := d.capacityChanged.waitUntil(ctx, d.hasQueueCapacity); err != nil {
+			if err := d.capacityChanged.WaitUntil(ctx, d.hasQueueCapacity); err != nil {
 				return err
 			}
-			return d.waitForBackgroundTurn(ctx)
+			return d.session.WaitForBackgroundTurn(ctx)
 		}
 		// More groups fall behind meanwhile, and then share the requests.
 		if err := waitForTurn(ctx); err != nil {
@@ -54,19 +55,19 @@ func (d *Device) downloadMissedRecords(ctx context.Context, waitForTurn func(con
 
 // downloadBatch sends one request for the first of pending, and returns those that may need another.
 func (d *Device) downloadBatch(ctx context.Context, pending []download) ([]download, error) {
-	if err := d.downloadMutex.lock(ctx); err != nil {
+	if err := d.downloadMutex.Lock(ctx); err != nil {
 		return nil, err
 	}
-	defer d.downloadMutex.unlock()
+	defer d.downloadMutex.Unlock()
 	batch, pending := selectBatch(pending)
 	if len(batch) == 0 {
 		return nil, nil
 	}
-	request := &korvelv1.SubscribeRequest{MaxRecordBytes: maxBackgroundBytes}
+	request := &korvelv1.SubscribeRequest{MaxRecordBytes: session.MaxBackgroundBytes}
 	for _, entry := range batch {
 		request.Groups = append(request.Groups, &korvelv1.GroupCursor{GroupId: entry.group.id[:], Sequence: entry.cursor})
 	}
-	if _, err := d.callSubscribe(ctx, request); err != nil {
+	if _, err := d.session.CallSubscribe(ctx, request); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(batch, func(entry download) bool { return entry.group.getReceivedSequence() > entry.cursor }) {

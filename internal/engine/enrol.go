@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -40,7 +43,7 @@ func foundInnerGroup(ctx context.Context, config Config, isRecovery bool) (*Devi
 		return nil, err
 	}
 	err = d.submitEnrolment(ctx, isRecovery)
-	if errors.Is(err, ErrApprovalRequired) {
+	if errors.Is(err, failure.ErrApprovalRequired) {
 		if err = d.waitForApproval(ctx, err); err == nil {
 			err = d.submitEnrolment(ctx, isRecovery) // The first token may be too old by now.
 		}
@@ -62,7 +65,7 @@ func openIncompleteEnrolment(config Config) (*Device, error) {
 	}
 	d, err := loadDevice(config, config.Store)
 	if err == nil {
-		d.Connect()
+		d.session.Connect()
 	}
 	return d, err
 }
@@ -114,7 +117,7 @@ func (d *Device) rejoinEvictingGroups(ctx context.Context) error {
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
 		return g.getView().Membership.GetState() != korvelv1.Membership_EVICTED
 	})
-	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		return groups[index].skipRefusal(d.SyncGroup(ctx, groups[index].id))
 	})
 }
@@ -128,9 +131,9 @@ func (d *Device) replaceStaleLeaves(ctx context.Context) error {
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
 		return g.getView().Membership.GetState() == korvelv1.Membership_REMOVED
 	})
-	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		err := d.SyncGroup(ctx, groups[index].id)
-		if err != nil && (ctx.Err() != nil || isTransient(err) || isAnyError(err, ErrRevoked, ErrDeactivated, ErrQuotaExceeded)) {
+		if err != nil && (ctx.Err() != nil || failure.IsTransient(err) || failure.IsAny(err, failure.ErrRevoked, failure.ErrDeactivated, failure.ErrQuotaExceeded)) {
 			return fmt.Errorf("the account is recovered, but the device has not joined group %s; "+
 				"keep the store, and either repeat the recovery or open the device: %w", groups[index].id, err)
 		}
@@ -147,7 +150,7 @@ func (d *Device) waitForSeal(ctx context.Context) error {
 	pollTicker := time.NewTicker(statusPollInterval)
 	defer pollTicker.Stop()
 	for err := a.sync(ctx); ; {
-		changed := a.changed.getChannel()
+		changed := a.changed.GetChannel()
 		if err != nil {
 			return fmt.Errorf("the account is recovered, but not all of its groups are known to be sealed; "+
 				"keep the store, and either repeat the recovery or open the device: %w", err)
@@ -181,21 +184,21 @@ func connectUnenrolled(ctx context.Context, config Config, isRecovery bool) (*De
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	} else if config.User == "" {
-		return nil, fmt.Errorf("%w: Config.User is empty", ErrInvalidArgument)
+		return nil, fmt.Errorf("%w: Config.User is empty", failure.ErrInvalidArgument)
 	}
 	stored, err := readAccount(config.Store)
 	if err != nil {
 		return nil, err
 	} else if len(stored.GetInnerGroup()) > 0 {
-		return nil, fmt.Errorf("%w: the store holds a device of user %q", ErrAlreadyEnrolled, stored.User)
+		return nil, fmt.Errorf("%w: the store holds a device of user %q", failure.ErrAlreadyEnrolled, stored.User)
 	} else if !isStoreOfUser(stored, config.User) || isRecovery && len(stored.JoinRequest) > 0 {
 		stored = &storepb.Account{
-			FormatVersion: storeFormatVersion, User: config.User, DeviceKeySeed: generateRandomBytes(ed25519.SeedSize),
+			FormatVersion: persist.StoreFormatVersion, User: config.User, DeviceKeySeed: generateRandomBytes(ed25519.SeedSize),
 		}
 	}
 	stored.DeviceName = config.Name
 	d := newDevice(config, stored)
-	d.Connect()
+	d.session.Connect()
 	if err := d.waitForService(ctx); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -204,12 +207,8 @@ func connectUnenrolled(ctx context.Context, config Config, isRecovery bool) (*De
 
 // waitForService returns once the device has the service's time and public keys.
 func (d *Device) waitForService(ctx context.Context) error {
-	c := d.connection.Load()
-	hello, err := c.session.WaitForHello(ctx)
+	hello, err := d.session.WaitForHello(ctx)
 	if err != nil {
-		return translateError(err)
-	}
-	if err := waitForChannel(ctx, c.timeKnown); err != nil {
 		return err
 	}
 	return d.account.applyHello(hello)
@@ -229,7 +228,7 @@ func (d *Device) callWithSignIn(
 	err = d.useSignIn(ctx, action, subject[:], func(signIn *korvelv1.SignIn) (err error) {
 		for isSwitched := false; ; isSwitched = true {
 			if err = d.writer.Flush(ctx); err == nil {
-				response, err = d.account.call(ctx, build(signIn))
+				response, err = d.session.CallWithPriority(ctx, build(signIn))
 			}
 			refusal, _ := errors.AsType[*korvelv1.Error](err)
 			if refusal.GetCode() != korvelv1.Error_PERMISSION_DENIED || refusal.User == "" || isSwitched {
@@ -248,13 +247,14 @@ func (d *Device) switchUser(ctx context.Context, user string) error {
 	err := d.account.update(func() error {
 		stored := d.account.stored
 		stored.RequestedUser = cmp.Or(stored.RequestedUser, stored.User)
-		stored.User, d.config.User = user, user
+		stored.User = user
+		d.session.SetUser(user)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	d.Connect()
+	d.session.Connect()
 	return d.waitForService(ctx)
 }
 
@@ -262,7 +262,7 @@ func (d *Device) useSignIn(
 	ctx context.Context, action korvelv1.SignIn_Action, subject []byte, use func(*korvelv1.SignIn) error,
 ) (err error) {
 	if d.config.SignIn == nil {
-		return fmt.Errorf("%w: Config.SignIn is nil", ErrInvalidArgument)
+		return fmt.Errorf("%w: Config.SignIn is nil", failure.ErrInvalidArgument)
 	}
 	var challenge []byte
 	for revocationCount := d.account.revocationCount.Load(); ; {
@@ -302,16 +302,16 @@ func (d *Device) submitEnrolment(ctx context.Context, isRecovery bool) error {
 			Credential: buildCredentialRequest(creation.Epoch, creation.Epoch.SigningPublicKey()), Recover: isRecovery,
 		}}}
 	})
-	if hasCode(err, korvelv1.Error_ALREADY_EXISTS) {
-		return fmt.Errorf("%w: %w", ErrAlreadyEnrolled, err)
-	} else if hasCode(err, korvelv1.Error_NOT_FOUND) {
-		return fmt.Errorf("%w: %w", ErrNotEnrolled, err)
+	if failure.HasCode(err, korvelv1.Error_ALREADY_EXISTS) {
+		return fmt.Errorf("%w: %w", failure.ErrAlreadyEnrolled, err)
+	} else if failure.HasCode(err, korvelv1.Error_NOT_FOUND) {
+		return fmt.Errorf("%w: %w", failure.ErrNotEnrolled, err)
 	} else if err != nil {
 		return err
 	}
 	records := response.GetAccount().GetRecords()
 	if len(records) == 0 {
-		return fmt.Errorf("%w: no INNER_CREATION record", errInvalidResponse)
+		return fmt.Errorf("%w: no INNER_CREATION record", failure.ErrInvalidResponse)
 	}
 	record := records[len(records)-1]
 	return d.activate(creation, record, record.Sequence)
@@ -324,7 +324,7 @@ func (a *account) prepareCreation() (creation *virtualclient.Transition, err err
 			creation, err = virtualclient.ParseTransition(a.stored.PendingTransition)
 			return err
 		}
-		if creation, err = virtualclient.CreateInnerGroup(generateRandomBytes(korvelv1.GroupIDBytes), a.device.key); err != nil {
+		if creation, err = virtualclient.CreateInnerGroup(generateRandomBytes(korvelv1.GroupIDBytes), a.device.session.Key()); err != nil {
 			return err
 		}
 		if err := signCredentialRequest(creation, buildCredentialRequest(creation.Epoch, creation.Epoch.SigningPublicKey())); err != nil {
@@ -341,9 +341,9 @@ func (a *account) prepareCreation() (creation *virtualclient.Transition, err err
 func (d *Device) activate(transition *virtualclient.Transition, record *korvelv1.AccountRecord, sequence uint64) error {
 	a := d.account
 	if len(record.GetCredential()) == 0 {
-		return fmt.Errorf("%w: account record %d has no credential", errInvalidResponse, record.GetSequence())
+		return fmt.Errorf("%w: account record %d has no credential", failure.ErrInvalidResponse, record.GetSequence())
 	}
-	c, err := d.getConnection()
+	c, err := d.session.GetConnection()
 	if err != nil {
 		return err
 	}
@@ -363,7 +363,7 @@ func (d *Device) activate(transition *virtualclient.Transition, record *korvelv1
 		return nil
 	})
 	if err == nil {
-		c.session.Reauthenticate()
+		c.Reauthenticate()
 	}
 	return err
 }

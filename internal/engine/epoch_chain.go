@@ -59,7 +59,7 @@ func (a *account) deleteUntrustedRecipients(tree *mls.Tree) {
 func (a *account) extendEpochChain(
 	transition *virtualclient.Transition, newlyReplaced []*storepb.ReplacedLeaf, identity []byte, issued *credential.Credential,
 ) {
-	now, key := a.device.clock.readRetentionTime(), virtualclient.GenerateChainKey()
+	now, key := a.device.session.Clock().ReadRetentionTime(), virtualclient.GenerateChainKey()
 	chain := slices.DeleteFunc(a.stored.EpochChain, func(element *storepb.ChainedEpoch) bool {
 		return now.Sub(time.UnixMilli(element.RetentionClockMs)) > maxEpochChainAge
 	})
@@ -151,7 +151,7 @@ func trimEpochChain(chain []*storepb.ChainedEpoch) []*storepb.ChainedEpoch {
 // adoptEpochChain merges the chain of a sibling, which may be stolen. The device never encrypts to the key of an
 // adopted element, only to its signed leaves.
 func (a *account) adoptEpochChain(sent []*storepb.ChainedEpoch) {
-	chain, nowMs := a.stored.EpochChain, a.device.clock.readRetentionTime().UnixMilli()
+	chain, nowMs := a.stored.EpochChain, a.device.session.Clock().ReadRetentionTime().UnixMilli()
 	for _, element := range trimEpochChain(sent) {
 		if !slices.ContainsFunc(chain, func(known *storepb.ChainedEpoch) bool { return bytes.Equal(known.PublicKey, element.PublicKey) }) {
 			element.RetentionClockMs = max(0, min(element.RetentionClockMs, nowMs))
@@ -201,7 +201,7 @@ func (a *account) openEpochChain(chain []*storepb.ChainedEpoch, leafKey mls.KeyP
 	openedKeys := map[string]mls.KeyPair{}
 	for _, element := range trimEpochChain(chain) {
 		for _, sealed := range element.SealedKeys {
-			key, hasKey := leafKey, bytes.Equal(sealed.DeviceKey, a.device.getPublicKey())
+			key, hasKey := leafKey, bytes.Equal(sealed.DeviceKey, a.device.session.PublicKey())
 			if len(sealed.DeviceKey) == 0 {
 				key, hasKey = openedKeys[string(element.PreviousKey)]
 			}

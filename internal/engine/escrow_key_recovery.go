@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -20,13 +21,13 @@ const firstEscrowKeyFormatVersion = 3
 
 // endorseEscrowKey returns escrowKey and its signature by the device key.
 func (d *Device) endorseEscrowKey(escrowKey []byte) []byte {
-	return korvelv1.EndorseKey(d.key, escrowKey)
+	return korvelv1.EndorseKey(d.session.Key(), escrowKey)
 }
 
 // adoptEscrowKeyEndorsement accepts the escrow key that a later copy of this store has named. The service cannot have
 // chosen it. The caller holds the mutex.
 func (a *account) adoptEscrowKeyEndorsement(listed *korvelv1.Device) {
-	if key := korvelv1.VerifyKeyEndorsement(a.device.getPublicKey(), listed.EscrowKeyEndorsement); key != nil {
+	if key := korvelv1.VerifyKeyEndorsement(a.device.session.PublicKey(), listed.EscrowKeyEndorsement); key != nil {
 		a.stored.EndorsedEscrowKey = key
 	}
 }
@@ -54,14 +55,14 @@ func (a *account) updateLeavesWithoutEscrowKey(ctx context.Context) error {
 	}
 	a.mutex.Unlock()
 	groups := a.device.getGroups()
-	err := runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+	err := concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		g := groups[index]
-		err := g.logMutex.lock(ctx) // A link holds it until the group is imported.
+		err := g.logMutex.Lock(ctx) // A link holds it until the group is imported.
 		if err != nil {
 			return err
 		}
 		defer g.schedule()
-		defer g.logMutex.unlock()
+		defer g.logMutex.Unlock()
 		return g.update(func(t *transaction) error {
 			if t.IsActive() {
 				t.scheduleEscrowKeyUpdate()

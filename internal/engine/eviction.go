@@ -9,6 +9,9 @@ import (
 	"maps"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/escrow"
@@ -151,9 +154,9 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 			return err
 		}
 	}
-	err = g.device.config.Shared.limiter.run(ctx, func() error {
+	err = g.device.config.Shared.limiter.Run(ctx, func() error {
 		plaintext, readErr := epoch.decryptWithAnyDeposit(record)
-		if isTransient(readErr) || r.isResumed && errors.Is(readErr, mls.ErrGenerationLimit) {
+		if failure.IsTransient(readErr) || r.isResumed && errors.Is(readErr, mls.ErrGenerationLimit) {
 			return readErr
 		} else if readErr != nil && epoch.lacksSenderDeposits(record) {
 			return errNoMessageKey
@@ -168,7 +171,7 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 				if readErr != nil {
 					t.reportGap(record.Sequence)
 				} else if !r.isSentMessage(record) {
-					t.addEvent(EventMessage, record, plaintext)
+					t.addEvent(inbox.EventMessage, record, plaintext)
 				}
 			case korvelv1.Record_COMMIT:
 				if epoch.public != nil {
@@ -199,7 +202,9 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 
 // isPermanentlyMissing excludes ErrNotMember, which means that a restore has lost the rejoin. The next one
 // gives the user access again.
-func isPermanentlyMissing(err error) bool { return isUnusable(err) && !errors.Is(err, ErrNotMember) }
+func isPermanentlyMissing(err error) bool {
+	return failure.IsUnusable(err) && !errors.Is(err, failure.ErrNotMember)
+}
 
 // downloadDeposits requests the deposits that records need all at once. With a round trip for each epoch,
 // a busy group would advance faster than a phone reads it.
@@ -211,7 +216,7 @@ func (r *exportedKeyReader) downloadDeposits(ctx context.Context, records []*kor
 		}
 	}
 	signingKeys := readLocked(r.group.device.account, r.group.device.account.listSigningKeys)
-	return runParallel(ctx, len(numbers), maxParallelCalls, func(ctx context.Context, index int) error {
+	return concurrency.RunParallel(ctx, len(numbers), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		return r.downloadMessageKeys(ctx, &korvelv1.GetEscrowRequest{Epoch: numbers[index]}, signingKeys, r.epochs[numbers[index]])
 	})
 }
@@ -226,7 +231,7 @@ func (r *exportedKeyReader) downloadMessageKeys(
 		return err
 	}
 	epoch.hasDeposit = err == nil
-	innerLayer, outerErr := escrow.DecryptDeposit(g.id[:], number, g.device.key, deposit)
+	innerLayer, outerErr := escrow.DecryptDeposit(g.id[:], number, g.device.session.Key(), deposit)
 	if err = cmp.Or(err, outerErr); err == nil {
 		epoch.messageKeys, err = escrow.DecryptForUser(g.id[:], number, signingKeys, deposit.UserKey, innerLayer)
 	}
@@ -241,7 +246,7 @@ func (g *group) downloadDeposit(ctx context.Context, request *korvelv1.GetEscrow
 	body := &korvelv1.Request_GetEscrow{GetEscrow: request}
 	for attemptCount := 1; ; attemptCount++ {
 		response, err := g.call(ctx, &korvelv1.Request{Body: body})
-		if !hasCode(err, korvelv1.Error_ESCROW_REQUIRED) {
+		if !failure.HasCode(err, korvelv1.Error_ESCROW_REQUIRED) {
 			return response.GetEscrow(), err
 		}
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
@@ -255,7 +260,7 @@ func (r *exportedKeyReader) openEpoch(ctx context.Context, number uint64, epoch 
 		return err
 	}
 	epoch.messages, err = epoch.public.NewMessageReader(epoch.messageKeys)
-	return markUnusable(err)
+	return failure.MarkUnusable(err)
 }
 
 // prepareCommit obtains what the device needs to report the changes of the commit that ends epoch.
@@ -294,7 +299,7 @@ func (r *exportedKeyReader) authenticateEpoch(ctx context.Context, public *mls.P
 	if r.contexts[public.Epoch()] == string(public.Context().Marshal()) {
 		return nil
 	} else if r.history == nil {
-		return fmt.Errorf("%w: the GroupContext of epoch %d is not the one that the device had", errUnusableJoin, public.Epoch())
+		return fmt.Errorf("%w: the GroupContext of epoch %d is not the one that the device had", failure.ErrUnusableJoin, public.Epoch())
 	}
 	contexts := map[uint64]string{}
 	err := r.history.replayCommits(ctx, public.Epoch(), public, func(previous *mls.GroupContext, _ *mls.CommitSummary) {
@@ -315,7 +320,7 @@ func (g *group) downloadEpoch(ctx context.Context, epoch uint64) (*mls.PublicGro
 	}
 	public, err := g.buildPublicGroup(ctx, response.GetTree().GetGroupInfo(), response.GetTree().GetTree())
 	if err == nil && public.Epoch() != epoch {
-		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, expected %d", errInvalidResponse, public.Epoch(), epoch)
+		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, expected %d", failure.ErrInvalidResponse, public.Epoch(), epoch)
 	}
 	return public, err
 }

@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
@@ -24,7 +27,7 @@ const evictionCheckInterval = 5 * time.Second
 // loadReportedEvictions resumes the checks after a restart.
 func (g *group) loadReportedEvictions() error {
 	var stored escrowpb.VerifiedEvictions
-	encoded, err := g.device.writer.FindIntact(formerMembersPrefix + g.id.String())
+	encoded, err := g.device.writer.FindIntact(persist.FormerMembersPrefix + g.id.String())
 	err = cmp.Or(err, stored.UnmarshalVT(encoded))
 	g.escrow.hasReportedEvictions.Store(slices.ContainsFunc(stored.Evictions, (*escrowpb.Eviction).GetIsReported))
 	return err
@@ -36,7 +39,7 @@ func (g *group) needsEvictionCheck(view groupstate.State) bool {
 
 func (g *group) scheduleEvictionCheck(view groupstate.State) {
 	if g.needsEvictionCheck(view) {
-		g.device.scheduleTask(&g.escrow.endCheckTask, g.checkEvictions)
+		g.device.session.ScheduleTask(&g.escrow.endCheckTask, g.checkEvictions)
 	}
 }
 
@@ -55,7 +58,7 @@ func (g *group) checkEvictions(ctx context.Context) error {
 	}
 	if errors.Is(err, errNotActive) {
 		return nil
-	} else if err != nil && !isUnusable(err) && !errors.Is(err, ErrNotMember) {
+	} else if err != nil && !failure.IsUnusable(err) && !errors.Is(err, failure.ErrNotMember) {
 		return err
 	}
 	g.escrow.lastCheckedEpoch.Store(epoch)
@@ -89,7 +92,7 @@ func (g *group) reportEndedEvictions(ctx context.Context, epoch uint64, candidat
 	for _, includeRejoiningUsers := range []bool{false, true} { // That option reads every member's row.
 		request := &korvelv1.GetEvictionsRequest{Epoch: epoch, IncludeRejoiningUsers: includeRejoiningUsers}
 		var response *korvelv1.Response
-		err := g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
+		err := g.device.session.RunDeferred(ctx, func(ctx context.Context) (err error) {
 			response, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetEvictions{GetEvictions: request}})
 			return err
 		})
@@ -110,11 +113,11 @@ func (g *group) reportEndedEvictions(ctx context.Context, epoch uint64, candidat
 		return err
 	}
 	return g.updateActive(func(t *transaction) error {
-		return t.reportEvictions(func(evictions escrow.Evictions) (changes []MemberChange) {
+		return t.reportEvictions(func(evictions escrow.Evictions) (changes []inbox.MemberChange) {
 			for _, eviction := range t.selectEndableEvictions(evictions).List() {
 				if earlier := candidates[eviction.User]; earlier != nil && earlier.LastDepositEpoch == eviction.LastDepositEpoch {
 					eviction.IsReported = false
-					changes = append(changes, MemberChange{eviction.User, MemberRemovedByService})
+					changes = append(changes, inbox.MemberChange{User: eviction.User, Kind: inbox.MemberRemovedByService})
 				}
 			}
 			return changes

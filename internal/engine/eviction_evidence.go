@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
@@ -40,7 +41,7 @@ func (v *evictionVerifier) verifyUsers(ctx context.Context, users []string) (sel
 		return nil, err
 	}
 	for _, verify := range []func(context.Context, []string) error{v.verifyByAttestation, v.verifyByHistory} {
-		if err := verify(ctx, unverifiedUsers); err != nil && !isUnusable(err) {
+		if err := verify(ctx, unverifiedUsers); err != nil && !failure.IsUnusable(err) {
 			return nil, err
 		}
 		unverifiedUsers = slices.DeleteFunc(unverifiedUsers, func(user string) bool {
@@ -79,7 +80,7 @@ func (v *evictionVerifier) verifyByAttestation(ctx context.Context, users []stri
 			}
 			return nil
 		})
-		return markUnusable(err)
+		return failure.MarkUnusable(err)
 	})
 	if err != nil {
 		return err
@@ -136,14 +137,14 @@ func (v *evictionVerifier) storeVerified(users []string, joinSequence uint64) er
 // attestEvictions is the background work after an own commit in a group with evicted users. It spares members
 // who join later the replay of commits, which may have expired by then.
 func (g *group) attestEvictions(ctx context.Context) error {
-	err := g.device.runDeferred(ctx, func(ctx context.Context) error {
+	err := g.device.session.RunDeferred(ctx, func(ctx context.Context) error {
 		view := g.getView()
 		if view.Epoch != g.escrow.lastOwnEpoch.Load() { // The later committer attests.
 			return nil
 		}
 		return g.submitAttestation(ctx, view.Epoch)
 	})
-	if isUnusable(err) || isAnyError(err, errNotActive, mls.ErrWrongEpoch, ErrQuotaExceeded) {
+	if failure.IsUnusable(err) || failure.IsAny(err, errNotActive, mls.ErrWrongEpoch, failure.ErrQuotaExceeded) {
 		return nil
 	}
 	return err
@@ -177,7 +178,7 @@ func (g *group) submitAttestation(ctx context.Context, epoch uint64) error {
 func (g *group) scheduleAttestation(view groupstate.State) {
 	e := &g.escrow
 	if view.IsActive() && view.Epoch == e.lastOwnEpoch.Load() && e.needsAttestation.CompareAndSwap(true, false) {
-		g.device.scheduleTask(&e.attestationTask, g.attestEvictions)
+		g.device.session.ScheduleTask(&e.attestationTask, g.attestEvictions)
 	}
 }
 

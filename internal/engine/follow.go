@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 
+	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
-	// backgroundFetchBytes keeps the replies in flight small, since a refresh may start at any time.
-	backgroundFetchBytes = 64 << 10
 	foregroundFetchBytes = 1 << 20
 	estimatedRecordBytes = 2 << 10
 	// maxTransactionRecords bounds the time for which a transaction holds a CPU slot.
@@ -25,12 +27,12 @@ func (g *group) followLog(ctx context.Context) (err error) {
 		switch g.planBackgroundStep() {
 		case groupstate.StepApply:
 			if err = g.device.waitForOutputCapacity(ctx); err == nil {
-				err = g.applyQueue(withPriority(ctx, priorityMessages))
+				err = g.applyQueue(cpulimit.WithPriority(ctx, cpulimit.PriorityMessages))
 			}
 		case groupstate.StepFetch:
 			err = g.fetchInBackground(ctx)
 		case groupstate.StepJoin:
-			err = g.device.runDeferred(ctx, g.join)
+			err = g.device.session.RunDeferred(ctx, g.join)
 		case groupstate.StepApplyRemoval:
 			err = g.followRemoval(ctx)
 		default:
@@ -51,10 +53,10 @@ func (g *group) fetchInBackground(ctx context.Context) error {
 	d := g.device
 	// Only followLog applies the records that arrive meanwhile, which may be those that fill the queues.
 	canAdvance := func() bool { return d.hasQueueCapacity() || len(g.getApplicableRecords()) > 0 }
-	if err := d.capacityChanged.waitUntil(ctx, canAdvance); err != nil {
+	if err := d.capacityChanged.WaitUntil(ctx, canAdvance); err != nil {
 		return err
 	}
-	return d.runDeferred(ctx, func(ctx context.Context) error {
+	return d.session.RunDeferred(ctx, func(ctx context.Context) error {
 		if g.planBackgroundStep() != groupstate.StepFetch || !d.hasQueueCapacity() {
 			return nil
 		}
@@ -64,7 +66,7 @@ func (g *group) fetchInBackground(ctx context.Context) error {
 
 // waitForOutputCapacity waits until the store and the application have taken enough of the earlier results.
 func (d *Device) waitForOutputCapacity(ctx context.Context) error {
-	if err := d.capacityChanged.waitUntil(ctx, d.inbox.hasCapacity); err != nil {
+	if err := d.capacityChanged.WaitUntil(ctx, d.inbox.HasCapacity); err != nil {
 		return err
 	}
 	return d.writer.WaitForCapacity(ctx)
@@ -87,7 +89,7 @@ func (g *group) followRemoval(ctx context.Context) error {
 	}
 	request := &korvelv1.FetchRequest{AfterSequence: view.Sequence, MaxBytes: 1}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
-	if err != nil && !errors.Is(err, ErrNotMember) {
+	if err != nil && !errors.Is(err, failure.ErrNotMember) {
 		return err
 	}
 	fetched := response.GetFetch()
@@ -118,7 +120,7 @@ func (t *transaction) applyIndexedRemoval() error {
 		t.reportLostJoin(view.Membership)
 		t.endMembership()
 		t.Sequence = max(t.Sequence, sequence)
-		t.addEvent(EventRemoved, &korvelv1.Record{Sequence: t.Sequence}, nil)
+		t.addEvent(inbox.EventRemoved, &korvelv1.Record{Sequence: t.Sequence}, nil)
 	}
 	return nil
 }
@@ -142,10 +144,10 @@ func (g *group) endMembershipAtCursor(cursor uint64, fetched *korvelv1.FetchResp
 // applySubmittedQueue is the job of work, which runs in a CPU slot. It leaves any waiting to followLog.
 func (g *group) applySubmittedQueue(work groupstate.Actions) {
 	var err error
-	hasCapacity := g.device.inbox.hasCapacity() && g.device.writer.HasCapacity()
-	if c := g.device.connection.Load(); hasCapacity && c != nil && c.addWork() {
+	hasCapacity := g.device.inbox.HasCapacity() && g.device.writer.HasCapacity()
+	if c := g.device.session.FindConnection(); hasCapacity && c != nil && c.AddWork() {
 		err = g.updateActive(func(t *transaction) error { return t.applyQueuedRecords(0) })
-		c.goroutines.Done()
+		c.EndWork()
 	}
 	g.handleEvent(groupstate.WorkEnded{Work: work})
 	if err != nil || !hasCapacity {
@@ -178,7 +180,7 @@ func (g *group) applyQueue(ctx context.Context) error {
 				return err
 			}
 			continue
-		} else if !errors.Is(err, errAccountBehind) {
+		} else if !errors.Is(err, failure.ErrAccountBehind) {
 			return err
 		}
 		checkedHead = g.getView().Head
@@ -211,10 +213,10 @@ func (g *group) fetchKnownRecords(ctx context.Context) error {
 	if view := g.getView(); !view.NeedsRecords() {
 		return nil
 	} else if !view.IsRefreshing() { // A refresh waits for no other work.
-		if err := g.logMutex.lock(ctx); err != nil {
+		if err := g.logMutex.Lock(ctx); err != nil {
 			return err
 		}
-		defer g.logMutex.unlock()
+		defer g.logMutex.Unlock()
 	}
 	if len(g.getApplicableRecords()) > 0 || !g.getView().NeedsRecords() {
 		return nil
@@ -224,10 +226,10 @@ func (g *group) fetchKnownRecords(ctx context.Context) error {
 
 func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) error {
 	view := g.getView()
-	request.AfterSequence, request.MaxBytes = view.Sequence, limitFetchBytes(ctx, request.MaxBytes)
+	request.AfterSequence, request.MaxBytes = view.Sequence, session.LimitFetchBytes(ctx, request.MaxBytes)
 	request.AllowAbridged = view.AcceptsAbridgedFetch()
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
-	isRefused := errors.Is(err, ErrNotMember)
+	isRefused := errors.Is(err, failure.ErrNotMember)
 	if err != nil && !isRefused {
 		return err
 	}
@@ -236,7 +238,7 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 	if len(records) > 0 {
 		if records[0].Sequence <= view.Sequence {
 			return fmt.Errorf("%w: fetch after sequence %d returned sequence %d",
-				errInvalidResponse, view.Sequence, records[0].Sequence)
+				failure.ErrInvalidResponse, view.Sequence, records[0].Sequence)
 		}
 		lastMissing = getPreviousSequence(records[0])
 	} else if entry := view.Membership; entry.GetState() != korvelv1.Membership_MEMBER &&
@@ -277,7 +279,7 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 		} else if g.getView().Membership.GetSequence() > view.Membership.GetSequence() {
 			return g.sendFetch(ctx, request.CloneVT())
 		}
-		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", errInvalidResponse, g.id, lastMissing, view.Head)
+		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", failure.ErrInvalidResponse, g.id, lastMissing, view.Head)
 	}
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/refresh"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
@@ -38,13 +40,13 @@ func (a *account) useGeneration(ctx context.Context, operationType virtualclient
 			return err
 		}
 		err = use(next)
-		isOutdated := isAnyError(err, errAccountBehind, credential.ErrInvalidSuccessor, virtualclient.ErrGenerationConsumed) ||
-			hasCode(err, korvelv1.Error_STALE_CREDENTIAL)
+		isOutdated := failure.IsAny(err, failure.ErrAccountBehind, credential.ErrInvalidSuccessor, virtualclient.ErrGenerationConsumed) ||
+			failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL)
 		// With ErrInvalidKeyPackage, the invalid successor is another user's.
 		if !isOutdated || errors.Is(err, mls.ErrInvalidKeyPackage) {
 			return err
 		}
-		if hasCode(err, korvelv1.Error_STALE_CREDENTIAL) && attemptCount > 1 {
+		if failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL) && attemptCount > 1 {
 			a.renewDistrustedCredential()
 		}
 		if err := errors.Join(a.sync(ctx), backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))); err != nil {
@@ -65,10 +67,10 @@ func (a *account) takeGeneration(ctx context.Context, operationType virtualclien
 			continue
 		}
 		if operationType == virtualclient.OperationLeafNode && remainingCount < max(1, a.estimateRetryCount()) {
-			d.scheduleTask(&a.reserveTask, a.reserveForRetries)
+			d.session.ScheduleTask(&a.reserveTask, a.reserveForRetries)
 		}
-		d.observe(Observation{
-			Kind: ObservedGeneration, EpochID: next.EpochID, OperationType: uint8(operationType), Generation: next.Number,
+		d.observe(api.Observation{
+			Kind: api.ObservedGeneration, EpochID: next.EpochID, OperationType: uint8(operationType), Generation: next.Number,
 		})
 		return next, nil
 	}
@@ -128,10 +130,10 @@ func (a *account) addRanges(ranges ...*korvelv1.GenerationRange) {
 
 // reserveGenerations makes one attempt to have minCount generations reserved.
 func (a *account) reserveGenerations(ctx context.Context, operationType virtualclient.OperationType, minCount uint32) error {
-	if err := a.operationMutex.lock(ctx); err != nil {
+	if err := a.operationMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer a.operationMutex.unlock()
+	defer a.operationMutex.Unlock()
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
 	}
@@ -139,14 +141,14 @@ func (a *account) reserveGenerations(ctx context.Context, operationType virtualc
 	if request == nil {
 		return nil
 	}
-	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReserveGenerations{ReserveGenerations: request}})
+	response, err := a.device.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReserveGenerations{ReserveGenerations: request}})
 	switch reserved := response.GetGenerationRange(); {
-	case hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL):
+	case failure.HasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL):
 		return a.sync(ctx)
-	case hasCode(err, korvelv1.Error_GENERATIONS_EXHAUSTED):
+	case failure.HasCode(err, korvelv1.Error_GENERATIONS_EXHAUSTED):
 		_, err = a.attemptInnerCommit(ctx, virtualclient.InnerChange{})
 	case err == nil && reserved.GetCount() == 0:
-		return fmt.Errorf("%w: empty GenerationRange", errInvalidResponse)
+		return fmt.Errorf("%w: empty GenerationRange", failure.ErrInvalidResponse)
 	case err == nil:
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -176,7 +178,7 @@ func (a *account) buildReservation(operationType virtualclient.OperationType, mi
 
 // consumeIfRefused consumes operation if err says that its request was not and will not be applied.
 func (d *Device) consumeIfRefused(operation *virtualclient.Operation, err error) {
-	if hasCode(err, korvelv1.Error_STALE_CREDENTIAL, korvelv1.Error_KEY_PACKAGE_REJECTED, korvelv1.Error_ALREADY_EXISTS,
+	if failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL, korvelv1.Error_KEY_PACKAGE_REJECTED, korvelv1.Error_ALREADY_EXISTS,
 		korvelv1.Error_INVALID_ARGUMENT, korvelv1.Error_TOO_LARGE) {
 		d.consumeOperation(operation)
 	}
@@ -193,9 +195,25 @@ func (d *Device) consumeOperation(operation *virtualclient.Operation) {
 	}
 	d.keyring.Consume(operation)
 	if d.writer != nil {
-		d.scheduleTask(&d.keyringTask, func(ctx context.Context) error {
+		d.session.ScheduleTask(&d.keyringTask, func(ctx context.Context) error {
 			defer d.saveKeyring()
 			return backoff.Sleep(ctx, keyringSaveDelay)
 		})
 	}
+}
+
+// computeDueTime returns the service's time after delay, in Unix milliseconds.
+func (t *transaction) computeDueTime(delay time.Duration) int64 {
+	return t.group.device.session.Clock().ReadTime().Add(delay).UnixMilli()
+}
+
+func (a *account) hasPendingRevocation() bool {
+	return readLocked(a, func() bool {
+		for _, status := range a.revocations {
+			if !status.Done {
+				return true
+			}
+		}
+		return false
+	})
 }

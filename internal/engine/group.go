@@ -6,7 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -24,16 +28,16 @@ import (
 //  7. mutex
 type group struct {
 	device *Device
-	id     GroupID
+	id     api.GroupID
 	// callCount and isPermanent are guarded by Device.groupsMutex.
 	callCount   int32
 	isPermanent bool
 
 	// rebuildMutex lets one call at a time replace the other members' leaves.
-	rebuildMutex contextMutex
-	rebuildTask  task
+	rebuildMutex concurrency.ContextMutex
+	rebuildTask  session.Task
 	// logMutex lets concurrent calls share one download: a join while the group is inactive, or else a fetch.
-	logMutex contextMutex
+	logMutex concurrency.ContextMutex
 	// startedJoins numbers the attempts to join. completedJoin is guarded by logMutex.
 	startedJoins  atomic.Uint32
 	completedJoin uint32
@@ -80,10 +84,10 @@ func (g *group) handleEvent(event groupstate.Event) (view groupstate.State) {
 
 // schedule starts the background work that the group needs. It does not block.
 func (g *group) schedule() {
-	d, c := g.device, g.device.connection.Load()
+	d, c := g.device, g.device.session.FindConnection()
 	event := groupstate.Polled{
-		NowMs:    d.clock.readTime().UnixMilli(),
-		IsOnline: c != nil && c.ctx.Err() == nil, IsPassive: d.config.Hooks.DisableRefresh,
+		NowMs:    d.session.Clock().ReadTime().UnixMilli(),
+		IsOnline: c != nil && c.Context().Err() == nil, IsPassive: d.config.Hooks.DisableRefresh,
 	}
 	g.mutex.Lock()
 	event.Queue = g.queue.describe(g.view.Sequence)
@@ -112,20 +116,20 @@ func (g *group) performActions(actions groupstate.Actions, view *groupstate.Stat
 		case groupstate.Report:
 			g.spawnWork(action, g.reportVerifiedEpochs)
 		case groupstate.ApplyHandshakes:
-			d.config.Shared.limiter.submit(priorityHandshakes, func() { g.applySubmittedQueue(action) })
+			d.config.Shared.limiter.Submit(cpulimit.PriorityHandshakes, func() { g.applySubmittedQueue(action) })
 		case groupstate.ApplyMessages:
-			d.config.Shared.limiter.submit(priorityMessages, func() { g.applySubmittedQueue(action) })
+			d.config.Shared.limiter.Submit(cpulimit.PriorityMessages, func() { g.applySubmittedQueue(action) })
 		case groupstate.Download:
 			d.scheduleDownloads()
 		case groupstate.WakeFetch:
 			if !d.hasQueueCapacity() {
-				d.capacityChanged.broadcast()
+				d.capacityChanged.Broadcast()
 			}
 		case groupstate.WakeRepairWaiters:
-			d.repairChanged.broadcast()
+			d.repairChanged.Broadcast()
 		case groupstate.SetTimer:
 			dueTime, _ := view.GetMaintenanceTime()
-			time.AfterFunc(time.UnixMilli(dueTime).Sub(d.clock.readTime())+time.Millisecond, func() {
+			time.AfterFunc(time.UnixMilli(dueTime).Sub(d.session.Clock().ReadTime())+time.Millisecond, func() {
 				g.handleEvent(groupstate.TimerFired{})
 				g.schedule()
 			})
@@ -135,27 +139,21 @@ func (g *group) performActions(actions groupstate.Actions, view *groupstate.Stat
 
 // spawnWork runs step in a goroutine of the current connection until it succeeds.
 func (g *group) spawnWork(work groupstate.Actions, step func(context.Context) error) {
-	d, c := g.device, g.device.connection.Load()
-	isStarted := c != nil && c.spawn(func() {
-		d.retry(c.ctx, step)
+	d, c := g.device, g.device.session.FindConnection()
+	isStarted := c != nil && c.Spawn(func() {
+		d.session.Retry(c.Context(), step)
 		g.handleEvent(groupstate.WorkEnded{Work: work})
 	})
 	if isStarted {
 		return
 	}
 	g.handleEvent(groupstate.WorkAborted{Work: work})
-	if d.connection.Load() != c { // The abort may have dropped a request of the newer connection.
+	if d.session.FindConnection() != c { // The abort may have dropped a request of the newer connection.
 		g.handleEvent(groupstate.WorkRequested{Work: work})
 	}
 }
 
 // call sends request for this group.
 func (g *group) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
-	request.GroupId = g.id[:]
-	if request.GetFetch() != nil || request.GetGetJoin() != nil || request.GetGetTree() != nil {
-		var finishCall func()
-		ctx, finishCall = g.device.refresher.blockedReads.observeCall(ctx, g.id)
-		defer finishCall()
-	}
-	return g.device.call(ctx, request)
+	return g.device.session.CallGroup(ctx, g.id[:], request)
 }

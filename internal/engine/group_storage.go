@@ -6,7 +6,10 @@ import (
 	"slices"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 )
@@ -34,7 +37,7 @@ type treeVersion struct {
 	deltaBytes int64
 }
 
-func formatTreeKey(prefix string, id GroupID, index int) string {
+func formatTreeKey(prefix string, id api.GroupID, index int) string {
 	return fmt.Sprintf("%s%s/%04x", prefix, id, index)
 }
 
@@ -50,7 +53,7 @@ func (g *group) adoptStoredProgress(stored *storepb.Progress) {
 }
 
 func (g *group) loadState() error {
-	value, err := g.device.writer.Get(statePrefix + g.id.String())
+	value, err := g.device.writer.Get(persist.StatePrefix + g.id.String())
 	if err != nil {
 		return err
 	}
@@ -73,7 +76,7 @@ func (g *group) loadState() error {
 		// Format version 1 stored proposals without verifying them.
 		state.proposals = slices.DeleteFunc(state.proposals, func(body []byte) bool {
 			_, err := verifyServiceRemove(state.mls, body)
-			return err != nil && !isTransient(err)
+			return err != nil && !failure.IsTransient(err)
 		})
 		g.secrets.secretState = state
 	}
@@ -89,7 +92,7 @@ func (g *group) loadTree(stored *storedTree) (*mls.Tree, error) {
 	}
 	stored.versions = []treeVersion{{tree: tree}}
 	for index := range bits.OnesCount64(stored.counter) {
-		delta, err := g.device.writer.Get(formatTreeKey(deltaPrefix, g.id, index))
+		delta, err := g.device.writer.Get(formatTreeKey(persist.DeltaPrefix, g.id, index))
 		if err != nil {
 			return nil, err
 		}
@@ -116,9 +119,9 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	}
 	e, name := stateEncoder{transaction: t}, t.group.id.String()
 	progress := t.Encode()
-	e.changes = append(t.removalChanges, encodeChange(progressPrefix+name, progress))
+	e.changes = append(t.removalChanges, persist.EncodeChange(persist.ProgressPrefix+name, progress))
 	if !t.IsNew() && t.group.getView().IsNew() {
-		e.changes = append(e.changes, store.Change{Key: transferPrefix + name})
+		e.changes = append(e.changes, store.Change{Key: persist.TransferPrefix + name})
 	}
 	e.encodeLostTree()
 	if err := e.encodeRecoveryState(); err != nil {
@@ -126,7 +129,7 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	}
 	if t.mls == nil {
 		e.deleteTree()
-		return append(e.changes, store.Change{Key: statePrefix + name}), nil
+		return append(e.changes, store.Change{Key: persist.StatePrefix + name}), nil
 	}
 	if err := e.encodeTree(t.mls.Tree()); err != nil {
 		return nil, err
@@ -139,11 +142,11 @@ func (t *transaction) encodeChanges() ([]store.Change, error) {
 	} else if e.stored.SnapshotBytes > 0 {
 		t.secretState = secretState{}
 	}
-	return append(e.changes, encodeChange(statePrefix+name, &e.stored)), nil
+	return append(e.changes, persist.EncodeChange(persist.StatePrefix+name, &e.stored)), nil
 }
 
-func encodeProgress(id GroupID, progress groupstate.Progress) store.Change {
-	return encodeChange(progressPrefix+id.String(), progress.Encode())
+func encodeProgress(id api.GroupID, progress groupstate.Progress) store.Change {
+	return persist.EncodeChange(persist.ProgressPrefix+id.String(), progress.Encode())
 }
 
 func (e *stateEncoder) encodeTree(tree *mls.Tree) error {
@@ -163,7 +166,7 @@ func (e *stateEncoder) encodeTree(tree *mls.Tree) error {
 	}
 	e.stored.SnapshotBytes = int64(len(snapshot))
 	for index, chunk := range slices.Collect(slices.Chunk(snapshot, chunkBytes)) {
-		e.changes = append(e.changes, store.Change{Key: formatTreeKey(chunkPrefix, e.group.id, index), Value: chunk})
+		e.changes = append(e.changes, store.Change{Key: formatTreeKey(persist.ChunkPrefix, e.group.id, index), Value: chunk})
 	}
 	return nil
 }
@@ -181,16 +184,16 @@ func (e *stateEncoder) encodeDelta(tree *mls.Tree) (isStored bool, err error) {
 	if err != nil || version.deltaBytes > e.tree.snapshotBytes {
 		return false, err
 	}
-	e.deleteKeys(deltaPrefix, deltaCount, len(versions)-1)
-	e.changes = append(e.changes, store.Change{Key: formatTreeKey(deltaPrefix, e.group.id, deltaCount-1), Value: delta})
+	e.deleteKeys(persist.DeltaPrefix, deltaCount, len(versions)-1)
+	e.changes = append(e.changes, store.Change{Key: formatTreeKey(persist.DeltaPrefix, e.group.id, deltaCount-1), Value: delta})
 	e.tree = &storedTree{e.tree.snapshotBytes, e.tree.counter + 1, append(versions[:deltaCount:deltaCount], version), e.tree.reader}
 	return true, nil
 }
 
 func (e *stateEncoder) deleteTree() {
 	if e.tree != nil {
-		e.deleteKeys(chunkPrefix, 0, countChunks(e.tree.snapshotBytes))
-		e.deleteKeys(deltaPrefix, 0, len(e.tree.versions)-1)
+		e.deleteKeys(persist.ChunkPrefix, 0, countChunks(e.tree.snapshotBytes))
+		e.deleteKeys(persist.DeltaPrefix, 0, len(e.tree.versions)-1)
 		e.tree = nil
 	}
 }

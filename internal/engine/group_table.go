@@ -3,9 +3,11 @@ package engine
 import (
 	"maps"
 	"slices"
+
+	"korvel.example/korvel/internal/engine/api"
 )
 
-func (d *Device) findGroup(id GroupID) *group {
+func (d *Device) findGroup(id api.GroupID) *group {
 	d.groupsMutex.RLock()
 	defer d.groupsMutex.RUnlock()
 	return d.groups[id]
@@ -18,7 +20,7 @@ func (d *Device) getGroups() []*group {
 }
 
 // getOrAddGroup is for an id that the store, the account or a sibling lists. The entry is permanent.
-func (d *Device) getOrAddGroup(id GroupID) *group {
+func (d *Device) getOrAddGroup(id api.GroupID) *group {
 	d.groupsMutex.Lock()
 	defer d.groupsMutex.Unlock()
 	g := d.getOrAddGroupLocked(id)
@@ -26,7 +28,7 @@ func (d *Device) getOrAddGroup(id GroupID) *group {
 	return g
 }
 
-func (d *Device) getOrAddGroupLocked(id GroupID) *group {
+func (d *Device) getOrAddGroupLocked(id api.GroupID) *group {
 	if d.groups[id] == nil {
 		d.groups[id] = &group{device: d, id: id}
 	}
@@ -34,7 +36,7 @@ func (d *Device) getOrAddGroupLocked(id GroupID) *group {
 }
 
 // acquireGroup is for an id from the application, which may name no group. The caller must call release.
-func (d *Device) acquireGroup(id GroupID) *group {
+func (d *Device) acquireGroup(id api.GroupID) *group {
 	d.groupsMutex.Lock()
 	defer d.groupsMutex.Unlock()
 	g := d.getOrAddGroupLocked(id)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 )
 
@@ -24,7 +26,7 @@ type Hooks struct {
 	// link for a round trip and byteCount bytes.
 	DelayInvitedRequest func(ctx context.Context, byteCount int)
 	// HandleRefreshStart is called for each refresh attempt, in the order of their starts. It must not block.
-	HandleRefreshStart func(GroupID)
+	HandleRefreshStart func(api.GroupID)
 	// MaxTransferBytes replaces maxTransferBytes, which only an account with thousands of groups reaches.
 	MaxTransferBytes int
 	// ClientVersion, unless zero, is announced instead of korvelv1.ClientVersion.
@@ -43,12 +45,12 @@ func servesOtherUser(summary *mls.CommitSummary) bool {
 	previousCounts := map[string]uint64{}
 	for _, change := range slices.Concat(summary.Removed, summary.Updated) {
 		if change.New == nil || change.Index != summary.Committer {
-			previous := readCredential(change.Old.Credential)
+			previous := trust.ReadCredential(change.Old.Credential)
 			previousCounts[previous.User] = previous.RevocationCount
 		}
 	}
 	isRefresh := func(change mls.LeafChange) bool {
-		next := readCredential(change.New.Credential)
+		next := trust.ReadCredential(change.New.Credential)
 		previousCount, hadLeaf := previousCounts[next.User]
 		return hadLeaf && next.RevocationCount > previousCount
 	}

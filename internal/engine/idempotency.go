@@ -15,7 +15,11 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -29,10 +33,10 @@ const (
 )
 
 // SendWithKey is Send, but the calls with one group and key log one message.
-func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, key string) (Position, error) {
+func (d *Device) SendWithKey(ctx context.Context, id api.GroupID, plaintext []byte, key string) (api.Position, error) {
 	if len(key) == 0 || len(key) > maxIdempotencyKeyBytes {
-		return Position{}, fmt.Errorf("%w: idempotency key has %d bytes, expected 1 to %d",
-			ErrInvalidArgument, len(key), maxIdempotencyKeyBytes)
+		return api.Position{}, fmt.Errorf("%w: idempotency key has %d bytes, expected 1 to %d",
+			failure.ErrInvalidArgument, len(key), maxIdempotencyKeyBytes)
 	}
 	call := keyedCall{id, key}
 	startTime := d.sendLog.findStartTime(ctx, call)
@@ -45,7 +49,7 @@ func (d *Device) SendWithKey(ctx context.Context, id GroupID, plaintext []byte, 
 
 // keyedCall identifies the calls of SendWithKey that log one message.
 type keyedCall struct {
-	group GroupID
+	group api.GroupID
 	key   string
 }
 
@@ -77,14 +81,14 @@ type sendLog struct {
 	lockedKeys sync.Map
 	// startTimes maps each keyedCall that has recently failed to the time.Time of its first call.
 	startTimes  sync.Map
-	cleanupTask task
+	cleanupTask session.Task
 	writerOnce  sync.Once
 	writer      *persist.Writer
 }
 
 // getSendLogWriter returns the device's writer, or one in memory if the device has no store.
 func (d *Device) getSendLogWriter() *persist.Writer {
-	d.sendLog.writerOnce.Do(func() { d.sendLog.writer = cmp.Or(d.writer, persist.NewWriter(store.NewMemory(), d.stop)) })
+	d.sendLog.writerOnce.Do(func() { d.sendLog.writer = cmp.Or(d.writer, persist.NewWriter(store.NewMemory(), d.session.Stop)) })
 	return d.sendLog.writer
 }
 
@@ -104,7 +108,7 @@ func (s *idempotentSend) useEntry(ctx context.Context, use func() error) error {
 		holder, isLocked := s.device.sendLog.lockedKeys.LoadOrStore(s.storeKey, released)
 		if !isLocked {
 			break
-		} else if err := waitForChannel(ctx, holder.(chan struct{})); err != nil {
+		} else if err := concurrency.WaitForChannel(ctx, holder.(chan struct{})); err != nil {
 			return err
 		}
 	}
@@ -114,19 +118,19 @@ func (s *idempotentSend) useEntry(ctx context.Context, use func() error) error {
 	if err != nil {
 		return err
 	} else if err := s.stored.UnmarshalVT(value); err != nil {
-		return fmt.Errorf("%w: decoding key %q: %w", ErrStorage, s.storeKey, err)
+		return fmt.Errorf("%w: decoding key %q: %w", failure.ErrStorage, s.storeKey, err)
 	}
 	return use()
 }
 
 func (s *idempotentSend) saveEntry() {
-	s.stored.ExpiryUnixMs = s.device.clock.readRetentionTime().Add(idempotencyKeyLifetime).UnixMilli()
-	s.device.getSendLogWriter().Enqueue([]store.Change{encodeChange(s.storeKey, &s.stored)})
+	s.stored.ExpiryUnixMs = s.device.session.Clock().ReadRetentionTime().Add(idempotencyKeyLifetime).UnixMilli()
+	s.device.getSendLogWriter().Enqueue([]store.Change{persist.EncodeChange(s.storeKey, &s.stored)})
 }
 
 // saveRequest queues request for the store. It must be durable before it is submitted.
 func (s *idempotentSend) saveRequest(request *korvelv1.SendRequest, epoch uint64) {
-	s.stored.Request, s.stored.Epoch = encodeChange("", request).Value, epoch
+	s.stored.Request, s.stored.Epoch = persist.EncodeChange("", request).Value, epoch
 	if s.tracker.hasUnknownOutcome.Load() {
 		s.stored.EarlierSequence = s.tracker.sequence
 	}
@@ -134,15 +138,15 @@ func (s *idempotentSend) saveRequest(request *korvelv1.SendRequest, epoch uint64
 }
 
 // sendOnce is sendUntilAccepted, unless an earlier call with the same key has logged the message.
-func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err error) {
+func (m *outgoingMessage) sendOnce(ctx context.Context) (position api.Position, err error) {
 	d, s := m.group.device, m.idempotency
-	defer d.scheduleTask(&d.sendLog.cleanupTask, d.cleanSendLog)
-	s.storeKey = fmt.Sprintf("%s%s/%x", sentPrefix, m.group.id, sha256.Sum256([]byte("korvel idempotency key "+s.key)))
+	defer d.session.ScheduleTask(&d.sendLog.cleanupTask, d.cleanSendLog)
+	s.storeKey = fmt.Sprintf("%s%s/%x", persist.SentPrefix, m.group.id, sha256.Sum256([]byte("korvel idempotency key "+s.key)))
 	mac := hmac.New(sha256.New, []byte(s.key))
 	mac.Write(m.plaintext)
 	err = s.useEntry(ctx, func() (err error) {
 		if s.stored.PlaintextMac != nil && !hmac.Equal(s.stored.PlaintextMac, mac.Sum(nil)) {
-			return fmt.Errorf("%w: idempotency key %q was used with another plaintext", ErrInvalidArgument, s.key)
+			return fmt.Errorf("%w: idempotency key %q was used with another plaintext", failure.ErrInvalidArgument, s.key)
 		}
 		s.stored.PlaintextMac = mac.Sum(nil)
 		position, err = m.resumeSend(ctx)
@@ -157,7 +161,7 @@ func (m *outgoingMessage) sendOnce(ctx context.Context) (position Position, err 
 
 // resumeSend submits the stored request again, which the service recognises if it has logged it. The
 // message is encrypted again only after a refusal, so at most one of its requests can be accepted.
-func (m *outgoingMessage) resumeSend(ctx context.Context) (_ Position, err error) {
+func (m *outgoingMessage) resumeSend(ctx context.Context) (_ api.Position, err error) {
 	stored := &m.idempotency.stored
 	ctx, tracker := m.group.trackOutcome(ctx, m.group.getView().Sequence)
 	m.idempotency.tracker = tracker
@@ -165,9 +169,9 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (_ Position, err error
 	if stored.Sequence != 0 {
 		isLost, err := m.group.checkLostRecord(ctx, stored.Sequence)
 		if err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		} else if !isLost {
-			return Position{Sequence: stored.Sequence, Epoch: stored.Epoch}, nil
+			return api.Position{Sequence: stored.Sequence, Epoch: stored.Epoch}, nil
 		}
 		tracker.addEarlierTransmission(stored.Sequence)
 		stored.Sequence = 0
@@ -175,14 +179,14 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (_ Position, err error
 	if len(stored.Request) > 0 {
 		request := &korvelv1.SendRequest{}
 		if err := request.UnmarshalVT(stored.Request); err != nil {
-			return Position{}, fmt.Errorf("%w: decoding the request in key %q: %w", ErrStorage, m.idempotency.storeKey, err)
+			return api.Position{}, fmt.Errorf("%w: decoding the request in key %q: %w", failure.ErrStorage, m.idempotency.storeKey, err)
 		}
 		tracker.addEarlierTransmission(cmp.Or(stored.EarlierSequence, request.AfterSequence))
 		position, err := m.group.submitMessage(ctx, request, stored.Epoch)
 		if err == nil {
 			return position, nil
 		} else if !isOutdatedMessage(err) {
-			return Position{}, markOutcomeUnknown(err)
+			return api.Position{}, failure.MarkOutcomeUnknown(err)
 		}
 	}
 	return m.sendUntilAccepted(ctx)
@@ -203,16 +207,16 @@ func (g *group) checkLostRecord(ctx context.Context, sequence uint64) (isLost bo
 
 // cleanSendLog is the background work that deletes expired entries.
 func (d *Device) cleanSendLog(ctx context.Context) error {
-	return d.deleteExpiredSends(ctx, d.clock.readRetentionTime())
+	return d.deleteExpiredSends(ctx, d.session.Clock().ReadRetentionTime())
 }
 
 // deleteExpiredSends scans the sendLog at most once in each sendLogCleanupInterval.
 func (d *Device) deleteExpiredSends(ctx context.Context, now time.Time) error {
 	writer, interval := d.getSendLogWriter(), strconv.AppendInt(nil, now.Truncate(sendLogCleanupInterval).Unix(), 10)
-	if cleaned, err := writer.FindIntact(sentCleanupKey); err != nil || bytes.Equal(cleaned, interval) {
+	if cleaned, err := writer.FindIntact(persist.SentCleanupKey); err != nil || bytes.Equal(cleaned, interval) {
 		return err
 	}
-	err := writer.ScanKeys(sentPrefix, func(key string) error {
+	err := writer.ScanKeys(persist.SentPrefix, func(key string) error {
 		s := &idempotentSend{device: d, storeKey: key}
 		err := s.useEntry(ctx, func() error {
 			if s.stored.ExpiryUnixMs < now.UnixMilli() {
@@ -226,7 +230,7 @@ func (d *Device) deleteExpiredSends(ctx context.Context, now time.Time) error {
 		return err
 	})
 	if err == nil {
-		writer.Enqueue([]store.Change{{Key: sentCleanupKey, Value: interval}})
+		writer.Enqueue([]store.Change{{Key: persist.SentCleanupKey, Value: interval}})
 	}
 	return err
 }

@@ -5,6 +5,9 @@ import (
 	"crypto/ed25519"
 	"fmt"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -30,7 +33,7 @@ func Import(config Config, source ImportedAccount) (*Device, error) {
 		return nil, err
 	}
 	d := newDevice(config, &storepb.Account{
-		FormatVersion: storeFormatVersion, User: config.User, DeviceName: config.Name, DeviceKeySeed: source.DeviceKey.Seed(),
+		FormatVersion: persist.StoreFormatVersion, User: config.User, DeviceName: config.Name, DeviceKeySeed: source.DeviceKey.Seed(),
 		Sequence: uint64(1 + len(source.Uploads)), MembershipVersion: source.MembershipVersion,
 	})
 	if err := d.account.applyHello(source.Hello); err != nil {
@@ -82,7 +85,7 @@ func (d *Device) ImportGroup(
 
 // VerifyImportedGroup downloads a group's GroupInfo and tree, validates them as a joiner does, and checks
 // that they describe the device's epoch.
-func (d *Device) VerifyImportedGroup(ctx context.Context, id GroupID) error {
+func (d *Device) VerifyImportedGroup(ctx context.Context, id api.GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
 	body := &korvelv1.Request_GetGroupInfo{GetGroupInfo: &korvelv1.GetGroupInfoRequest{}}
@@ -100,7 +103,7 @@ func (d *Device) VerifyImportedGroup(ctx context.Context, id GroupID) error {
 	}
 	return g.updateActive(func(t *transaction) error {
 		if published.HeadSequence != t.Sequence {
-			return fmt.Errorf("%w: head_sequence is %d, expected %d", errInvalidResponse, published.HeadSequence, t.Sequence)
+			return fmt.Errorf("%w: head_sequence is %d, expected %d", failure.ErrInvalidResponse, published.HeadSequence, t.Sequence)
 		}
 		return t.mls.Public().VerifyGroupInfo(info)
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -25,9 +26,9 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 		}
 		c.recordMissedEpoch(record)
 	case korvelv1.AccountRecord_REVOCATION:
-		if bytes.Equal(record.Body, d.getPublicKey()) {
-			d.stop(ErrRevoked)
-			return ErrRevoked
+		if bytes.Equal(record.Body, d.session.PublicKey()) {
+			d.session.Stop(failure.ErrRevoked)
+			return failure.ErrRevoked
 		} else if c.stored.InnerIsLost || c.hasInnerLeaf(record.Body) {
 			c.stored.RevokedKeys = append(c.stored.RevokedKeys, record.Body)
 		}
@@ -76,8 +77,8 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	transition, err := c.inner.ProcessCommit(message)
 	switch {
 	case errors.Is(err, mls.ErrRemoved):
-		c.device.stop(ErrRevoked)
-		return ErrRevoked
+		c.device.session.Stop(failure.ErrRevoked)
+		return failure.ErrRevoked
 	case errors.Is(err, virtualclient.ErrUnauthorizedCommit):
 		// A resync would join the forged group, so the device refuses to pass this record.
 		return err
@@ -119,16 +120,16 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	// The service certifies what the committer claims. A false claim must not stop the log, or a
 	// thief could block its own revocation.
 	issued, err := d.verifyEpochCredential(epoch, record.Credential)
-	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.getPublicKey())
-	if isTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
+	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.session.PublicKey())
+	if failure.IsTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
 		return err
-	} else if a.credential == nil && record.Kind != korvelv1.AccountRecord_INNER_CREATION && d.trust.isDistrusted(record.Credential) {
+	} else if a.credential == nil && record.Kind != korvelv1.AccountRecord_INNER_CREATION && d.trust.IsDistrusted(record.Credential) {
 		// Only this credential proves that the approver is a sibling.
-		return fmt.Errorf("%w: the link's credential has a distrusted issuer key; link the device again", errInvalidResponse)
+		return fmt.Errorf("%w: the link's credential has a distrusted issuer key; link the device again", failure.ErrInvalidResponse)
 	} else if issued != nil && !a.acceptsEscrowKey(issued) {
 		d.config.Logger.Warn("the credential has an unknown escrow key", "credential_epoch", issued.Epoch)
 		if a.credential == nil {
-			return fmt.Errorf("%w: the first credential has the unknown escrow key %x", errInvalidResponse, issued.EscrowKey)
+			return fmt.Errorf("%w: the first credential has the unknown escrow key %x", failure.ErrInvalidResponse, issued.EscrowKey)
 		}
 		issued = nil
 	}
@@ -171,13 +172,13 @@ func (a *account) encodeInnerGroup(inner *virtualclient.InnerGroup) error {
 // verifyEpochCredential returns the credential in encoded if it certifies epoch for this user.
 func (d *Device) verifyEpochCredential(epoch *virtualclient.Epoch, encoded []byte) (*credential.Credential, error) {
 	if epoch == nil || len(encoded) == 0 {
-		return nil, fmt.Errorf("%w: inner commit has no derivation epoch or no credential", errInvalidResponse)
+		return nil, fmt.Errorf("%w: inner commit has no derivation epoch or no credential", failure.ErrInvalidResponse)
 	}
-	issued, err := d.trust.verifyCredential(encoded, epoch.SigningPublicKey())
+	issued, err := d.trust.VerifyCredential(encoded, epoch.SigningPublicKey())
 	if err != nil {
 		return nil, err
 	} else if issued.User != d.User() || !bytes.Equal(issued.EpochID, epoch.ID()) {
-		return nil, fmt.Errorf("%w: credential is for user %q and epoch_id %x", errInvalidResponse, issued.User, issued.EpochID)
+		return nil, fmt.Errorf("%w: credential is for user %q and epoch_id %x", failure.ErrInvalidResponse, issued.User, issued.EpochID)
 	}
 	return issued, nil
 }
@@ -213,7 +214,7 @@ func readLocked[T any](a *account, read func() T) T {
 // maintainInnerGroup is the background work that removes revoked devices, resyncs, and sends a
 // resynced sibling the derivation epochs that it missed.
 func (a *account) maintainInnerGroup(ctx context.Context) error {
-	if err := a.operationMutex.lock(ctx); err != nil {
+	if err := a.operationMutex.Lock(ctx); err != nil {
 		return err
 	}
 	var err error
@@ -221,7 +222,7 @@ func (a *account) maintainInnerGroup(ctx context.Context) error {
 	if isNeeded {
 		err = a.ensureCredential(ctx)
 	}
-	a.operationMutex.unlock() // A transfer can be large, and must not delay an inner Remove (P3).
+	a.operationMutex.Unlock() // A transfer can be large, and must not delay an inner Remove (P3).
 	if !isNeeded || err != nil {
 		return err
 	}
@@ -315,7 +316,7 @@ func (a *account) attemptInnerCommit(ctx context.Context, change virtualclient.I
 		return false, err
 	}
 	isAccepted, err = a.submitInnerCommit(ctx, request)
-	if change.Add == nil && hasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
+	if change.Add == nil && failure.HasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
 		// The device's inner group is not the account's: its Welcome was for a fork.
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -329,12 +330,12 @@ func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.Inner
 	if err := a.waitForPending(ctx); err != nil {
 		return false, err
 	}
-	call := a.call
+	call := a.device.session.CallWithPriority
 	if len(request.Welcome) > 0 { // A link's transfer must not share the priority of a revocation (P3).
-		call = a.device.call
+		call = a.device.session.Call
 	}
 	response, err := call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}})
-	if hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL) {
+	if failure.HasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL) {
 		return false, a.sync(ctx)
 	} else if err != nil {
 		return false, err

@@ -13,7 +13,7 @@ import (
 // ahead of the write queue, and its deletion goes through the queue, after the state that replaces it.
 
 func formatPendingKey(commit []byte) string {
-	return pendingPrefix + hex.EncodeToString(computeMessageDigest(commit))
+	return persist.PendingPrefix + hex.EncodeToString(computeMessageDigest(commit))
 }
 
 // addPending starts storing transition, an own inner commit. The caller holds the mutex.

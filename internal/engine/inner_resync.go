@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -49,9 +50,9 @@ func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
 	}
 	a.mutex.Unlock()
 	if request.Message != nil {
-		call := a.call
+		call := a.device.session.CallWithPriority
 		if len(request.Message) > maxUrgentTransferBytes {
-			call = a.device.call
+			call = a.device.session.Call
 		}
 		callCtx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
 		defer cancel(nil)
@@ -80,7 +81,7 @@ func (a *account) sealOwedEpochs() ([]byte, error) {
 
 // resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.
 func (a *account) resyncInnerGroup(ctx context.Context) error {
-	response, err := a.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
+	response, err := a.device.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transition, err := readLocked(a, func() *virtualclient.InnerGroup { return a.inner }).Resync(info, tree, a.device.key)
+	transition, err := readLocked(a, func() *virtualclient.InnerGroup { return a.inner }).Resync(info, tree, a.device.session.Key())
 	if err != nil {
 		return err
 	}
@@ -109,7 +110,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 			groupID = a.stored.ExpectedInnerGroupId
 		}
 		if !bytes.Equal(groupID, info.Context.GroupID) || info.Context.Epoch < known.Epoch && !a.mayRollBackInnerGroup() {
-			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", errInvalidResponse,
+			return fmt.Errorf("%w: GroupInfo at epoch %d does not continue inner epoch %d", failure.ErrInvalidResponse,
 				info.Context.Epoch, known.Epoch)
 		}
 		for _, device := range devices {
@@ -117,7 +118,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 			mayHaveLeaf := device.RevocationCount > a.credential.RevocationCount || a.mayRollBackInnerGroup()
 			if device.State == korvelv1.Device_REVOKED && mayHaveLeaf {
 				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
-			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.getPublicKey()) {
+			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.session.PublicKey()) {
 				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
 			}
 		}
@@ -146,14 +147,14 @@ func (a *account) syncEpochs(ctx context.Context) error {
 	}
 	needsResync := func() bool { return a.stored.InnerIsLost }
 	if readLocked(a, needsResync) && !a.device.config.Hooks.DisableRefresh {
-		if err := a.operationMutex.lock(ctx); err != nil {
+		if err := a.operationMutex.Lock(ctx); err != nil {
 			return err
 		}
 		var err error
 		if readLocked(a, needsResync) {
 			err = a.ensureCredential(ctx)
 		}
-		a.operationMutex.unlock()
+		a.operationMutex.Unlock()
 		if err != nil {
 			return err
 		}
@@ -169,7 +170,7 @@ func (a *account) restartEpochsDeadline() {
 	keys, _ := a.inner.Devices() // The inner tree is wholly in memory.
 	for _, key := range keys {
 		isRevoked := slices.ContainsFunc(a.stored.RevokedKeys, func(revoked []byte) bool { return bytes.Equal(revoked, key) })
-		if !isRevoked && !key.Equal(a.device.getPublicKey()) {
+		if !isRevoked && !key.Equal(a.device.session.PublicKey()) {
 			a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
 		}
 	}
@@ -195,7 +196,7 @@ func (a *account) waitForEpochs(ctx context.Context) error {
 // waitForTransfer waits for a sibling's transfer, if one is expected.
 func (a *account) waitForTransfer(ctx context.Context) error {
 	for {
-		changed := a.changed.getChannel()
+		changed := a.changed.GetChannel()
 		select {
 		case <-changed:
 		case <-time.After(time.Until(readLocked(a, func() time.Time { return a.epochsDeadline }))):

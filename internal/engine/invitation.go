@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -17,29 +19,29 @@ const invitationTimeout = 5 * time.Second
 // invitation may be nil.
 func (g *group) acceptInvitation(invitation *korvelv1.CommitInvitation) {
 	d := g.device
-	c := d.connection.Load()
+	c := d.session.FindConnection()
 	if invitation == nil || c == nil || d.config.Hooks.DisableRefresh || d.config.DisableSharedRefresh {
 		return
 	}
-	ctx := c.ctx
+	ctx := c.Context()
 	if len(invitation.Replacements) > 0 {
 		// The scheduler bounds the use of the link, and resyncs instead of replaying a long backlog.
 		if queryScheduler(&d.refresher, func(s *refresh.Scheduler) bool { return s.IsResponsibleFor(g.id) }) {
 			d.refresher.handleEvent(refresh.InvitationReceived{ID: g.id, Replacements: invitation.Replacements})
 			return
 		}
-		ctx = withUrgency(ctx)
+		ctx = session.WithUrgency(ctx)
 	} else if d.config.SelfUpdateInterval < 0 && !invitation.IsConfirmation && !invitation.IsRepair { // It is a self-update, brought forward.
 		return
 	}
-	c.spawn(func() { g.answerInvitation(ctx, invitation) })
+	c.Spawn(func() { g.answerInvitation(ctx, invitation) })
 }
 
 // answerInvitation only logs a failure, after which the service invites another member.
 func (g *group) answerInvitation(ctx context.Context, invitation *korvelv1.CommitInvitation) {
 	ctx, cancel := context.WithTimeout(ctx, invitationTimeout)
 	defer cancel()
-	if err := g.commitInvited(ctx, invitation); err != nil && !isAnyError(err, errStateChanged, errNotActive) {
+	if err := g.commitInvited(ctx, invitation); err != nil && !failure.IsAny(err, errStateChanged, errNotActive) {
 		g.device.config.Logger.Info("invited commit failed", "group", g.id, "epoch", invitation.Epoch, "error", err)
 	}
 }

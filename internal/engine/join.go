@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -23,19 +26,8 @@ const firstUpdateDelay = time.Minute
 // maxJoinAttempts bounds the trees that a stolen sibling's unusable joins make the device download.
 const maxJoinAttempts = 64
 
-// errUnusableJoin wraps the reason for which a join can never be followed.
-var errUnusableJoin = errors.New("device: the join cannot be followed")
-
 // errLostJoin reports a restore while the device was reading the records before a join.
-var errLostJoin = fmt.Errorf("%w: a restore has lost it", errUnusableJoin)
-
-// markUnusable wraps err, the failure to process join material, with errUnusableJoin if it is final.
-func markUnusable(err error) error {
-	if err == nil || isTransient(err) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", errUnusableJoin, err)
-}
+var errLostJoin = fmt.Errorf("%w: a restore has lost it", failure.ErrUnusableJoin)
 
 // joinedState is the device's first state of a membership.
 type joinedState struct {
@@ -63,10 +55,10 @@ func (g *group) join(ctx context.Context) error {
 		return nil
 	}
 	earlierJoins := g.startedJoins.Load()
-	if err := g.logMutex.lock(ctx); err != nil {
+	if err := g.logMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer g.logMutex.unlock()
+	defer g.logMutex.Unlock()
 	if g.completedJoin > earlierJoins {
 		return nil
 	}
@@ -102,7 +94,7 @@ func (g *group) attemptJoin(ctx context.Context) error {
 	}
 	if err == nil {
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
-	} else if !isUnusable(err) {
+	} else if !failure.IsUnusable(err) {
 		return err
 	}
 	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
@@ -119,18 +111,13 @@ func (g *group) attemptJoin(ctx context.Context) error {
 	return err
 }
 
-// isUnusable reports that join material is invalid, or that the service does not have it for this user.
-func isUnusable(err error) bool {
-	return errors.Is(err, errUnusableJoin) || hasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
-}
-
 // findUsableJoin tries the joins that the device has missed in order, since it can read the most messages from the
 // earliest (P7). After maxJoinAttempts it tries the latest.
 func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
 	a, membership := g.device.account, view.Membership
 	if membership != nil && view.NeedsJoin() && membership.JoinSequence == view.GetLatestJoin() &&
 		membership.RevocationCount < readLocked(a, func() uint64 { return a.stored.RecoveryCount }) {
-		return nil, fmt.Errorf("%w: it precedes the account's recovery", errUnusableJoin)
+		return nil, fmt.Errorf("%w: it precedes the account's recovery", failure.ErrUnusableJoin)
 	}
 	minSequence := max(view.Sequence, view.UnusableJoin+1)
 	for attemptCount := 1; ; attemptCount++ {
@@ -139,13 +126,13 @@ func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joi
 			return nil, err
 		}
 		joined, err := g.followJoin(ctx, view, join)
-		if isAnyError(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) ||
-			isUnusable(err) && readLocked(a, a.hasMissedSecrets) {
+		if failure.IsAny(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) ||
+			failure.IsUnusable(err) && readLocked(a, a.hasMissedSecrets) {
 			if err = g.device.account.syncSecrets(ctx); err == nil {
 				joined, err = g.followJoin(ctx, view, join)
 			}
 		}
-		if minSequence == 0 || join.GetSequence() >= join.GetLatestSequence() || !isUnusable(err) {
+		if minSequence == 0 || join.GetSequence() >= join.GetLatestSequence() || !failure.IsUnusable(err) {
 			return joined, err
 		}
 		minSequence = join.GetSequence() + 1
@@ -170,7 +157,7 @@ func (g *group) followJoin(ctx context.Context, view groupstate.State, join *kor
 		epoch++
 	}
 	if !view.AcceptsJoin(join.GetSequence(), epoch) {
-		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", errUnusableJoin, epoch, view.Epoch)
+		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", failure.ErrUnusableJoin, epoch, view.Epoch)
 	}
 	if !view.IsNew() {
 		if err := g.device.account.verifyIncarnation(ctx, join.GetSequence()); err != nil {
@@ -195,14 +182,14 @@ func (g *group) followJoin(ctx context.Context, view groupstate.State, join *kor
 func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
 	message, err := parseWelcome(join.Message)
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	}
 	welcome, err := g.device.keyring.OpenWelcome(message)
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	} else if len(join.ConfirmationTag) > 0 && !bytes.Equal(welcome.GroupInfo.ConfirmationTag, join.ConfirmationTag) {
 		// The tag is a MAC of the transcript hash, under a key of the epoch. Only a node of release 0.2.0 omits it.
-		return nil, fmt.Errorf("%w: %w: the Welcome's is not the commit's", errUnusableJoin, mls.ErrConfirmationTag)
+		return nil, fmt.Errorf("%w: %w: the Welcome's is not the commit's", failure.ErrUnusableJoin, mls.ErrConfirmationTag)
 	}
 	tree, err := g.obtainTree(ctx, &welcome.GroupInfo.Context, join.Tree)
 	if err != nil {
@@ -210,9 +197,9 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	}
 	joined, err := welcome.Join(tree)
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	} else if joined.Group.Epoch() != join.TreeEpoch {
-		return nil, fmt.Errorf("%w: Welcome has epoch %d, expected %d", errUnusableJoin, joined.Group.Epoch(), join.TreeEpoch)
+		return nil, fmt.Errorf("%w: Welcome has epoch %d, expected %d", failure.ErrUnusableJoin, joined.Group.Epoch(), join.TreeEpoch)
 	}
 	signer, err := tree.Leaf(welcome.GroupInfo.Signer) // Join has verified its signature.
 	if err != nil {
@@ -220,7 +207,7 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	}
 	inviter := pendingchange.FindInviter(
 		joined.Group.Public(), korvelv1.GetIncarnation(join.Sequence), welcome.GroupInfo.Extensions, welcome.KeyPackageRef())
-	return &joinedState{Joined: *joined, author: cmp.Or(inviter, readCredential(signer.Credential).User), isWelcome: true}, nil
+	return &joinedState{Joined: *joined, author: cmp.Or(inviter, trust.ReadCredential(signer.Credential).User), isWelcome: true}, nil
 }
 
 func parseWelcome(data []byte) (*mls.Welcome, error) {
@@ -237,14 +224,14 @@ func parseWelcome(data []byte) (*mls.Welcome, error) {
 func (g *group) buildPublicGroup(ctx context.Context, groupInfo, encodedTree []byte) (*mls.PublicGroup, error) {
 	info, err := mls.ParseGroupInfo(groupInfo)
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	}
 	tree, err := g.obtainTree(ctx, &info.Context, encodedTree)
 	if err != nil {
 		return nil, err
 	}
 	public, err := mls.NewPublicGroup(g.device.mlsConfig, info, tree)
-	return public, markUnusable(err)
+	return public, failure.MarkUnusable(err)
 }
 
 // followSibling derives the state after a creation or external commit by any device of the user.
@@ -256,17 +243,17 @@ func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinRespons
 	if join.Kind == korvelv1.GetJoinResponse_CREATION {
 		joined, err := g.device.keyring.JoinCreatedGroup(public)
 		if err != nil {
-			return nil, markUnusable(err)
+			return nil, failure.MarkUnusable(err)
 		}
 		return &joinedState{Joined: *joined}, nil
 	}
 	commit, err := mls.ParseMessage(join.Message)
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	}
 	processed, err := g.device.keyring.JoinFromExternalCommit(public, commit)
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	}
 	return &joinedState{Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}}, nil
 }
@@ -283,7 +270,7 @@ func (g *group) checkContext(groupContext *mls.GroupContext) error {
 func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, encoded []byte) (tree *mls.Tree, err error) {
 	d := g.device
 	if err := g.checkContext(groupContext); err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	}
 	if cache := d.mlsConfig.Cache; cache != nil {
 		if tree = cache.FindTree(groupContext); tree != nil {
@@ -291,10 +278,10 @@ func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, 
 		}
 		// Thousands of devices that one commit added would otherwise all download the same tree.
 		mutex := &d.config.Shared.downloadMutexes[crc32.ChecksumIEEE(g.id[:])%downloadMutexCount]
-		if err := mutex.lock(ctx); err != nil {
+		if err := mutex.Lock(ctx); err != nil {
 			return nil, err
 		}
-		defer mutex.unlock()
+		defer mutex.Unlock()
 		if tree = cache.FindTree(groupContext); tree != nil {
 			return tree, nil
 		}
@@ -307,9 +294,9 @@ func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, 
 		}
 		encoded = response.GetTree().GetTree()
 	}
-	err = d.config.Shared.limiter.run(ctx, func() (err error) {
+	err = d.config.Shared.limiter.Run(ctx, func() (err error) {
 		tree, err = mls.ParseTree(d.mlsConfig, groupContext, encoded)
-		return markUnusable(err)
+		return failure.MarkUnusable(err)
 	})
 	return tree, err
 }
@@ -339,26 +326,26 @@ func (t *transaction) adoptJoin(joined *joinedState) error {
 	if joined.LastResort {
 		t.scheduleSelfUpdate(0, lastResortDelayPerMember)
 	}
-	t.addEvent(EventJoined, &korvelv1.Record{Sequence: t.Sequence, Epoch: t.Epoch, User: joined.author, UnixMs: joined.unixMs}, nil)
-	t.group.device.observe(Observation{
-		Kind: ObservedJoin, Group: t.group.id, Sequence: t.Sequence, Epoch: t.Epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
+	t.addEvent(inbox.EventJoined, &korvelv1.Record{Sequence: t.Sequence, Epoch: t.Epoch, User: joined.author, UnixMs: joined.unixMs}, nil)
+	t.group.device.observe(api.Observation{
+		Kind: api.ObservedJoin, Group: t.group.id, Sequence: t.Sequence, Epoch: t.Epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
 	})
 	return nil
 }
 
 // CreateGroup creates a group whose only member is the user.
-func (d *Device) CreateGroup(ctx context.Context) (GroupID, error) {
-	id := NewGroupID()
+func (d *Device) CreateGroup(ctx context.Context) (api.GroupID, error) {
+	id := api.NewGroupID()
 	return id, d.CreateGroupWithID(ctx, id)
 }
 
 // CreateGroupWithID is CreateGroup with an ID that the caller chose.
-func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
+func (d *Device) CreateGroupWithID(ctx context.Context, id api.GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
 	err := g.submitCreation(ctx)
-	if hasCode(err, korvelv1.Error_ALREADY_EXISTS) {
-		return fmt.Errorf("%w: %w", ErrGroupExists, err)
+	if failure.HasCode(err, korvelv1.Error_ALREADY_EXISTS) {
+		return fmt.Errorf("%w: %w", failure.ErrGroupExists, err)
 	} else if err != nil {
 		return err
 	} else if view := g.getView(); isLaterIncarnation(view.Sequence, view.CredentialEpoch) {
@@ -370,12 +357,12 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id GroupID) error {
 
 func (g *group) submitCreation(ctx context.Context) error {
 	d, id := g.device, g.id
-	if err := g.logMutex.lock(ctx); err != nil {
+	if err := g.logMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer g.logMutex.unlock()
+	defer g.logMutex.Unlock()
 	if view := g.getView(); !view.IsNew() && !view.IsRemoved() { // A restore may have lost the group.
-		return fmt.Errorf("%w: %w: group %s", ErrGroupExists, ErrAlreadyMember, id)
+		return fmt.Errorf("%w: %w: group %s", failure.ErrGroupExists, failure.ErrAlreadyMember, id)
 	}
 	defer g.schedule()
 	return d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
@@ -398,7 +385,7 @@ func (g *group) submitCreation(ctx context.Context) error {
 			return err
 		}
 		joined := &joinedState{
-			Joined: *created, sequence: response.GetCommit().GetSequence(), author: d.User(), unixMs: d.clock.readTime().UnixMilli(),
+			Joined: *created, sequence: response.GetCommit().GetSequence(), author: d.User(), unixMs: d.session.Clock().ReadTime().UnixMilli(),
 		}
 		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
 	})

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -55,9 +58,9 @@ func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredential
 	request := &korvelv1.ClaimKeyPackageRequest{
 		User: user, ClaimId: generateRandomBytes(16), MinCredentialEpoch: minCredentialEpoch,
 	}
-	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: request}})
-	if hasCode(err, korvelv1.Error_NOT_FOUND) {
-		err = fmt.Errorf("%w: %w", ErrNoKeyPackage, err)
+	response, err := d.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ClaimKeyPackage{ClaimKeyPackage: request}})
+	if failure.HasCode(err, korvelv1.Error_NOT_FOUND) {
+		err = fmt.Errorf("%w: %w", failure.ErrNoKeyPackage, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("claiming a KeyPackage of user %q: %w", user, err)
@@ -65,15 +68,15 @@ func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredential
 	data := response.GetKeyPackage().GetKeyPackage()
 	parsed, err := mls.ParseKeyPackage(data)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvalidResponse, err)
+		return nil, fmt.Errorf("%w: %w", failure.ErrInvalidResponse, err)
 	}
 	// The commit that adds the KeyPackage verifies its signatures.
-	owner := readCredential(parsed.Leaf.Credential)
+	owner := trust.ReadCredential(parsed.Leaf.Credential)
 	if minCredentialEpoch == 0 {
 		user = cmp.Or(response.GetKeyPackage().GetUser(), user)
 	}
 	if owner.User != user {
-		return nil, fmt.Errorf("%w: KeyPackage is of user %q, expected %q", errInvalidResponse, owner.User, user)
+		return nil, fmt.Errorf("%w: KeyPackage is of user %q, expected %q", failure.ErrInvalidResponse, owner.User, user)
 	}
 	return &KeyPackage{
 		User: user, Data: data, Reference: parsed.Ref(),
@@ -84,7 +87,7 @@ func (d *Device) claimKeyPackage(ctx context.Context, user string, minCredential
 // UploadKeyPackages adds count single-use KeyPackages to the user's pool.
 func (d *Device) UploadKeyPackages(ctx context.Context, count int) error {
 	if count < 0 {
-		return fmt.Errorf("%w: KeyPackage count %d is negative", ErrInvalidArgument, count)
+		return fmt.Errorf("%w: KeyPackage count %d is negative", failure.ErrInvalidArgument, count)
 	}
 	return d.uploadKeyPackages(ctx, count, false, false)
 }
@@ -104,10 +107,10 @@ func (d *Device) uploadKeyPackages(ctx context.Context, count int, includesLastR
 
 func (d *Device) uploadBatch(ctx context.Context, generation generation, options virtualclient.KeyPackageOptions, replacesPool bool) error {
 	var request *korvelv1.UploadKeyPackagesRequest
-	now := d.clock.readTime()
+	now := d.session.Clock().ReadTime()
 	options.Lifetime = mls.NewLifetime(now, mls.DefaultLifetime)
 	options.LastResortLifetime = mls.NewLifetime(now, LastResortLifetime)
-	err := d.config.Shared.limiter.run(ctx, func() error {
+	err := d.config.Shared.limiter.Run(ctx, func() error {
 		batch, err := d.keyring.CreateKeyPackages(generation.Generation, options)
 		if err != nil {
 			return err
@@ -117,7 +120,7 @@ func (d *Device) uploadBatch(ctx context.Context, generation generation, options
 		return nil
 	})
 	if err == nil {
-		_, err = d.account.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}})
+		_, err = d.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}})
 	}
 	return err
 }
@@ -145,7 +148,7 @@ func (d *Device) replenishKeyPackages(ctx context.Context) error {
 
 func (d *Device) countKeyPackages(ctx context.Context) (availableCount uint32, hasLastResort bool, err error) {
 	request := &korvelv1.Request{Body: &korvelv1.Request_CountKeyPackages{CountKeyPackages: &korvelv1.CountKeyPackagesRequest{}}}
-	response, err := d.account.call(ctx, request)
+	response, err := d.session.CallWithPriority(ctx, request)
 	pool := response.GetKeyPackageCount()
 	return pool.GetAvailableCount(), pool.GetHasLastResort() && !pool.GetIsLastResortShortLived(), err
 }
@@ -153,7 +156,7 @@ func (d *Device) countKeyPackages(ctx context.Context) (availableCount uint32, h
 // replacePool discards the KeyPackages of the derivation epochs that the device has missed. No device may have their
 // seeds, and each would then cost the first messages of a group (P7).
 func (d *Device) replacePool(ctx context.Context) error {
-	err := d.uploadKeyPackages(withPriority(ctx, priorityRetry), max(d.config.KeyPackageCount, 0), true, true)
+	err := d.uploadKeyPackages(cpulimit.WithPriority(ctx, cpulimit.PriorityRetry), max(d.config.KeyPackageCount, 0), true, true)
 	if err != nil {
 		return err
 	}
@@ -170,10 +173,10 @@ func (d *Device) fillPool(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := d.account.uploadMutex.lock(ctx); err != nil {
+	if err := d.account.uploadMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer d.account.uploadMutex.unlock()
+	defer d.account.uploadMutex.Unlock()
 	if readLocked(d.account, func() bool { return d.account.stored.MayLackPoolSeeds }) {
 		return d.replacePool(ctx)
 	}
@@ -182,7 +185,7 @@ func (d *Device) fillPool(ctx context.Context) error {
 		if err != nil || !d.isPoolLow(availableCount, hasLastResort) {
 			return err
 		} else if delay == 0 || !hasLastResort {
-			return d.uploadKeyPackages(withPriority(ctx, priorityRetry),
+			return d.uploadKeyPackages(cpulimit.WithPriority(ctx, cpulimit.PriorityRetry),
 				max(d.config.KeyPackageCount-int(availableCount), 0), !hasLastResort, false)
 		} else if err := backoff.Sleep(ctx, delay); err != nil {
 			return err

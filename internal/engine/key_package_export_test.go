@@ -15,7 +15,7 @@ func (d *Device) UploadShortLivedLastResort(ctx context.Context) error {
 			return err
 		}
 		body := &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: BuildUploadRequest(batch)}
-		_, err = d.account.call(ctx, &korvelv1.Request{Body: body})
+		_, err = d.session.CallWithPriority(ctx, &korvelv1.Request{Body: body})
 		return err
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -22,7 +24,7 @@ func (t *transaction) encodeLastEpochs() string {
 			last.MessageKeys[epoch], last.GroupContexts[epoch] = keys, t.mls.FindContext(epoch).Marshal()
 		}
 	}
-	return string(encodeChange("", last).Value)
+	return string(persist.EncodeChange("", last).Value)
 }
 
 // readLateMessages delivers the messages of Progress.LastEpochs between the cursor and endSequence.
@@ -31,7 +33,7 @@ func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error 
 	if view.LastEpochs == "" {
 		return nil
 	} else if err := last.UnmarshalVT([]byte(view.LastEpochs)); err != nil {
-		return fmt.Errorf("%w: decoding last_epochs of group %s: %w", ErrStorage, g.id, err)
+		return fmt.Errorf("%w: decoding last_epochs of group %s: %w", failure.ErrStorage, g.id, err)
 	}
 	r := newExportedKeyReader(g)
 	r.sentMessages = last.SentMessages
@@ -40,7 +42,7 @@ func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error 
 	}
 	request := &korvelv1.FetchRequest{AfterSequence: view.Sequence, OmitCommitBodies: true}
 	for records, err := range g.fetchPages(ctx, request, endSequence) {
-		if isUnusable(err) {
+		if failure.IsUnusable(err) {
 			return nil
 		} else if err != nil {
 			return err

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 )
 
@@ -24,7 +26,7 @@ type leafUpdates struct {
 
 // leafUpdate is an accepted replacement of the own leaf.
 type leafUpdate struct {
-	position Position
+	position api.Position
 	// callCount is leafUpdates.callCount from before the leaf's keys were derived.
 	callCount uint64
 }
@@ -32,16 +34,16 @@ type leafUpdate struct {
 // updateLeaf returns once the group has accepted a leaf whose keys were derived after the call began.
 // Concurrent calls share that leaf, so one commit ends a backlog of any length. A call's commit therefore continues until
 // the last call has ended: in a backlog, the call that commits is the next to time out. See journal/scheduler.md.
-func (g *group) updateLeaf(ctx context.Context) (Position, error) {
+func (g *group) updateLeaf(ctx context.Context) (api.Position, error) {
 	if ctx.Err() != nil {
-		return Position{}, context.Cause(ctx)
+		return api.Position{}, context.Cause(ctx)
 	}
 	updates := &g.openSendWindow().leafUpdates
 	defer g.closeSendWindow()
 	callNumber := updates.callCount.Add(1)
 	sharedContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	updates.addWaiter(callNumber, cancel)
-	var position Position
+	var position api.Position
 	var err error
 	done, acquired := make(chan struct{}), g.device.acquireGroup(g.id)
 	g.openSendWindow()
@@ -60,7 +62,7 @@ func (g *group) updateLeaf(ctx context.Context) (Position, error) {
 	}
 	cause := context.Cause(ctx)
 	if !updates.removeWaiter(cause) {
-		return Position{}, markOutcomeUnknown(cause)
+		return api.Position{}, failure.MarkOutcomeUnknown(cause)
 	}
 	if <-done; err != nil && !errors.Is(err, cause) {
 		err = fmt.Errorf("%w: %w", cause, err)
@@ -97,7 +99,7 @@ func (u *leafUpdates) removeCommit(callNumber uint64) {
 	delete(u.cancels, callNumber)
 }
 
-func (g *group) commitLeafUpdate(ctx context.Context, updates *leafUpdates, callNumber uint64) (Position, error) {
+func (g *group) commitLeafUpdate(ctx context.Context, updates *leafUpdates, callNumber uint64) (api.Position, error) {
 	position, err := g.commit(ctx, commitPlan{leafUpdates: updates, isObsolete: func(groupstate.State) bool {
 		update := updates.latest.Load()
 		return update != nil && update.callCount >= callNumber
@@ -116,7 +118,7 @@ func (u *leafUpdates) getCallCount() uint64 {
 }
 
 // recordAcceptance ends the first callCount calls of updateLeaf.
-func (u *leafUpdates) recordAcceptance(position Position, callCount uint64) {
+func (u *leafUpdates) recordAcceptance(position api.Position, callCount uint64) {
 	if u != nil {
 		u.latest.Store(&leafUpdate{position, callCount})
 	}

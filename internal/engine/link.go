@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -46,7 +49,7 @@ func (l *Link) register(ctx context.Context) error {
 	err := a.update(func() (err error) {
 		if len(a.stored.JoinRequest) > 0 {
 			l.request, err = virtualclient.ParseJoinRequest(a.stored.JoinRequest)
-		} else if l.request, err = virtualclient.CreateJoinRequestAt(d.key, d.clock.readTime()); err == nil {
+		} else if l.request, err = virtualclient.CreateJoinRequestAt(d.session.Key(), d.session.Clock().ReadTime()); err == nil {
 			a.stored.JoinRequest = l.request.Marshal()
 		}
 		return err
@@ -66,7 +69,7 @@ func (l *Link) register(ctx context.Context) error {
 // Code returns the text, also suitable for a QR code, to pass to ApproveLink on a sibling. It is a
 // fingerprint of this device's key and is not secret.
 func (l *Link) Code() string {
-	return computeLinkCode(l.device.User(), l.device.getPublicKey())
+	return computeLinkCode(l.device.User(), l.device.session.PublicKey())
 }
 
 // Close abandons the link. It does nothing after Wait has returned the Device.
@@ -82,8 +85,8 @@ func (l *Link) Close() error {
 func (l *Link) Wait(ctx context.Context) (*Device, error) {
 	request := &korvelv1.Request{Body: &korvelv1.Request_GetLink{GetLink: &korvelv1.GetLinkRequest{}}}
 	for !l.isComplete {
-		response, err := l.device.call(ctx, request)
-		if hasCode(err, korvelv1.Error_NOT_FOUND) {
+		response, err := l.device.session.Call(ctx, request)
+		if failure.HasCode(err, korvelv1.Error_NOT_FOUND) {
 			err = backoff.Sleep(ctx, linkPollDelay)
 		} else if err == nil {
 			err = l.join(ctx, response.GetLink())
@@ -116,24 +119,24 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 	d.addTransferredEpochs(transfer)
 	// Holding logMutex keeps a group from resyncing before its state is imported.
 	for _, transferred := range transfer.Groups {
-		if len(transferred.GroupID) != len(GroupID{}) || d.getOrAddGroup(GroupID(transferred.GroupID)).logMutex.tryLock() != nil {
+		if len(transferred.GroupID) != len(api.GroupID{}) || d.getOrAddGroup(api.GroupID(transferred.GroupID)).logMutex.TryLock() != nil {
 			return fmt.Errorf("%w: invalid or repeated group ID %x", virtualclient.ErrMalformed, transferred.GroupID)
 		}
-		d.findGroup(GroupID(transferred.GroupID)).saveTransferredState(transferred)
+		d.findGroup(api.GroupID(transferred.GroupID)).saveTransferredState(transferred)
 	}
 	if err := d.activate(transition, response.GetRecord(), sequence); err != nil {
 		return err
 	}
-	err = runParallel(ctx, len(transfer.Groups), maxParallelCalls, func(ctx context.Context, index int) error {
-		g := d.findGroup(GroupID(transfer.Groups[index].GroupID))
-		defer g.logMutex.unlock()
+	err = concurrency.RunParallel(ctx, len(transfer.Groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
+		g := d.findGroup(api.GroupID(transfer.Groups[index].GroupID))
+		defer g.logMutex.Unlock()
 		defer g.schedule()
 		return g.importState(ctx, transfer.Groups[index])
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.waitUntilResumed(ctx), d.account.announceFirstCatchUpKey(ctx), d.writer.Flush(ctx))
+	return errors.Join(d.session.WaitUntilResumed(ctx), d.account.announceFirstCatchUpKey(ctx), d.writer.Flush(ctx))
 }
 
 // detectForkedWelcome makes a new device resync if its inner epoch is not the one that the commit in record started.
@@ -191,14 +194,14 @@ func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage)
 }
 
 // addDevice returns errEvictable once the account's count exceeds revocationCount.
-func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64, revocationCount uint64) error {
+func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[api.GroupID]uint64, revocationCount uint64) error {
 	key := keyPackage.Leaf.SignatureKey
 	ctx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
 	defer cancel(nil)
-	if err := a.operationMutex.lock(ctx); err != nil {
+	if err := a.operationMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer a.operationMutex.unlock()
+	defer a.operationMutex.Unlock()
 	for attemptCount := 0; !readLocked(a, func() bool { return a.hasInnerLeaf(key) }); attemptCount++ {
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
 			return err
@@ -225,10 +228,10 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 			return keyPackage, d.awaitOutdatedLink(ctx, device)
 		}
 	}
-	return nil, fmt.Errorf("%w: %q", ErrUnknownLinkCode, code)
+	return nil, fmt.Errorf("%w: %q", failure.ErrUnknownLinkCode, code)
 }
 
-func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[GroupID]uint64, revocationCount uint64) error {
+func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[api.GroupID]uint64, revocationCount uint64) error {
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
 	} else if err := a.completeKeyring(ctx); err != nil {
@@ -246,7 +249,7 @@ func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, m
 	if _, err := a.device.exportGroups(ctx, transfer, minEpochs); err != nil {
 		return err
 	}
-	change := virtualclient.InnerChange{Add: keyPackage, Now: a.device.clock.readTime(), Transfer: transfer}
+	change := virtualclient.InnerChange{Add: keyPackage, Now: a.device.session.Clock().ReadTime(), Transfer: transfer}
 	request, err := a.prepareInnerCommit(change)
 	// The transfer lacks the derivation epoch of an inner commit that arrived meanwhile.
 	if request != nil && err == nil && readLocked(a, func() bool { return a.inner == inner }) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -21,7 +22,7 @@ var errEvictable = errors.New("device: a group may evict the user")
 // If that device is already linked, it instead waits until no restore can lose the link.
 func (d *Device) prepareLink(ctx context.Context, key []byte) error {
 	body := &korvelv1.Request_PrepareLink{PrepareLink: &korvelv1.PrepareLinkRequest{DeviceKey: key}}
-	_, err := d.call(ctx, &korvelv1.Request{Body: body})
+	_, err := d.session.Call(ctx, &korvelv1.Request{Body: body})
 	return err
 }
 
@@ -30,7 +31,7 @@ func (d *Device) prepareLink(ctx context.Context, key []byte) error {
 func (a *account) withCancelOnRevocation(parent context.Context, initialCount uint64) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
-		if a.changed.waitUntil(ctx, func() bool { return a.revocationCount.Load() > initialCount }) == nil {
+		if a.changed.WaitUntil(ctx, func() bool { return a.revocationCount.Load() > initialCount }) == nil {
 			cancel(errEvictable)
 		}
 	}()
@@ -58,7 +59,7 @@ func (d *Device) endEvictions(ctx context.Context) error {
 		precedesRejoin := !view.IsNew() && view.GetLatestJoin() > view.Sequence
 		return !g.isEvictable() && !precedesRejoin && !view.NeedsJoin()
 	})
-	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		return groups[index].skipRefusal(groups[index].preventEviction(ctx))
 	})
 }
@@ -87,7 +88,7 @@ func (d *Device) endUnreportedEvictions(ctx context.Context) error {
 		return err
 	}
 	groups := d.getGroups()
-	return runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		isUnreported, err := groups[index].hasUnreportedRemoval()
 		if isUnreported {
 			err = d.ResyncGroup(ctx, groups[index].id)

@@ -7,6 +7,10 @@ import (
 	"maps"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/virtualclient"
 )
@@ -18,13 +22,13 @@ const maxTransferBytes = 22 << 20
 // the service may still accept (P7). It returns the size of each group's past epochs, if it has any.
 // It stops at the next group once ctx ends, because a revocation may be waiting for the caller's operationMutex (P3).
 func (d *Device) exportGroups(
-	ctx context.Context, transfer *virtualclient.Transfer, minEpochs map[GroupID]uint64,
-) (map[GroupID]int, error) {
-	seenRemovals, err := d.scanSeenRemovals(removalPrefix)
+	ctx context.Context, transfer *virtualclient.Transfer, minEpochs map[api.GroupID]uint64,
+) (map[api.GroupID]int, error) {
+	seenRemovals, err := d.scanSeenRemovals(persist.RemovalPrefix)
 	if err != nil {
 		return nil, err
 	}
-	pastEpochBytes := map[GroupID]int{}
+	pastEpochBytes := map[api.GroupID]int{}
 	for _, g := range d.getGroups() {
 		if err := context.Cause(ctx); err != nil {
 			return nil, err
@@ -58,14 +62,14 @@ func (d *Device) exportGroups(
 // shrinkTransfer resyncs as many groups as the transfer needs to fit in maxTransferBytes. After a
 // resync the service refuses the messages of earlier epochs, so the transfer can omit their keys. It
 // returns the first epoch that each of those groups needs.
-func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[GroupID]uint64, err error) {
+func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[api.GroupID]uint64, err error) {
 	transfer := d.keyring.BeginTransfer()
 	pastEpochBytes, err := d.exportGroups(ctx, transfer, nil)
 	if err != nil {
 		return nil, err
 	}
 	excessBytes := transfer.CountBytes() - cmp.Or(d.config.Hooks.MaxTransferBytes, maxTransferBytes)
-	minEpochs = map[GroupID]uint64{}
+	minEpochs = map[api.GroupID]uint64{}
 	for id, byteCount := range pastEpochBytes {
 		if excessBytes <= 0 {
 			break
@@ -73,9 +77,9 @@ func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[GroupID]uint
 		minEpochs[id], excessBytes = d.findGroup(id).getView().Epoch+1, excessBytes-byteCount
 	}
 	ids := slices.Collect(maps.Keys(minEpochs))
-	return minEpochs, runParallel(ctx, len(ids), maxParallelCalls, func(ctx context.Context, index int) error {
+	return minEpochs, concurrency.RunParallel(ctx, len(ids), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		// The user's removal has the same effect.
-		if err := d.ResyncGroup(ctx, ids[index]); !errors.Is(err, ErrNotMember) {
+		if err := d.ResyncGroup(ctx, ids[index]); !errors.Is(err, failure.ErrNotMember) {
 			return err
 		}
 		return nil

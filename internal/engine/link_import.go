@@ -7,6 +7,8 @@ import (
 	"maps"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -18,7 +20,7 @@ import (
 
 func (g *group) saveTransferredState(transferred *virtualclient.TransferredGroup) {
 	if writer := g.device.writer; writer != nil {
-		writer.Enqueue([]store.Change{{Key: transferPrefix + g.id.String(), Value: transferred.Marshal()}})
+		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.id.String(), Value: transferred.Marshal()}})
 	}
 }
 
@@ -27,13 +29,13 @@ func (g *group) resumeImport(ctx context.Context) error {
 	if g.device.writer == nil || !g.getView().IsNew() {
 		return nil
 	}
-	encoded, err := g.device.writer.FindIntact(transferPrefix + g.id.String())
+	encoded, err := g.device.writer.FindIntact(persist.TransferPrefix + g.id.String())
 	if encoded == nil {
 		return err
 	}
 	transferred, err := virtualclient.ParseTransferredGroup(encoded)
 	if err != nil {
-		return fmt.Errorf("%w: group %s: %w", ErrStorage, g.id, err)
+		return fmt.Errorf("%w: group %s: %w", failure.ErrStorage, g.id, err)
 	}
 	defer g.schedule()
 	return g.importState(ctx, transferred)
@@ -43,12 +45,12 @@ func (g *group) resumeImport(ctx context.Context) error {
 // group stays inactive and resyncs. So does one whose state is invalid, since the sibling may be stolen.
 func (g *group) importState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
 	err := g.adoptTransferredState(ctx, transferred)
-	if !isUnusable(err) {
+	if !failure.IsUnusable(err) {
 		return err
 	}
 	g.device.config.Logger.Warn("transferred state is unusable", "group", g.id, "error", err)
 	if writer := g.device.writer; writer != nil {
-		writer.Enqueue([]store.Change{{Key: transferPrefix + g.id.String()}})
+		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.id.String()}})
 	}
 	return nil
 }
@@ -56,14 +58,14 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 func (g *group) adoptTransferredState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
 	cursor := &storepb.TransferredGroup{}
 	if err := cursor.UnmarshalVT(transferred.ApplicationData); err != nil {
-		return markUnusable(err)
+		return failure.MarkUnusable(err)
 	}
 	err := cmp.Or(g.device.writer.WaitForCapacity(ctx), g.verifyTransferredCursor(ctx, cursor, transferred.Context))
 	if err != nil {
 		return err
 	}
 	imported, err := g.importSecrets(ctx, transferred, cursor.PastEpochs)
-	if err != nil && !isUnusable(err) {
+	if err != nil && !failure.IsUnusable(err) {
 		return err
 	}
 	return g.update(func(t *transaction) error {
@@ -100,7 +102,7 @@ func (g *group) importSecrets(ctx context.Context, transferred *virtualclient.Tr
 		imported, err = imported.WithPastEpochs(pastEpochs)
 	}
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	}
 	return imported, g.verifyJoinedTree(ctx, imported)
 }
@@ -134,7 +136,7 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 	}
 	if !isValid {
 		return fmt.Errorf("%w: the state at sequence %d (removed: %t) contradicts the log, whose head is %d",
-			errUnusableJoin, cursor.Sequence, cursor.IsRemoved, fetched.GetHeadSequence())
+			failure.ErrUnusableJoin, cursor.Sequence, cursor.IsRemoved, fetched.GetHeadSequence())
 	}
 	// A repair of a future epoch would never end, and a future removal would count as lost after any restore.
 	cursor.UnrepairedEpoch = min(cursor.UnrepairedEpoch, fetched.GetEpoch())

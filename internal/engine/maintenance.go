@@ -10,7 +10,6 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -29,14 +28,14 @@ const (
 // proposals and updates the own leaf, each when it is due.
 func (g *group) runMaintenance(ctx context.Context) error {
 	isObsolete := func(view groupstate.State) bool {
-		return !view.IsMaintenanceDue(g.device.clock.readTime().UnixMilli(), g.device.account.revocationCount.Load())
+		return !view.IsMaintenanceDue(g.device.session.Clock().ReadTime().UnixMilli(), g.device.account.revocationCount.Load())
 	}
 	// A group that lacks records is scheduled again after their download. The commit would fetch them instead.
 	mayStart := func() bool { return !isObsolete(g.getView()) && g.getReceivedSequence() >= g.getView().Head }
-	if err := g.device.waitUntilResumed(ctx); err != nil || !mayStart() {
+	if err := g.device.session.WaitUntilResumed(ctx); err != nil || !mayStart() {
 		return err
 	}
-	return g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
+	return g.device.session.RunDeferred(ctx, func(ctx context.Context) (err error) {
 		plan := commitPlan{isObsolete: isObsolete}
 		// Many members commit the service's proposals. The losers would each get a turn, and leave it unused.
 		if view := g.getView(); view.IsActive() && view.RepairTime != 0 {
@@ -52,15 +51,15 @@ func (g *group) runMaintenance(ctx context.Context) error {
 
 // runMaintenance is the device's only periodic work. It holds a timer, but no goroutine, between runs.
 func (d *Device) runMaintenance(ctx context.Context) error {
-	defer d.scheduleMaintenance(maintenanceInterval)
+	defer d.startMaintenanceTimer(maintenanceInterval)
 	for _, g := range d.getGroups() {
 		g.handleEvent(groupstate.IntervalElapsed{})
 		g.schedule()
 	}
-	if err := d.waitUntilResumed(ctx); err != nil {
+	if err := d.session.WaitUntilResumed(ctx); err != nil {
 		return err
 	}
-	d.scheduleTask(&d.consumedSecrets.task, d.dropUnneededSecrets)
+	d.session.ScheduleTask(&d.consumedSecrets.task, d.dropUnneededSecrets)
 	return d.maintainKeyring(ctx)
 }
 
@@ -104,13 +103,11 @@ func (d *Device) maintainKeyring(ctx context.Context) error {
 	return errors.Join(rotationErr, d.account.updateOldEpoch(ctx))
 }
 
-func (d *Device) scheduleMaintenance(interval time.Duration) {
+func (d *Device) startMaintenanceTimer(interval time.Duration) {
 	if d.config.SelfUpdateInterval > 0 {
 		interval = min(interval, d.config.SelfUpdateInterval)
 	}
-	if c := d.connection.Load(); c != nil {
-		c.maintenanceTimer.Reset(interval/2 + backoff.DrawJitter(interval/2))
-	}
+	d.session.ScheduleMaintenance(interval)
 }
 
 // getEpochAge returns the time from when the service had no last-resort KeyPackage of an epoch before
@@ -139,17 +136,17 @@ func (a *account) saveEpochStarts(previousCount int) {
 // updateOldEpoch starts a new derivation epoch when the current one is old, so that its skipped
 // generations can be deleted in time.
 func (a *account) updateOldEpoch(ctx context.Context) error {
-	maxAge, now := innerUpdateFactor*a.device.config.SelfUpdateInterval, a.device.clock.readRetentionTime()
+	maxAge, now := innerUpdateFactor*a.device.config.SelfUpdateInterval, a.device.session.Clock().ReadRetentionTime()
 	isOld := func() bool {
 		defer a.saveEpochStarts(len(a.stored.EpochStartUnixMs))
 		return a.getEpochAge(a.credential.EpochID, now) > maxAge
 	}
 	if maxAge < 0 || !readLocked(a, isOld) {
 		return nil
-	} else if err := a.operationMutex.lock(ctx); err != nil {
+	} else if err := a.operationMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer a.operationMutex.unlock()
+	defer a.operationMutex.Unlock()
 	_, err := a.attemptInnerCommit(ctx, virtualclient.InnerChange{})
 	return err
 }
@@ -157,10 +154,10 @@ func (a *account) updateOldEpoch(ctx context.Context) error {
 // dropUnusedEpochs syncs the account before it deletes an epoch, because the user may have been
 // added to a group while the device was offline.
 func (a *account) dropUnusedEpochs(ctx context.Context) error {
-	if err := a.device.waitUntilResumed(ctx); err != nil {
+	if err := a.device.session.WaitUntilResumed(ctx); err != nil {
 		return err
 	}
-	now := a.device.clock.readRetentionTime()
+	now := a.device.session.Clock().ReadRetentionTime()
 	if readLocked(a, func() bool { return len(a.listUnusedEpochs(now)) == 0 }) {
 		return nil
 	}

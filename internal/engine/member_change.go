@@ -1,58 +1,24 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// MemberChangeKind says how a commit changed a user's membership. Its values are stored.
-type MemberChangeKind uint8
-
-// Package device describes the values.
-const (
-	MemberAdded MemberChangeKind = iota + 1
-	MemberJoinedExternally
-	MemberRemoved
-	MemberRemovedByService
-	MemberReplaced
-	MemberResynced
-	MemberEvicted
-)
-
-var memberChangeKindNames = map[MemberChangeKind]string{
-	MemberAdded: "added", MemberJoinedExternally: "joined_externally", MemberRemoved: "removed",
-	MemberRemovedByService: "removed_by_service", MemberReplaced: "replaced", MemberResynced: "resynced",
-	MemberEvicted: "evicted",
-}
-
-// String returns the kind's name in snake case.
-func (k MemberChangeKind) String() string { return memberChangeKindNames[k] }
-
-// MarshalText implements encoding.TextMarshaler.
-func (k MemberChangeKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
-
-// MemberChange is the effect of one commit on one user.
-type MemberChange struct {
-	User string           `json:"user"`
-	Kind MemberChangeKind `json:"kind"`
-}
-
-// String returns the kind and the quoted user.
-func (c MemberChange) String() string { return fmt.Sprintf("%s %q", c.Kind, c.User) }
-
 // listMemberChanges derives the changes from the verified commit, so the service can neither hide nor
 // invent one.
-func listMemberChanges(summary *mls.CommitSummary) (changes []MemberChange) {
+func listMemberChanges(summary *mls.CommitSummary) (changes []inbox.MemberChange) {
 	if summary.External {
-		change := MemberChange{readCredential(summary.CommitterLeaf.Credential).User, MemberResynced}
+		change := inbox.MemberChange{User: trust.ReadCredential(summary.CommitterLeaf.Credential).User, Kind: inbox.MemberResynced}
 		if len(summary.Added) > 0 {
-			change.Kind = MemberJoinedExternally
+			change.Kind = inbox.MemberJoinedExternally
 		}
-		return []MemberChange{change}
+		return []inbox.MemberChange{change}
 	}
 	isProposedByService, removalIndexes := map[mls.LeafIndex]bool{}, map[string]int{}
 	for _, entry := range summary.Proposals {
@@ -61,18 +27,18 @@ func listMemberChanges(summary *mls.CommitSummary) (changes []MemberChange) {
 		}
 	}
 	for index, removal := range summary.Removed {
-		change := MemberChange{readCredential(removal.Old.Credential).User, MemberRemoved}
+		change := inbox.MemberChange{User: trust.ReadCredential(removal.Old.Credential).User, Kind: inbox.MemberRemoved}
 		if isProposedByService[removal.Index] {
-			change.Kind = MemberRemovedByService
+			change.Kind = inbox.MemberRemovedByService
 		}
 		changes, removalIndexes[change.User] = append(changes, change), index
 	}
 	for _, addition := range summary.Added {
-		user := readCredential(addition.New.Credential).User
+		user := trust.ReadCredential(addition.New.Credential).User
 		if index, isRemoved := removalIndexes[user]; isRemoved {
-			changes[index].Kind = MemberReplaced
+			changes[index].Kind = inbox.MemberReplaced
 		} else {
-			changes = append(changes, MemberChange{user, MemberAdded})
+			changes = append(changes, inbox.MemberChange{User: user, Kind: inbox.MemberAdded})
 		}
 	}
 	return changes
@@ -89,10 +55,10 @@ func listReportedChanges(previous *mls.PublicGroup, record *korvelv1.Record, sum
 			isEndorsed[entry.Author] = !entry.IsUnendorsed
 		}
 	}
-	changes = slices.DeleteFunc(changes, func(change MemberChange) bool { return isEndorsed[change.User] })
+	changes = slices.DeleteFunc(changes, func(change inbox.MemberChange) bool { return isEndorsed[change.User] })
 	for index, change := range changes {
 		if _, isReplaced := isEndorsed[change.User]; isReplaced {
-			changes[index].Kind = MemberResynced
+			changes[index].Kind = inbox.MemberResynced
 		}
 	}
 	return groupByAuthor(changes, summary, carried)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/protocol/escrow"
 )
 
@@ -15,11 +16,11 @@ const evictionQueryTimeout = 5 * time.Second
 // ListReaders returns the result of ListMembers, and then the sorted evicted users, who read the next message
 // from escrow. Only the service can tell an eviction from a leave, so a connected device asks it. Without an answer,
 // the evicted users are those for whom this device has made a deposit.
-func (d *Device) ListReaders(id GroupID) ([]string, error) {
+func (d *Device) ListReaders(id api.GroupID) ([]string, error) {
 	return d.listReadersBefore(id, time.Now().Add(evictionQueryTimeout), true)
 }
 
-func (d *Device) listReadersBefore(id GroupID, deadline time.Time, mayCatchUp bool) ([]string, error) {
+func (d *Device) listReadersBefore(id api.GroupID, deadline time.Time, mayCatchUp bool) ([]string, error) {
 	members, err := d.ListMembers(id)
 	if err != nil || len(members) == 0 {
 		return members, err
@@ -28,8 +29,8 @@ func (d *Device) listReadersBefore(id GroupID, deadline time.Time, mayCatchUp bo
 	if err != nil {
 		return nil, err
 	}
-	if c := d.connection.Load(); c != nil && c.session.GetWaitReason() == nil {
-		ctx, cancel := context.WithDeadline(c.ctx, deadline)
+	if c := d.session.FindConnection(); c != nil && !c.IsWaiting() {
+		ctx, cancel := context.WithDeadline(c.Context(), deadline)
 		defer cancel()
 		err = verifier.downloadEvidence(ctx)
 		// The list of a later epoch lacks the users who have rejoined since, and so does the local tree.
@@ -51,7 +52,7 @@ func (d *Device) listReadersBefore(id GroupID, deadline time.Time, mayCatchUp bo
 
 // readReportedEvictions returns a verifier for the current epoch, and the first epoch of each eviction that the device
 // has reported as MemberEvicted.
-func (d *Device) readReportedEvictions(id GroupID) (*evictionVerifier, map[string]uint64, error) {
+func (d *Device) readReportedEvictions(id api.GroupID) (*evictionVerifier, map[string]uint64, error) {
 	verifier, firstEpochs := &evictionVerifier{}, map[string]uint64{}
 	err := d.readGroup(id, func(t *transaction) error {
 		verifier.group, verifier.epoch = t.group, t.Epoch

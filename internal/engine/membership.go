@@ -11,6 +11,10 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -31,29 +35,29 @@ type Change struct {
 // missingLeafError reports that user has no leaf in group.
 type missingLeafError struct {
 	user  string
-	group GroupID
+	group api.GroupID
 }
 
 func (e *missingLeafError) Error() string {
-	return fmt.Sprintf("%v: user %q, group %s", ErrNotMember, e.user, e.group)
+	return fmt.Sprintf("%v: user %q, group %s", failure.ErrNotMember, e.user, e.group)
 }
 
-func (e *missingLeafError) Unwrap() error { return ErrNotMember }
+func (e *missingLeafError) Unwrap() error { return failure.ErrNotMember }
 
 // Commit applies change in one commit, which it builds again after each lost epoch race. In a busy group
 // another member's commit may carry it, and the Position is then that commit's.
 //
 // Removing a user whose stale leaf the service evicted ends their right to rejoin. If that is all that change
 // does, the Position is zero. Each further KiB of such users' IDs takes another commit.
-func (d *Device) Commit(ctx context.Context, id GroupID, change Change) (Position, error) {
-	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) { return d.submitChange(ctx, id, change) })
+func (d *Device) Commit(ctx context.Context, id api.GroupID, change Change) (api.Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (api.Position, error) { return d.submitChange(ctx, id, change) })
 }
 
 // submitChange is Commit without runGroupCall.
-func (d *Device) submitChange(ctx context.Context, id GroupID, change Change) (Position, error) {
+func (d *Device) submitChange(ctx context.Context, id api.GroupID, change Change) (api.Position, error) {
 	ctx = transport.WithStartTime(ctx, time.Now())
 	if err := d.checkRemovedUsers(change.Remove); err != nil {
-		return Position{}, err
+		return api.Position{}, err
 	}
 	g := d.acquireGroup(id)
 	defer g.release()
@@ -61,42 +65,42 @@ func (d *Device) submitChange(ctx context.Context, id GroupID, change Change) (P
 	isAdded := map[string]bool{}
 	for index, claimed := range change.Add {
 		if claimed == nil {
-			return Position{}, fmt.Errorf("%w: Change.Add[%d] is nil", ErrInvalidArgument, index)
+			return api.Position{}, fmt.Errorf("%w: Change.Add[%d] is nil", failure.ErrInvalidArgument, index)
 		}
 		keyPackage, err := mls.ParseKeyPackage(claimed.Data)
 		if err != nil {
-			return Position{}, fmt.Errorf("%w: Change.Add[%d]: %w", ErrInvalidArgument, index, err)
+			return api.Position{}, fmt.Errorf("%w: Change.Add[%d]: %w", failure.ErrInvalidArgument, index, err)
 		}
-		user := readCredential(keyPackage.Leaf.Credential).User
+		user := trust.ReadCredential(keyPackage.Leaf.Credential).User
 		if isAdded[user] {
-			return Position{}, fmt.Errorf("%w: Change.Add[%d] is a second KeyPackage of user %q", ErrInvalidArgument, index, user)
+			return api.Position{}, fmt.Errorf("%w: Change.Add[%d] is a second KeyPackage of user %q", failure.ErrInvalidArgument, index, user)
 		}
 		plan.add, isAdded[user] = append(plan.add, keyPackage), true
 	}
 	if plan.canPropose() {
 		return g.updateLeaf(ctx)
 	}
-	if len(plan.add) > 0 && !d.clock.isSet() { // The commit checks the KeyPackages' lifetimes.
-		if err := d.waitUntilResumed(ctx); err != nil {
-			return Position{}, err
+	if len(plan.add) > 0 && !d.session.Clock().IsSet() { // The commit checks the KeyPackages' lifetimes.
+		if err := d.session.WaitUntilResumed(ctx); err != nil {
+			return api.Position{}, err
 		}
 	}
 	position, err := g.commitChange(ctx, plan)
 	if errors.Is(err, mls.ErrInvalidKeyPackage) {
-		return Position{}, fmt.Errorf("%w: %w", ErrKeyPackageRejected, err)
+		return api.Position{}, fmt.Errorf("%w: %w", failure.ErrKeyPackageRejected, err)
 	}
 	return position, err
 }
 
 func (d *Device) checkRemovedUsers(users []string) error {
 	if slices.Contains(users, d.User()) {
-		return fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", ErrInvalidArgument, d.User())
+		return fmt.Errorf("%w: user %q cannot remove their own leaf; use LeaveGroup", failure.ErrInvalidArgument, d.User())
 	}
 	return nil
 }
 
 // commitChange is commitEdit, but plan.remove may have evicted users and any spelling of an ID.
-func (g *group) commitChange(ctx context.Context, plan commitPlan) (Position, error) {
+func (g *group) commitChange(ctx context.Context, plan commitPlan) (api.Position, error) {
 	position, err := g.commitEdit(ctx, plan)
 	missing, isMissing := errors.AsType[*missingLeafError](err)
 	if !isMissing || missing.user == g.device.User() || plan.addsUser(missing.user) {
@@ -104,26 +108,26 @@ func (g *group) commitChange(ctx context.Context, plan commitPlan) (Position, er
 	}
 	plan.remove, err = g.resolveRemovedUsers(ctx, plan.remove)
 	if err := cmp.Or(err, g.device.checkRemovedUsers(plan.remove)); err != nil {
-		return Position{}, err
+		return api.Position{}, err
 	}
 	return g.commitCancellations(ctx, plan)
 }
 
 // AddMembers claims a KeyPackage of each user and adds them all in one commit.
-func (d *Device) AddMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
-	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) {
+func (d *Device) AddMembers(ctx context.Context, id api.GroupID, users ...string) (api.Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (api.Position, error) {
 		return d.claimAndCommit(ctx, id, users, Change{}, nil)
 	})
 }
 
 // ReplaceMembers removes users and adds them again in one commit. After a malformed commit, a
 // desynchronized device does this by itself.
-func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
-	return d.runGroupCall(ctx, id, func(ctx context.Context) (Position, error) { return d.claimAndReplace(ctx, id, users) })
+func (d *Device) ReplaceMembers(ctx context.Context, id api.GroupID, users ...string) (api.Position, error) {
+	return d.runGroupCall(ctx, id, func(ctx context.Context) (api.Position, error) { return d.claimAndReplace(ctx, id, users) })
 }
 
 // claimAndReplace is ReplaceMembers without runGroupCall.
-func (d *Device) claimAndReplace(ctx context.Context, id GroupID, users []string) (Position, error) {
+func (d *Device) claimAndReplace(ctx context.Context, id api.GroupID, users []string) (api.Position, error) {
 	credentialEpochs, err := d.syncCredentialEpochs(ctx, id, users)
 	for err == nil {
 		position, commitErr := d.claimAndCommit(ctx, id, users, Change{Remove: users}, credentialEpochs)
@@ -137,11 +141,11 @@ func (d *Device) claimAndReplace(ctx context.Context, id GroupID, users []string
 			err = commitErr
 		}
 	}
-	return Position{}, err
+	return api.Position{}, err
 }
 
 // syncCredentialEpochs returns the credential epoch of the current leaf of each of users.
-func (d *Device) syncCredentialEpochs(ctx context.Context, id GroupID, users []string) (map[string]uint64, error) {
+func (d *Device) syncCredentialEpochs(ctx context.Context, id api.GroupID, users []string) (map[string]uint64, error) {
 	if err := d.SyncGroup(ctx, id); err != nil {
 		return nil, err
 	}
@@ -152,7 +156,7 @@ func (d *Device) syncCredentialEpochs(ctx context.Context, id GroupID, users []s
 			if leaf == nil {
 				return cmp.Or[error](err, &missingLeafError{user, id})
 			}
-			credentialEpochs[user] = readCredential(leaf.Credential).Epoch
+			credentialEpochs[user] = trust.ReadCredential(leaf.Credential).Epoch
 		}
 		return nil
 	})
@@ -161,11 +165,11 @@ func (d *Device) syncCredentialEpochs(ctx context.Context, id GroupID, users []s
 
 // claimAndCommit commits change with a KeyPackage of each of users.
 func (d *Device) claimAndCommit(
-	ctx context.Context, id GroupID, users []string, change Change, minCredentialEpochs map[string]uint64,
-) (Position, error) {
+	ctx context.Context, id api.GroupID, users []string, change Change, minCredentialEpochs map[string]uint64,
+) (api.Position, error) {
 	users = deleteDuplicates(slices.Clone(users), func(user string) string { return user })
 	if len(users) == 0 || len(users) >= korvelv1.MaxGroupMembers {
-		return Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
+		return api.Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", failure.ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
 	}
 	change.Add = make([]*KeyPackage, len(users))
 	claimCounts := make([]int, len(users))
@@ -174,8 +178,8 @@ func (d *Device) claimAndCommit(
 		change.Add[index], err = d.claimAfterUpload(ctx, users[index], minCredentialEpochs[users[index]])
 		return err
 	}
-	if err := runParallel(ctx, len(users), maxSmallCalls, claim); err != nil {
-		return Position{}, err
+	if err := concurrency.RunParallel(ctx, len(users), concurrency.MaxSmallCalls, claim); err != nil {
+		return api.Position{}, err
 	}
 	for {
 		distinct := change // Several spellings can name one user.
@@ -183,10 +187,10 @@ func (d *Device) claimAndCommit(
 		position, err := d.submitChange(ctx, id, distinct)
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		index := slices.IndexFunc(change.Add, func(claimed *KeyPackage) bool { return claimed.User == refusal.GetUser() })
-		if !errors.Is(err, ErrKeyPackageRejected) || index < 0 || claimCounts[index] == maxClaimsPerUser {
+		if !errors.Is(err, failure.ErrKeyPackageRejected) || index < 0 || claimCounts[index] == maxClaimsPerUser {
 			return position, err
 		} else if err := claim(ctx, index); err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		}
 	}
 }
@@ -202,33 +206,33 @@ func deleteDuplicates[T any](elements []T, getUser func(T) string) []T {
 }
 
 // RemoveMembers removes users in one commit.
-func (d *Device) RemoveMembers(ctx context.Context, id GroupID, users ...string) (Position, error) {
+func (d *Device) RemoveMembers(ctx context.Context, id api.GroupID, users ...string) (api.Position, error) {
 	return d.Commit(ctx, id, Change{Remove: users})
 }
 
 // UpdateLeaf replaces the keys of the user's leaf and of its path. If many updates are waiting in the
 // group, another member's commit may carry this one, and the Position is then that commit's.
 // Concurrent calls for one group may share an update, whose keys are derived after each of them began.
-func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
+func (d *Device) UpdateLeaf(ctx context.Context, id api.GroupID) (api.Position, error) {
 	return d.Commit(ctx, id, Change{})
 }
 
 // LeaveGroup makes the service propose the user's removal. EventRemoved follows when another member
 // has committed it, or at once if there is no other member.
-func (d *Device) LeaveGroup(ctx context.Context, id GroupID) error {
+func (d *Device) LeaveGroup(ctx context.Context, id api.GroupID) error {
 	// The head names the current membership, which the local cursor may precede. The fetch returns no record.
 	fetch := &korvelv1.FetchRequest{AfterSequence: math.MaxInt64}
-	response, err := d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Fetch{Fetch: fetch}})
+	response, err := d.session.Call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Fetch{Fetch: fetch}})
 	if err != nil {
 		return err
 	}
 	leave := &korvelv1.LeaveRequest{AfterSequence: response.GetFetch().GetHeadSequence()}
-	_, err = d.call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Leave{Leave: leave}})
+	_, err = d.session.Call(ctx, &korvelv1.Request{GroupId: id[:], Body: &korvelv1.Request_Leave{Leave: leave}})
 	return err
 }
 
 // SyncGroup applies the group's log up to the service's head. It joins or resyncs if necessary.
-func (d *Device) SyncGroup(ctx context.Context, id GroupID) error {
+func (d *Device) SyncGroup(ctx context.Context, id api.GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
 	defer g.schedule()
@@ -247,11 +251,11 @@ func (d *Device) SyncAccount(ctx context.Context) error {
 
 // skipRefusal returns nil if err is a refusal that concerns only g, which must not fail a call for the whole account.
 func (g *group) skipRefusal(err error) error {
-	if hasCode(err, korvelv1.Error_TOO_LARGE) {
+	if failure.HasCode(err, korvelv1.Error_TOO_LARGE) {
 		g.device.config.Logger.Warn("the group refuses the user's leaf", "group", g.id, "error", err)
 		g.isRejoinRefused.Store(true)
 		return nil
-	} else if errors.Is(err, ErrNotMember) {
+	} else if errors.Is(err, failure.ErrNotMember) {
 		return nil
 	}
 	return err
@@ -279,7 +283,7 @@ func (d *Device) Sync(ctx context.Context) error {
 		}
 		return isCurrent
 	})
-	err = runParallel(ctx, len(groups), maxParallelCalls, func(ctx context.Context, index int) error {
+	err = concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		g := groups[index]
 		syncGroup := g.sync
 		if isConfirmed[g] {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/engine/failure"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -59,20 +60,20 @@ func (u *uploadTimeout) reset() {
 }
 
 // runBounded runs a step of a refresh that may wait for missed uploads, or for a lock whose holder does. It returns
-// errLargeBacklog once the timeout has expired (P3).
+// ErrLargeBacklog once the timeout has expired (P3).
 func (u *uploadTimeout) runBounded(ctx context.Context, step func(context.Context) error) error {
 	u.mutex.Lock()
 	expired := u.getContextLocked()
 	u.mutex.Unlock()
 	if expired.Err() != nil {
-		return errLargeBacklog
+		return failure.ErrLargeBacklog
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(expired, cancel)()
 	err := step(ctx)
 	if err != nil && expired.Err() != nil {
-		return errLargeBacklog
+		return failure.ErrLargeBacklog
 	}
 	return err
 }
@@ -140,10 +141,10 @@ func (a *account) fetchMissedPage(
 	if kind == korvelv1.GetMissedSecretsRequest_UPLOADS {
 		mutex = &a.missedUploadMutex
 	}
-	if err := mutex.lock(ctx); err != nil {
+	if err := mutex.Lock(ctx); err != nil {
 		return false, err
 	}
-	defer mutex.unlock()
+	defer mutex.Unlock()
 	a.mutex.Lock()
 	missCount, isDone := a.missCount, !isPending()
 	request.FirstSequence = *cursor
@@ -151,19 +152,19 @@ func (a *account) fetchMissedPage(
 	if isDone {
 		return true, nil
 	}
-	response, err := a.device.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetMissedSecrets{GetMissedSecrets: request}})
+	response, err := a.device.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetMissedSecrets{GetMissedSecrets: request}})
 	if err != nil {
 		return false, err
 	}
 	page := response.GetMissedSecrets()
 	if page == nil || page.NextSequence != 0 && page.NextSequence <= request.FirstSequence {
-		return false, fmt.Errorf("%w: no page of missed secrets after sequence %d", errInvalidResponse, request.FirstSequence)
+		return false, fmt.Errorf("%w: no page of missed secrets after sequence %d", failure.ErrInvalidResponse, request.FirstSequence)
 	}
 	apply, err := prepare(page)
 	if err != nil {
 		return false, err
 	}
-	defer a.changed.broadcast()
+	defer a.changed.Broadcast()
 	return false, a.update(func() error {
 		// The page may end before a record that the device has missed meanwhile.
 		if *cursor == request.FirstSequence && (page.NextSequence != 0 || a.missCount == missCount) {
@@ -195,7 +196,7 @@ func (a *account) openSealedEpochs(page *korvelv1.GetMissedSecretsResponse) (app
 		if err == nil {
 			_, err = d.verifyEpochCredential(epoch, sealed.Credential)
 		}
-		if isTransient(err) {
+		if failure.IsTransient(err) {
 			return nil, err
 		} else if err != nil {
 			d.config.Logger.Warn("sealed epoch is unusable", "credential_epoch", issued.Epoch, "error", err)

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -18,12 +20,12 @@ import (
 
 // uploadReplacement is the background work that does so. If it fails, the refresh stalls and the device commits itself.
 func (d *Device) uploadReplacement(ctx context.Context) error {
-	ctx = withRetryPriority(ctx)
+	ctx = session.WithRetryPriority(ctx)
 	if !queryScheduler(&d.refresher, (*refresh.Scheduler).NeedsReplacement) {
 		return nil
 	}
 	return d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
-		batch, err := d.keyring.CreateReplacement(generation.Generation, mls.NewLifetime(d.clock.readTime(), mls.DefaultLifetime))
+		batch, err := d.keyring.CreateReplacement(generation.Generation, mls.NewLifetime(d.session.Clock().ReadTime(), mls.DefaultLifetime))
 		if err != nil {
 			return err
 		}
@@ -32,7 +34,7 @@ func (d *Device) uploadReplacement(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_, err = d.account.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}})
+		_, err = d.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_UploadKeyPackages{UploadKeyPackages: request}})
 		if err == nil {
 			d.refresher.handleEvent(refresh.ReplacementUploaded{RevocationCount: generation.revocationCount})
 		}
@@ -108,7 +110,7 @@ func (t *transaction) prepareReplacements(offered []*korvelv1.Replacement, gener
 	}
 	for parts := [][]pendingchange.Replacement{resolved}; len(parts) > 0 && len(resolved) > 0; parts = parts[1:] {
 		prepared, err := t.prepareHandshake(planReplacements(parts[0]), nil, generation)
-		if !isAnyError(err, mls.ErrInvalidKeyPackage, mls.ErrDuplicateKey, mls.ErrInvalidLeaf) || isTransient(err) {
+		if !failure.IsAny(err, mls.ErrInvalidKeyPackage, mls.ErrDuplicateKey, mls.ErrInvalidLeaf) || failure.IsTransient(err) {
 			return prepared, err
 		} else if half := len(parts[0]) / 2; half > 0 {
 			parts = append(parts, parts[0][:half], parts[0][half:])

@@ -45,7 +45,7 @@ func (g *group) reportVerifiedEpochs(ctx context.Context) error {
 	if g.getView().UnreportedEpoch == 0 {
 		return nil
 	}
-	return g.device.runDeferred(ctx, func(ctx context.Context) error {
+	return g.device.session.RunDeferred(ctx, func(ctx context.Context) error {
 		view := g.getView()
 		request := &korvelv1.ReportVerifiedEpochsRequest{
 			FirstEpoch: view.Verified.First, LastEpoch: view.Verified.Last, AfterSequence: view.Sequence,
@@ -66,7 +66,7 @@ func (g *group) reportVerifiedEpochs(ctx context.Context) error {
 // commit or its link. It reports a refreshed leaf at the first wrapped message, which spares a revocation a write in
 // each group. A lost report only costs time.
 func (t *transaction) startLeafReport() {
-	g, c := t.group, t.group.device.connection.Load()
+	g, c := t.group, t.group.device.session.FindConnection()
 	if t.hasReportedLeaf || c == nil || t.Verified.Last == 0 || t.earlierRecoveryKey != nil || t.Repair.IsPending() {
 		return
 	}
@@ -75,8 +75,8 @@ func (t *transaction) startLeafReport() {
 		return
 	}
 	request := &korvelv1.ReportVerifiedEpochsRequest{AfterSequence: t.Sequence, SynchronizedEpoch: t.Epoch}
-	c.spawn(func() {
-		_ = g.device.runDeferred(c.ctx, func(ctx context.Context) error {
+	c.Spawn(func() {
+		_ = g.device.session.RunDeferred(c.Context(), func(ctx context.Context) error {
 			_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
 			return err
 		})

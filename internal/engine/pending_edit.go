@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
@@ -21,7 +23,7 @@ const maxConcurrentEdits = 64
 type pendingEdit struct {
 	nonce [pendingchange.NonceBytes]byte
 	// position is set when the device applies a commit that carries the edit.
-	position atomic.Pointer[Position]
+	position atomic.Pointer[api.Position]
 	// baseSequence is the cursor at the first signature, or zero before it.
 	baseSequence atomic.Uint64
 }
@@ -41,16 +43,16 @@ func (p commitPlan) canCarryEdits() bool {
 }
 
 // commitEdit is commit for Adds and Removes. Concurrent calls do not wait for each other, so that they share a commit.
-func (g *group) commitEdit(ctx context.Context, plan commitPlan) (Position, error) {
+func (g *group) commitEdit(ctx context.Context, plan commitPlan) (api.Position, error) {
 	if !plan.isEdit() {
 		return g.commit(ctx, plan)
 	} else if err := g.rebuildBeforeCommit(ctx, plan); err != nil {
-		return Position{}, err
+		return api.Position{}, err
 	}
 	window, edit := g.openSendWindow(), &pendingEdit{}
 	defer g.closeSendWindow()
 	if window.editSlots.Acquire(ctx, 1) != nil {
-		return Position{}, context.Cause(ctx)
+		return api.Position{}, context.Cause(ctx)
 	}
 	defer window.editSlots.Release(1)
 	_, _ = rand.Read(edit.nonce[:]) // It never fails.
@@ -60,35 +62,35 @@ func (g *group) commitEdit(ctx context.Context, plan commitPlan) (Position, erro
 	position, err := g.submitUntilAccepted(ctx, plan, g.ensureCurrent)
 	if carried := edit.position.Load(); carried != nil { // A later commit may have caused err.
 		return *carried, nil
-	} else if edit.baseSequence.Load() == 0 || !isAnyError(err, ErrNotMember, ErrAlreadyMember, ErrKeyPackageRejected) {
+	} else if edit.baseSequence.Load() == 0 || !failure.IsAny(err, failure.ErrNotMember, failure.ErrAlreadyMember, failure.ErrKeyPackageRejected) {
 		return position, err
 	}
 	position, searchErr := g.findCarryingCommit(ctx, edit)
 	if searchErr != nil {
-		return Position{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, searchErr)
+		return api.Position{}, fmt.Errorf("%w: %w", failure.ErrOutcomeUnknown, searchErr)
 	} else if position.Sequence != 0 {
 		return position, nil
 	}
-	return Position{}, err
+	return api.Position{}, err
 }
 
 // findCarryingCommit searches the log for a commit that lists edit, because a resync or a Welcome skips commits, which
 // completeEdit then never sees. The Position is zero if there is none.
-func (g *group) findCarryingCommit(ctx context.Context, edit *pendingEdit) (Position, error) {
+func (g *group) findCarryingCommit(ctx context.Context, edit *pendingEdit) (api.Position, error) {
 	request := &korvelv1.FetchRequest{AfterSequence: edit.baseSequence.Load()}
 	for records, err := range g.fetchPages(ctx, request, g.getView().Head+1) {
-		if isUnusable(err) { // The user's log has ended.
+		if failure.IsUnusable(err) { // The user's log has ended.
 			break
 		} else if err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		}
 		for _, record := range records {
 			if record.Kind == korvelv1.Record_COMMIT && edit.isListedIn(record.Body, g.device.User()) {
-				return Position{record.Sequence, record.Epoch}, nil
+				return api.Position{Sequence: record.Sequence, Epoch: record.Epoch}, nil
 			}
 		}
 	}
-	return Position{}, nil
+	return api.Position{}, nil
 }
 
 // isListedIn relies on the service's validation of commit, as the reply to an own commit does.
@@ -111,7 +113,7 @@ func (g *group) completeEdit(nonce []byte, record *korvelv1.Record) {
 	if window == nil {
 		return
 	} else if edit, found := window.edits.Load(string(nonce)); found {
-		edit.(*pendingEdit).position.CompareAndSwap(nil, &Position{record.Sequence, record.Epoch})
+		edit.(*pendingEdit).position.CompareAndSwap(nil, &api.Position{Sequence: record.Sequence, Epoch: record.Epoch})
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 )
@@ -37,7 +39,7 @@ func verifyServiceRemove(state *mls.Group, body []byte) (*mls.Message, error) {
 func (t *transaction) addProposals(proposals ...[]byte) error {
 	for _, body := range proposals {
 		message, err := verifyServiceRemove(t.mls, body)
-		if isTransient(err) {
+		if failure.IsTransient(err) {
 			return err
 		} else if err != nil {
 			t.group.device.config.Logger.Warn("ignoring an invalid proposal", "group", t.group.id, "error", err)
@@ -66,7 +68,7 @@ func (t *transaction) listProposedRemovals() (users []string, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		users = append(users, readCredential(leaf.Credential).User)
+		users = append(users, trust.ReadCredential(leaf.Credential).User)
 	}
 	return users, err
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // WaitUntilResumed waits until the current connection has read the account and the groups' heads.
-func (d *Device) WaitUntilResumed(ctx context.Context) error { return d.waitUntilResumed(ctx) }
+func (d *Device) WaitUntilResumed(ctx context.Context) error { return d.session.WaitUntilResumed(ctx) }
 
 // AreGroupsUsable reports whether the device can read and send in every group that it knows, with a leaf of at
 // least revocationCount. Unlike GetGroup, it loads no group from the store.

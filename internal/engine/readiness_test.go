@@ -3,14 +3,15 @@ package engine
 import (
 	"testing"
 
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestOnlyAnActiveGroupWithACurrentLeafIsUsable(t *testing.T) {
-	d := &Device{account: &account{}, groups: map[GroupID]*group{}}
+	d := &Device{account: &account{}, groups: map[api.GroupID]*group{}}
 	d.account.revocationCount.Store(1)
-	g := d.getOrAddGroup(GroupID{})
+	g := d.getOrAddGroup(api.GroupID{})
 	g.handleEvent(groupstate.MembershipChanged{Membership: &korvelv1.Membership{State: korvelv1.Membership_MEMBER}})
 	for _, isActive := range []bool{false, true} {
 		for leafCount := range uint64(2) {

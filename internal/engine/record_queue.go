@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -17,7 +18,7 @@ const (
 	// maxOutOfOrderBytes replaces maxQueuedBytes for records that follow a missing one. It leaves space for that.
 	maxOutOfOrderBytes = maxQueuedBytes / 8
 	// Downloads wait while more than downloadThresholdBytes are queued.
-	downloadThresholdBytes = maxQueuedBytes - maxBackgroundBytes
+	downloadThresholdBytes = maxQueuedBytes - session.MaxBackgroundBytes
 	recordOverheadBytes    = 256
 )
 
@@ -81,7 +82,7 @@ func (q *recordQueue) addBytes(d *Device, change int) {
 	q.byteCount += int32(change)
 	total := d.queuedBytes.Add(int64(change))
 	if total <= downloadThresholdBytes && total-int64(change) > downloadThresholdBytes {
-		d.capacityChanged.broadcast()
+		d.capacityChanged.Broadcast()
 	}
 }
 

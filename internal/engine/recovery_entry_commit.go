@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/trust"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -52,7 +53,7 @@ func (g *group) repairMalformedCommit(ctx context.Context, epoch uint64) error {
 		return err
 	}
 	offenders, err := g.selectUnchangedLeaves(ctx, slices.DeleteFunc(leaves, func(entry replacement) bool {
-		return !slices.Contains(reply.RecoveryKeys.Offenders, readCredential(entry.leaf.Credential).User)
+		return !slices.Contains(reply.RecoveryKeys.Offenders, trust.ReadCredential(entry.leaf.Credential).User)
 	}))
 	if err == nil && len(offenders) > 0 {
 		err = g.evictSkippedUsers(ctx, repair, offenders)

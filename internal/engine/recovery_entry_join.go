@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -62,7 +64,7 @@ func (g *group) findRecovery(ctx context.Context, view groupstate.State) (*joine
 	if joined != nil {
 		joined.unconfirmedEpoch = view.Repair.UnconfirmedEpoch
 		return joined, nil
-	} else if err != nil && !isUnusable(err) {
+	} else if err != nil && !failure.IsUnusable(err) {
 		return nil, err
 	} else if err != nil {
 		g.device.config.Logger.Info("recovery is impossible", "user", g.device.User(), "group", g.id, "error", err)
@@ -103,7 +105,7 @@ func (s *recoverySearch) findEntry(ctx context.Context, state *recoveryState, al
 		}
 		if len(reply.Entry) > 0 {
 			err := s.applyCommits(ctx, slices.Concat(pushed, reply.Commits), reply.Epoch)
-			if isUnusable(err) && allowsAbridged && !isOwnLeafReplaced(err) {
+			if failure.IsUnusable(err) && allowsAbridged && !isOwnLeafReplaced(err) {
 				return nil, errCommitAbridged
 			} else if err != nil {
 				return nil, err
@@ -119,28 +121,30 @@ func (s *recoverySearch) findEntry(ctx context.Context, state *recoveryState, al
 	}
 }
 
-func isOwnLeafReplaced(err error) bool { return isAnyError(err, mls.ErrRemoved, mls.ErrMissingSecret) }
+func isOwnLeafReplaced(err error) bool {
+	return failure.IsAny(err, mls.ErrRemoved, mls.ErrMissingSecret)
+}
 
 // applyCommits applies at least one of commits, and none after the one that starts lastEpoch.
 func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.Record, lastEpoch uint64) error {
 	shared := s.group.device.config.Shared
 	if epoch := s.follower.Public().Epoch(); len(commits) == 0 || epoch >= lastEpoch {
-		return fmt.Errorf("%w: no commit leads from epoch %d to the entry's epoch %d", errUnusableJoin, epoch, lastEpoch)
+		return fmt.Errorf("%w: no commit leads from epoch %d to the entry's epoch %d", failure.ErrUnusableJoin, epoch, lastEpoch)
 	}
 	for _, record := range commits {
 		if s.follower.Public().Epoch() == lastEpoch {
 			break
 		}
-		err := shared.limiter.run(ctx, func() error {
+		err := shared.limiter.Run(ctx, func() error {
 			commit, proposals, err := shared.parseCommitRecord(record, nil)
 			if err != nil {
-				return markUnusable(err)
+				return failure.MarkUnusable(err)
 			}
 			next, summary, err := s.follower.ProcessCommit(commit, mls.ProcessOptions{Proposals: proposals})
 			if err == nil {
-				s.follower, s.lastCommit, s.committer = next, record, readCredential(summary.CommitterLeaf.Credential).User
+				s.follower, s.lastCommit, s.committer = next, record, trust.ReadCredential(summary.CommitterLeaf.Credential).User
 			}
-			return markUnusable(err)
+			return failure.MarkUnusable(err)
 		})
 		if err != nil {
 			return err
@@ -153,7 +157,7 @@ func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.R
 func (s *recoverySearch) openEntry(state *recoveryState, reply *korvelv1.GetRecoveryResponse) (*joinedState, error) {
 	g, commit := s.group, s.lastCommit
 	if commit.Sequence != reply.Sequence {
-		return nil, fmt.Errorf("%w: the entry is at sequence %d, but its commit at %d", errUnusableJoin, reply.Sequence, commit.Sequence)
+		return nil, fmt.Errorf("%w: the entry is at sequence %d, but its commit at %d", failure.ErrUnusableJoin, reply.Sequence, commit.Sequence)
 	}
 	recovered, err := s.follower.RecoverGroup(mls.KeyPair{Private: state.key.GetPrivateKey(), Public: state.key.GetPublicKey()}, reply.Entry)
 	if err != nil {

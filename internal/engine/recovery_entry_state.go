@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -29,7 +31,7 @@ func (t *transaction) buildRecoveryState(record *korvelv1.Record) (*recoveryStat
 		return nil, nil //nolint:nilerr // The device resyncs instead.
 	}
 	follower, operation, err := d.keyring.FollowTree(t.mls, commit, proposals)
-	if isTransient(err) {
+	if failure.IsTransient(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, nil
@@ -52,7 +54,7 @@ func (t *transaction) keepRecoveryState(state *recoveryState, record *korvelv1.R
 
 // encodeRecoveryState moves a new recoveryState to the store, and deletes the stored one when the group is no longer lost.
 func (e *stateEncoder) encodeRecoveryState() error {
-	key := recoveryPrefix + e.group.id.String()
+	key := persist.RecoveryPrefix + e.group.id.String()
 	if !e.IsLost() && e.group.getView().IsLost() {
 		e.changes = append(e.changes, store.Change{Key: key})
 	}
@@ -61,7 +63,7 @@ func (e *stateEncoder) encodeRecoveryState() error {
 	}
 	tree, err := e.recovery.follower.Public().Tree().MarshalSnapshot()
 	stored := &storepb.RecoveryState{Key: e.recovery.key, Follower: e.recovery.follower.MarshalState(), Tree: tree}
-	e.changes, e.recovery = append(e.changes, encodeChange(key, stored)), nil
+	e.changes, e.recovery = append(e.changes, persist.EncodeChange(key, stored)), nil
 	return err
 }
 
@@ -73,13 +75,13 @@ func (g *group) loadRecoveryState() (*recoveryState, error) {
 		defer g.secrets.mutex.Unlock()
 		return g.secrets.recovery, nil
 	}
-	encoded, err := d.writer.FindIntact(recoveryPrefix + g.id.String())
+	encoded, err := d.writer.FindIntact(persist.RecoveryPrefix + g.id.String())
 	if encoded == nil {
 		return nil, err
 	}
 	state, err := decodeRecoveryState(d.mlsConfig, encoded)
 	if err != nil {
-		return nil, markUnusable(fmt.Errorf("decoding the recovery state of group %s: %w", g.id, err))
+		return nil, failure.MarkUnusable(fmt.Errorf("decoding the recovery state of group %s: %w", g.id, err))
 	}
 	return state, nil
 }

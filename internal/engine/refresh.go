@@ -6,8 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -18,14 +20,13 @@ const yieldPollInterval = 3 * time.Second
 type refresher struct {
 	device *Device
 	// idle is broadcast when deferred work need no longer yield.
-	idle         signal
-	blockedReads blockedReads
+	idle concurrency.Signal
 
 	// mutex guards the remaining fields. It follows account.mutex and precedes group.mutex.
 	mutex     sync.Mutex
 	scheduler refresh.Scheduler
 	// connection is the one that has last resumed.
-	connection *connection
+	connection *session.Connection
 	// revocationCount is the latest that the scheduler knows.
 	revocationCount uint64
 	timer           *time.Timer
@@ -65,13 +66,13 @@ func (r *refresher) handleEventLocked(event refresh.Event) {
 			}
 			r.timer = time.AfterFunc(time.Until(action.Time), func() { r.handleEvent(refresh.TimerFired{}) })
 		case refresh.UploadReplacement:
-			d.scheduleTask(&d.account.replacementTask, d.uploadReplacement)
+			d.session.ScheduleTask(&d.account.replacementTask, d.uploadReplacement)
 		case refresh.ReplaceKeyPackages:
-			d.scheduleTask(&d.account.keyPackageTask, d.replenishKeyPackages)
+			d.session.ScheduleTask(&d.account.keyPackageTask, d.replenishKeyPackages)
 		}
 	}
 	if r.scheduler.GetYieldDeadline().IsZero() {
-		r.idle.broadcast()
+		r.idle.Broadcast()
 	}
 }
 
@@ -141,10 +142,10 @@ func (r *refresher) takeResponsibility() {
 }
 
 // reportResumption starts the refreshes on c once it has read the account and the groups' heads.
-func (r *refresher) reportResumption(c *connection) {
+func (r *refresher) reportResumption(c *session.Connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isClosed(c.accountKnown) && isClosed(c.headsKnown) && c.ctx.Err() == nil {
+	if c.IsResumed() {
 		r.connection = c
 		r.handleEventLocked(refresh.Resumed{})
 	}
@@ -153,7 +154,7 @@ func (r *refresher) reportResumption(c *connection) {
 // waitUntilIdle returns when no refresh is running or none is making progress.
 func (r *refresher) waitUntilIdle(ctx context.Context) error {
 	for !queryScheduler(r, (*refresh.Scheduler).GetYieldDeadline).IsZero() {
-		idle := r.idle.getChannel()
+		idle := r.idle.GetChannel()
 		remaining := time.Until(queryScheduler(r, (*refresh.Scheduler).GetYieldDeadline))
 		if remaining <= 0 {
 			break

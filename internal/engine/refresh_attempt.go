@@ -5,8 +5,11 @@ import (
 	"errors"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -20,45 +23,37 @@ const (
 	treePatchDivisor = 8
 )
 
-var errLargeBacklog = errors.New("device: the backlog exceeds the fetch limit")
-
 // refreshAttempt is one attempt to replace a stale leaf (P3).
 type refreshAttempt struct {
 	refresh.StartAttempt
 	group *group
 }
 
-// withUrgency marks a commit for which another user waits. Without a dequeue callback the transport would
-// treat it as an upload, and send it after every queued refresh.
-func withUrgency(ctx context.Context) context.Context {
-	return transport.WithDequeueCallback(withRetryPriority(ctx), func() {})
-}
-
 // startAttempt runs action in the background. The caller holds the mutex.
 func (r *refresher) startAttempt(action refresh.StartAttempt) {
 	c, g := r.connection, r.device.findGroup(action.ID)
-	ctx := withPriority(c.ctx, priorityRefresh)
+	ctx := cpulimit.WithPriority(c.Context(), cpulimit.PriorityRefresh)
 	ctx = transport.WithDequeueCallback(ctx, func() { r.handleEvent(refresh.RequestSent{ID: g.id}) })
 	if action.IsUrgent {
-		ctx = withRetryPriority(ctx)
+		ctx = session.WithRetryPriority(ctx)
 	}
-	c.spawn(func() {
+	c.Spawn(func() {
 		result, err := (&refreshAttempt{action, g}).run(ctx)
 		r.endAttempt(c, g, result.conflict, err)
 		g.schedule()
 	})
 }
 
-func (r *refresher) endAttempt(c *connection, g *group, conflict *korvelv1.Conflict, err error) {
+func (r *refresher) endAttempt(c *session.Connection, g *group, conflict *korvelv1.Conflict, err error) {
 	g.handleEvent(groupstate.RefreshEnded{})
-	if c.ctx.Err() != nil {
+	if c.Context().Err() != nil {
 		return
 	}
 	outcome := classifyOutcome(conflict, err)
 	if outcome == refresh.OutcomeError {
 		r.device.config.Logger.Warn("refresh failed", "user", r.device.User(), "group", g.id, "error", err)
 	}
-	if errors.Is(err, ErrNotMember) {
+	if errors.Is(err, failure.ErrNotMember) {
 		r.device.account.requestSync()
 	}
 	r.mutex.Lock()
@@ -68,9 +63,9 @@ func (r *refresher) endAttempt(c *connection, g *group, conflict *korvelv1.Confl
 
 func classifyOutcome(conflict *korvelv1.Conflict, err error) refresh.Outcome {
 	switch {
-	case errors.Is(err, errLargeBacklog):
+	case errors.Is(err, failure.ErrLargeBacklog):
 		return refresh.OutcomeLargeBacklog
-	case err != nil && !isAnyError(err, errNotActive, errStateChanged):
+	case err != nil && !failure.IsAny(err, errNotActive, errStateChanged):
 		return refresh.OutcomeError
 	case conflict != nil:
 		return refresh.OutcomeConflict
@@ -80,19 +75,19 @@ func classifyOutcome(conflict *korvelv1.Conflict, err error) refresh.Outcome {
 
 func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err error) {
 	g := a.group
-	if err := backoff.Sleep(ctx, backoff.ComputeDelay(a.FailureCount, maxRetryDelay)); err != nil {
+	if err := backoff.Sleep(ctx, backoff.ComputeDelay(a.FailureCount, session.MaxRetryDelay)); err != nil {
 		return result, err
 	} else if !g.getView().IsStale(a.RevocationCount) {
 		return result, errStateChanged
 	}
 	if a.FailureCount == 0 {
-		defer func() { g.device.reconnectIfIssuerUnknown(err) }()
+		defer func() { g.device.session.ReconnectIfIssuerUnknown(err) }()
 	}
 	g.handleEvent(groupstate.RefreshStarted{})
 	switch a.Method {
 	case refresh.MethodJoin:
 		return result, g.device.account.uploadTimeout.runBounded(ctx, func(ctx context.Context) error {
-			return g.device.refresher.blockedReads.runDownload(ctx, g.id, g.join)
+			return g.device.session.RunDownload(ctx, g.id, g.join)
 		})
 	case refresh.MethodResync:
 		return g.attemptResync(ctx)
@@ -152,10 +147,10 @@ func (a *refreshAttempt) replayBacklog(ctx context.Context) (err error) {
 	g := a.group
 	if queuedSequence := g.getQueuedSequence(); queuedSequence < a.TargetSequence {
 		fetchBacklog := func(ctx context.Context) error { return a.fetchBacklog(ctx, queuedSequence) }
-		if err := g.device.refresher.blockedReads.runDownload(ctx, g.id, fetchBacklog); err != nil {
+		if err := g.device.session.RunDownload(ctx, g.id, fetchBacklog); err != nil {
 			return err
 		} else if g.getQueuedSequence() < a.TargetSequence {
-			return errLargeBacklog
+			return failure.ErrLargeBacklog
 		}
 	}
 	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().Sequence < a.TargetSequence {

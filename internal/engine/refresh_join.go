@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -23,7 +25,7 @@ func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*j
 	a, membership := g.device.account, view.Membership
 	// No refresh up to a recovery of the account is from a derivation epoch that the device has.
 	knownCount := max(view.RevocationCount, readLocked(a, func() uint64 { return a.stored.RecoveryCount }))
-	if !view.IsLost() || membership.GetRevocationCount() <= knownCount || joinErr != nil && !isUnusable(joinErr) {
+	if !view.IsLost() || membership.GetRevocationCount() <= knownCount || joinErr != nil && !failure.IsUnusable(joinErr) {
 		return joined, joinErr
 	}
 	endSequence := membership.Sequence + 1
@@ -31,7 +33,7 @@ func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*j
 		endSequence = min(endSequence, cmp.Or(joined.evictionSequence, joined.sequence))
 	}
 	refreshed, err := g.findRefresh(ctx, view, endSequence, knownCount)
-	if refreshed != nil || err != nil && !isUnusable(err) {
+	if refreshed != nil || err != nil && !failure.IsUnusable(err) {
 		return refreshed, err
 	}
 	return joined, joinErr
@@ -64,7 +66,7 @@ func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSeque
 				if err == nil {
 					joined.unconfirmedEpoch = view.Repair.UnconfirmedEpoch
 				}
-				if !isUnusable(err) {
+				if !failure.IsUnusable(err) {
 					return joined, err
 				}
 				g.device.config.Logger.Info("refresh is unusable", "group", g.id, "sequence", record.Sequence, "error", err)
@@ -91,8 +93,8 @@ func (g *group) readRefreshCount(record *korvelv1.Record) uint64 {
 		} else if public != nil && public.Proposal != nil && public.Proposal.Type == mls.ProposalUpdate {
 			leaf = public.Proposal.Leaf
 		}
-		if leaf != nil && virtualclient.HasMaskedInitSecret(leaf) && readCredential(leaf.Credential).User == g.device.User() {
-			return readCredential(leaf.Credential).RevocationCount
+		if leaf != nil && virtualclient.HasMaskedInitSecret(leaf) && trust.ReadCredential(leaf.Credential).User == g.device.User() {
+			return trust.ReadCredential(leaf.Credential).RevocationCount
 		}
 	}
 	return 0
@@ -110,12 +112,12 @@ func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serv
 	}
 	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, serviceProposals, record.Proposals))
 	if err != nil {
-		return nil, markUnusable(err)
+		return nil, failure.MarkUnusable(err)
 	}
 	var processed virtualclient.Processed
-	err = d.config.Shared.limiter.run(ctx, func() (err error) {
+	err = d.config.Shared.limiter.Run(ctx, func() (err error) {
 		processed, err = d.keyring.JoinFromRefresh(before, ownIndex, messages[0], messages[1:])
-		return markUnusable(err)
+		return failure.MarkUnusable(err)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("joining at sequence %d: %w", record.Sequence, err)

@@ -5,7 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -29,18 +33,18 @@ const (
 
 // applyMalformedCommit reports a commit that failed with cause, and drops the state.
 func (t *transaction) applyMalformedCommit(record *korvelv1.Record, cause error) {
-	t.addEvent(EventMalformedCommit, record, nil)
+	t.addEvent(inbox.EventMalformedCommit, record, nil)
 	updatedLeaf := t.findOwnUpdate(record)
 	if updatedLeaf != nil {
 		// The leaf is in the log whatever else is wrong, so a running refresh must not resync.
-		count := readCredential(updatedLeaf.Credential).RevocationCount
+		count := trust.ReadCredential(updatedLeaf.Credential).RevocationCount
 		t.group.handleEvent(groupstate.CommitAccepted{RevocationCount: count})
 	}
 	switch {
 	case record.User == t.group.device.User() || updatedLeaf != nil && !isCommitterDefect(cause):
 		// Only siblings derive the keys of the user's leaf, so the other members may have accepted the commit.
 		t.loseSecrets(maxSiblingResyncDelay)
-		if isAnyError(cause, mls.ErrMembershipTag, mls.ErrConfirmationTag) { // Every member makes these checks.
+		if failure.IsAny(cause, mls.ErrMembershipTag, mls.ErrConfirmationTag) { // Every member makes these checks.
 			t.Repair.UnrepairedEpoch = record.Epoch + 1
 		}
 	case isSecretDefect(cause):
@@ -84,29 +88,29 @@ func (t *transaction) recordMalformedWelcome(cause error) {
 // isSecretDefect reports a failed check that needs a secret of the group. The service makes all other
 // checks too, so their failure suggests a fault of this device, such as a wrong clock.
 func isSecretDefect(err error) bool {
-	return isCommitterDefect(err) || isAnyError(err, mls.ErrKeyMismatch, mls.ErrMissingSecret)
+	return isCommitterDefect(err) || failure.IsAny(err, mls.ErrKeyMismatch, mls.ErrMissingSecret)
 }
 
 // isCommitterDefect reports a secret defect that no Update proposal of a sibling can have caused.
 func isCommitterDefect(err error) bool {
-	return isAnyError(err, mls.ErrMembershipTag, mls.ErrConfirmationTag, mls.ErrDecrypt)
+	return failure.IsAny(err, mls.ErrMembershipTag, mls.ErrConfirmationTag, mls.ErrDecrypt)
 }
 
 // repairGroup is the background work of a desynchronized device. It ends when another device has restored
 // this one, or this one the others.
 func (g *group) repairGroup(ctx context.Context) error {
-	err := g.device.waitUntilResumed(ctx)
+	err := g.device.session.WaitUntilResumed(ctx)
 	for err == nil {
 		switch view := g.getView(); view.PlanRepairStep() {
 		case groupstate.StepJoin:
-			err = g.device.runDeferred(ctx, g.join)
+			err = g.device.session.RunDeferred(ctx, g.join)
 		case groupstate.StepRequestLease:
 			err = g.attemptRepair(ctx, view)
 		default:
 			return nil
 		}
 	}
-	if errors.Is(err, ErrNotMember) {
+	if errors.Is(err, failure.ErrNotMember) {
 		return errors.Join(err, g.device.account.sync(ctx))
 	}
 	return err
@@ -114,7 +118,7 @@ func (g *group) repairGroup(ctx context.Context) error {
 
 func (g *group) attemptRepair(ctx context.Context, view groupstate.State) error {
 	var lease *korvelv1.LeaseRepairResponse
-	err := g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
+	err := g.device.session.RunDeferred(ctx, func(ctx context.Context) (err error) {
 		lease, err = g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{
 			AfterSequence: max(view.Sequence-1, view.UnusableJoin), AfterKeyTable: new(max(view.Sequence, view.TriedKeyTable)),
 		})
@@ -147,7 +151,7 @@ func (g *group) restoreMembers(ctx context.Context, lost groupstate.State) error
 	}
 	g.handleEvent(groupstate.RepairStarted{})
 	defer g.handleEvent(groupstate.RepairEnded{})
-	ctx = withPriority(ctx, priorityRefresh)
+	ctx = cpulimit.WithPriority(ctx, cpulimit.PriorityRefresh)
 	if err := g.ensureCurrentWithoutRepair(ctx); err != nil {
 		return err
 	}
@@ -172,12 +176,12 @@ func (g *group) awaitRepair(ctx context.Context) error {
 
 // waitForRepair returns when isPending is false or after timeout, neither of which is an error.
 func (g *group) waitForRepair(ctx context.Context, timeout time.Duration, isPending func(groupstate.State) bool) error {
-	c, err := g.device.getConnection()
+	c, err := g.device.session.GetConnection()
 	if err != nil {
 		return err
 	}
 	for expired := time.After(timeout); ; {
-		changed := g.device.repairChanged.getChannel()
+		changed := g.device.repairChanged.GetChannel()
 		if !isPending(g.getView()) {
 			return nil
 		}
@@ -187,8 +191,8 @@ func (g *group) waitForRepair(ctx context.Context, timeout time.Duration, isPend
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-c.ctx.Done():
-			return context.Cause(c.ctx)
+		case <-c.Context().Done():
+			return context.Cause(c.Context())
 		}
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -46,7 +48,7 @@ func (g *group) finishRepair(ctx context.Context) error {
 	if sealed, isSealed := errors.AsType[*sealedRepairError](err); isSealed {
 		err = g.awaitUnseal(ctx, sealed.epoch, 0)
 	}
-	if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+	if failure.HasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
 		_, err = g.ensureRebuilt(ctx)
 	}
 	return err
@@ -69,10 +71,10 @@ func (g *group) requireRepairAfterRevokedCommit() error {
 
 // runRepairRounds returns once Progress.Repair has been cleared, or replaced by a later reason.
 func (g *group) runRepairRounds(ctx context.Context) error {
-	if err := g.rebuildMutex.lock(ctx); err != nil {
+	if err := g.rebuildMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer g.rebuildMutex.unlock()
+	defer g.rebuildMutex.Unlock()
 	// A desynchronized member can confirm nothing, so the confirmation comes last.
 	repair := g.getView().Repair
 	unconfirmed := groupstate.PendingRepair{UnconfirmedEpoch: repair.UnconfirmedEpoch}
@@ -90,7 +92,7 @@ func (g *group) runRoundsFor(ctx context.Context, repair groupstate.PendingRepai
 	for roundIndex, start := 0, time.Now(); repair.IsPending() && g.getView().Repair.Contains(repair); {
 		epoch := g.getView().Epoch
 		leaves, reply, err := g.listUnjoinedLeaves(ctx, buildLeaseRequest(repair))
-		if hasCode(err, korvelv1.Error_GROUP_SEALED) {
+		if failure.HasCode(err, korvelv1.Error_GROUP_SEALED) {
 			return &sealedRepairError{err, epoch}
 		} else if err != nil || reply.IsRepairComplete() {
 			return err
@@ -157,7 +159,7 @@ func (g *group) listUnjoinedLeaves(
 	}
 	reply, err := g.queryUnjoinedUsers(ctx, request)
 	return slices.DeleteFunc(leaves, func(entry replacement) bool {
-		_, isUnjoined := slices.BinarySearch(reply.GetUnjoinedUsers(), readCredential(entry.leaf.Credential).User)
+		_, isUnjoined := slices.BinarySearch(reply.GetUnjoinedUsers(), trust.ReadCredential(entry.leaf.Credential).User)
 		return !isUnjoined
 	}), reply, err
 }
@@ -169,10 +171,10 @@ func (g *group) evictSkippedUsers(ctx context.Context, repair groupstate.Pending
 	for chunk := range slices.Chunk(skipped, korvelv1.MaxSkippedUsers) {
 		request := buildLeaseRequest(repair)
 		for _, entry := range chunk {
-			request.SkippedUsers = append(request.SkippedUsers, readCredential(entry.leaf.Credential).User)
+			request.SkippedUsers = append(request.SkippedUsers, trust.ReadCredential(entry.leaf.Credential).User)
 		}
 		reply, err := g.queryUnjoinedUsers(ctx, request)
-		if hasCode(err, korvelv1.Error_GROUP_SEALED) {
+		if failure.HasCode(err, korvelv1.Error_GROUP_SEALED) {
 			return &sealedRepairError{err, epoch}
 		} else if err != nil || len(reply.GetUnjoinedUsers()) == 0 {
 			return err

@@ -156,7 +156,7 @@ func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 // rollback has replaced its leaf, siblings may have sealed the epoch for it.
 func (a *account) recordMissedEpoch(record *korvelv1.AccountRecord) {
 	missed := a.stored.MissedEpochIds
-	isLeafReplaced := len(missed) > 0 || bytes.Equal(record.DeviceKey, a.device.getPublicKey()) || a.mayRollBackInnerGroup()
+	isLeafReplaced := len(missed) > 0 || bytes.Equal(record.DeviceKey, a.device.session.PublicKey()) || a.mayRollBackInnerGroup()
 	if !a.stored.InnerIsLost || !isLeafReplaced {
 		return
 	}
@@ -203,7 +203,7 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 		// The keyring keeps the first version of an epoch, and this one lacks the used operation secrets.
 		a.stored.DeferredTransfers = appendBounded(a.stored.DeferredTransfers, transfer.MarshalEpochs(), maxDeferredTransfers)
 		d := a.device
-		time.AfterFunc(time.Until(a.epochsDeadline), func() { d.scheduleTask(&d.maintenanceTask, d.runMaintenance) })
+		time.AfterFunc(time.Until(a.epochsDeadline), func() { d.session.RequestMaintenance() })
 		return
 	}
 	a.device.addTransferredEpochs(transfer)

@@ -8,7 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -68,7 +72,7 @@ func (g *group) selectUnchangedLeaves(ctx context.Context, leaves []replacement)
 // attempt calls it, so a repair never adds a user whom another commit has removed.
 func (t *transaction) selectReplacements(candidates []replacement) (selected []replacement, indexes []mls.LeafIndex, _ error) {
 	for _, candidate := range candidates {
-		index, leaf, err := t.mls.Tree().FindLeaf(ReadIdentity(candidate.leaf.Credential))
+		index, leaf, err := t.mls.Tree().FindLeaf(trust.ReadIdentity(candidate.leaf.Credential))
 		if err != nil {
 			return nil, nil, err
 		} else if leaf != nil && index != t.mls.OwnIndex() && bytes.Equal(leaf.EncryptionKey, candidate.leaf.EncryptionKey) {
@@ -101,15 +105,15 @@ func (d *Device) claimReplacements(
 	defer cancel()
 	// A random order keeps the same unanswered claims from filling the window in every round.
 	order, isAnswered := rand.Perm(len(leaves)), make([]bool, len(leaves))
-	_ = runParallel(ctx, len(leaves), maxSmallCalls, func(ctx context.Context, position int) error {
+	_ = concurrency.RunParallel(ctx, len(leaves), concurrency.MaxSmallCalls, func(ctx context.Context, position int) error {
 		if index := order[position]; ctx.Err() == nil {
-			owner := readCredential(leaves[index].leaf.Credential)
+			owner := trust.ReadCredential(leaves[index].leaf.Credential)
 			keyPackage, err := d.claimKeyPackage(ctx, owner.User, owner.Epoch)
 			if err == nil {
 				leaves[index].keyPackage, _ = mls.ParseKeyPackage(keyPackage.Data) // claimKeyPackage has parsed it.
 			}
 			refusal, isRefusal := errors.AsType[*korvelv1.Error](err)
-			isFinal := isRefusal && !refusal.Code.IsRetryable() || errors.Is(err, errInvalidResponse)
+			isFinal := isRefusal && !refusal.Code.IsRetryable() || errors.Is(err, failure.ErrInvalidResponse)
 			isAnswered[index] = isFinal && ctx.Err() == nil
 		}
 		return nil
@@ -132,12 +136,12 @@ func (g *group) commitReplacements(ctx context.Context, replacements []replaceme
 		_, err := g.submitUntilAccepted(ctx, commitPlan{replace: replacements}, g.ensureCurrentWithoutRepair)
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		index := slices.IndexFunc(replacements, func(entry replacement) bool {
-			return refusal != nil && readCredential(entry.leaf.Credential).User == refusal.User
+			return refusal != nil && trust.ReadCredential(entry.leaf.Credential).User == refusal.User
 		})
 		switch {
 		case err == nil || errors.Is(err, errNothingToReplace):
 			return nil
-		case ctx.Err() != nil || isTransient(err) || isAnyError(err, ErrNotMember, ErrOffline, ErrQuotaExceeded):
+		case ctx.Err() != nil || failure.IsTransient(err) || failure.IsAny(err, failure.ErrNotMember, failure.ErrOffline, failure.ErrQuotaExceeded):
 			return err
 		case index >= 0:
 			replacements = slices.Delete(replacements, index, index+1)
@@ -161,13 +165,13 @@ func (t *transaction) applyOwnRemoval(record *korvelv1.Record) {
 	commit, _ := d.config.Shared.parseCommit(record.Body) // processCommit has parsed it.
 	if commit.Public != nil && slices.ContainsFunc(commit.Public.Commit.Proposals, func(entry mls.ProposalOrRef) bool {
 		return entry.Proposal != nil && entry.Proposal.Type == mls.ProposalAdd &&
-			readCredential(entry.Proposal.KeyPackage.Leaf.Credential).User == d.User()
+			trust.ReadCredential(entry.Proposal.KeyPackage.Leaf.Credential).User == d.User()
 	}) {
 		t.group.handleEvent(groupstate.JoinReported{Sequence: record.Sequence})
 		t.loseSecrets(0)
 		return
 	}
 	author := t.findChangeAuthor(record, d.User())
-	t.addEvent(EventRemoved, record, nil).Sender = author
+	t.addEvent(inbox.EventRemoved, record, nil).Sender = author
 	t.endMembership()
 }

@@ -3,13 +3,16 @@ package engine
 import (
 	"context"
 
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/groupstate"
 )
 
 // FetchRecords is the step of Send and SyncGroup that follows their check of the group's status.
-func (d *Device) FetchRecords(ctx context.Context, id GroupID) error {
+func (d *Device) FetchRecords(ctx context.Context, id api.GroupID) error {
 	return d.findGroup(id).fetchRecords(ctx, foregroundFetchBytes)
 }
 
 // ReportRestore leaves the group as a restore does that another member has rebuilt.
-func (d *Device) ReportRestore(id GroupID) { d.findGroup(id).handleEvent(groupstate.RestoreSurvived{}) }
+func (d *Device) ReportRestore(id api.GroupID) {
+	d.findGroup(id).handleEvent(groupstate.RestoreSurvived{})
+}

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -16,7 +18,7 @@ import (
 // rolled-back inner group. Its siblings cannot follow that resync, so they need the secrets in a transfer.
 const rollbackSecretRetention = 24 * time.Hour
 
-var errLostRevocation = fmt.Errorf("%w, and must recover the account: %w", ErrRevoked, ErrRevocationLost)
+var errLostRevocation = fmt.Errorf("%w, and must recover the account: %w", failure.ErrRevoked, failure.ErrRevocationLost)
 
 // isNextRecord reports whether the log has no record between the cursor, which may be a lost one, and record.
 func (a *account) isNextRecord(record *korvelv1.AccountRecord) bool {
@@ -61,18 +63,18 @@ func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
 func (a *account) verifyIncarnation(ctx context.Context, sequence uint64) error {
 	isCertified := func() bool {
 		return korvelv1.GetIncarnation(sequence) == 0 ||
-			korvelv1.GetIncarnation(a.credential.Epoch) >= korvelv1.GetIncarnation(sequence) && !a.device.trust.isDistrusted(a.stored.Credential)
+			korvelv1.GetIncarnation(a.credential.Epoch) >= korvelv1.GetIncarnation(sequence) && !a.device.trust.IsDistrusted(a.stored.Credential)
 	}
 	if readLocked(a, isCertified) {
 		return nil
-	} else if err := a.operationMutex.lock(ctx); err != nil {
+	} else if err := a.operationMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer a.operationMutex.unlock()
+	defer a.operationMutex.Unlock()
 	for isAccepted := false; !readLocked(a, isCertified); {
 		if isAccepted {
 			return fmt.Errorf("%w: sequence %d is from a restore that the issuer has not certified",
-				errInvalidResponse, sequence)
+				failure.ErrInvalidResponse, sequence)
 		}
 		err := a.ensureCredential(ctx)
 		if err == nil && !readLocked(a, isCertified) {
@@ -96,7 +98,7 @@ func (c *accountChange) endLostMemberships(version uint64) {
 	for _, g := range c.device.getGroups() {
 		switch view := g.getView(); {
 		case view.Membership == nil && view.IsActive():
-			c.device.scheduleTask(&task{}, g.verifyUnindexedMembership)
+			c.device.session.ScheduleTask(&session.Task{}, g.verifyUnindexedMembership)
 		case view.Membership != nil && view.Membership.Incarnation < incarnation &&
 			view.Membership.State != korvelv1.Membership_REMOVED:
 			c.applyMembership(g.buildLostMembership())
@@ -112,7 +114,7 @@ func (g *group) buildLostMembership() *korvelv1.Membership {
 func (g *group) verifyUnindexedMembership(ctx context.Context) error {
 	request := &korvelv1.FetchRequest{AfterSequence: g.getView().Head, MaxBytes: 1}
 	_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
-	if !errors.Is(err, ErrNotMember) {
+	if !errors.Is(err, failure.ErrNotMember) {
 		return err
 	}
 	defer g.schedule()

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/escrow"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -86,7 +89,7 @@ func (t *transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 // scheduleRebuild does not use RepairTime, which a refresh or a resync would clear without a rebuild.
 func (g *group) scheduleRebuild(view groupstate.State) {
 	if view.HasRemovedLeaves && view.IsMember() && !g.device.config.Hooks.DisableRefresh {
-		g.device.scheduleTask(&g.rebuildTask, g.rebuildInBackground)
+		g.device.session.ScheduleTask(&g.rebuildTask, g.rebuildInBackground)
 	}
 }
 
@@ -97,11 +100,11 @@ func (g *group) rebuildInBackground(ctx context.Context) error {
 	} else if err := backoff.Sleep(ctx, backoff.DrawJitter(proposalDelayPerMember*time.Duration(view.MemberCount))); err != nil {
 		return err
 	}
-	err := g.device.runDeferred(ctx, func(ctx context.Context) (err error) {
+	err := g.device.session.RunDeferred(ctx, func(ctx context.Context) (err error) {
 		_, err = g.ensureRebuilt(ctx)
 		return err
 	})
-	if err != nil && !errors.Is(err, ErrNotMember) {
+	if err != nil && !errors.Is(err, failure.ErrNotMember) {
 		return err
 	}
 	return g.update(func(t *transaction) error {
@@ -122,15 +125,15 @@ func (t *transaction) enterIncarnation(previous groupstate.Progress) {
 		return
 	}
 	g, sequence := t.group, t.Sequence
-	g.device.scheduleTask(&task{}, func(ctx context.Context) error { return g.repeatLostRemovals(ctx, sequence) })
+	g.device.session.ScheduleTask(&session.Task{}, func(ctx context.Context) error { return g.repeatLostRemovals(ctx, sequence) })
 	start := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(sequence))
-	index := slices.IndexFunc(t.events, func(event Event) bool { return event.Sequence >= start })
+	index := slices.IndexFunc(t.events, func(event inbox.Event) bool { return event.Sequence >= start })
 	if index < 0 {
 		index = len(t.events)
 	}
-	event := Event{Kind: EventRestored, Group: t.group.id, Sequence: start, LastSequence: t.restore.GetPreviousSequence()}
+	event := inbox.Event{Kind: inbox.EventRestored, Group: t.group.id, Sequence: start, LastSequence: t.restore.GetPreviousSequence()}
 	t.events = slices.Insert(t.events, index, event)
-	if index > 0 && t.events[index-1].Kind == EventGap && t.events[index-1].LastSequence >= start {
+	if index > 0 && t.events[index-1].Kind == inbox.EventGap && t.events[index-1].LastSequence >= start {
 		laterGap := t.events[index-1]
 		t.events[index-1].LastSequence, laterGap.Sequence = start-1, start+1
 		if laterGap.Sequence <= laterGap.LastSequence {
@@ -147,7 +150,7 @@ func (t *transaction) mayAwaitRebuild(previous groupstate.Progress) bool {
 // reportLostJoin covers the entry of buildLostMembership, whose sequence starts no incarnation.
 func (t *transaction) reportLostJoin(entry *korvelv1.Membership) {
 	if entry != nil && entry.JoinSequence == 0 && !isLaterIncarnation(entry.Sequence, t.Sequence) {
-		t.addEvent(EventRestored, &korvelv1.Record{Sequence: entry.Sequence}, nil)
+		t.addEvent(inbox.EventRestored, &korvelv1.Record{Sequence: entry.Sequence}, nil)
 	}
 }
 
@@ -173,7 +176,7 @@ func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error 
 // syncLeaves is sync for a plan that the local tree has refused with cause. A user whose removal a restore has repeated
 // keeps a leaf until the rebuild.
 func (g *group) syncLeaves(ctx context.Context, cause error) error {
-	if errors.Is(cause, ErrAlreadyMember) && isLaterIncarnation(g.getView().Sequence, 0) {
+	if errors.Is(cause, failure.ErrAlreadyMember) && isLaterIncarnation(g.getView().Sequence, 0) {
 		if _, err := g.ensureRebuilt(ctx); err != nil {
 			return err
 		}
@@ -183,10 +186,10 @@ func (g *group) syncLeaves(ctx context.Context, cause error) error {
 
 // ensureRebuilt returns once the group accepts messages after a restore. wasPending is false if it already did.
 func (g *group) ensureRebuilt(ctx context.Context) (wasPending bool, err error) {
-	if err := g.rebuildMutex.lock(ctx); err != nil {
+	if err := g.rebuildMutex.Lock(ctx); err != nil {
 		return false, err
 	}
-	defer g.rebuildMutex.unlock()
+	defer g.rebuildMutex.Unlock()
 	defer g.schedule()
 	for attemptCount := 0; ; attemptCount++ {
 		lease, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
@@ -271,7 +274,7 @@ func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error
 		if keyUpdate := response.GetKeyUpdate(); len(keyUpdate) > 0 {
 			plan.authenticatedData = keyUpdate
 			err = g.checkKeyUpdate(keyUpdate)
-		} else if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+		} else if failure.HasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
 			err = backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
 		} else {
 			return err
@@ -282,7 +285,7 @@ func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error
 			return err
 		}
 		_, err = g.submitUntilAccepted(ctx, plan, g.ensureCurrentWithoutRepair)
-		if err != nil && !hasCode(err, korvelv1.Error_REBUILD_REQUIRED) { // A recovery can outdate a key update.
+		if err != nil && !failure.HasCode(err, korvelv1.Error_REBUILD_REQUIRED) { // A recovery can outdate a key update.
 			return err
 		}
 	}
@@ -292,7 +295,7 @@ func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error
 func (g *group) checkKeyUpdate(keyUpdate []byte) error {
 	return g.updateActive(func(t *transaction) error {
 		if len(escrow.VerifyKeyUpdate(keyUpdate, t.mls.Context())) == 0 {
-			return fmt.Errorf("%w: key_update is not signed by the service for group %s", errInvalidResponse, g.id)
+			return fmt.Errorf("%w: key_update is not signed by the service for group %s", failure.ErrInvalidResponse, g.id)
 		}
 		return nil
 	})

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/session"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -39,7 +43,7 @@ func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result 
 		}
 		var prepared *submission
 		reply := response.GetGroupInfo()
-		err = d.config.Shared.limiter.run(ctx, func() (err error) {
+		err = d.config.Shared.limiter.Run(ctx, func() (err error) {
 			prepared, err = g.prepareResync(reply, base, view.GetSeenEpoch(reply.GetHeadSequence()), generation)
 			return err
 		})
@@ -64,7 +68,7 @@ func (g *group) prepareResync(
 	} else if err := g.checkContext(&info.Context); err != nil {
 		return nil, err
 	} else if info.Context.Epoch < seenEpoch {
-		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, but epoch %d exists", errInvalidResponse, info.Context.Epoch, seenEpoch)
+		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, but epoch %d exists", failure.ErrInvalidResponse, info.Context.Epoch, seenEpoch)
 	}
 	parseTree := mls.ParseTree
 	if response.Pruned {
@@ -72,7 +76,7 @@ func (g *group) prepareResync(
 	}
 	encodedTree, err := base.decodeTree(response)
 	if err != nil {
-		return nil, fmt.Errorf("%w: tree: %w", errInvalidResponse, err)
+		return nil, fmt.Errorf("%w: tree: %w", failure.ErrInvalidResponse, err)
 	}
 	// The signatures would cost as much as the commit, and the service can prune the leaves anyway.
 	config := *d.mlsConfig
@@ -98,14 +102,14 @@ func (g *group) prepareResync(
 		}
 	}
 	prepared.baseSequence = response.HeadSequence
-	prepared.request.GetCommit().RoundTripMs = 2 * d.getRoundTripMs() // The next attempt reads the GroupInfo first.
+	prepared.request.GetCommit().RoundTripMs = 2 * d.session.GetRoundTripMs() // The next attempt reads the GroupInfo first.
 	return prepared, nil
 }
 
 // findLeafInPrunedTree returns the leaf of user, or mls.NoLeaf. It skips pruned subtrees.
 func findLeafInPrunedTree(tree *mls.Tree, user string) mls.LeafIndex {
 	for index := range mls.LeafIndex(tree.LeafCount()) {
-		if leaf, _ := tree.Leaf(index); leaf != nil && readCredential(leaf.Credential).User == user {
+		if leaf, _ := tree.Leaf(index); leaf != nil && trust.ReadCredential(leaf.Credential).User == user {
 			return index
 		}
 	}
@@ -114,7 +118,7 @@ func findLeafInPrunedTree(tree *mls.Tree, user string) mls.LeafIndex {
 
 // ResyncGroup replaces the user's leaf by external commit. The device does this by itself when it
 // cannot follow the group.
-func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
+func (d *Device) ResyncGroup(ctx context.Context, id api.GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
 	defer g.schedule()
@@ -135,10 +139,10 @@ func (d *Device) ResyncGroup(ctx context.Context, id GroupID) error {
 // attemptSharedResync is attemptResync for the calls that wait for the group's secrets. They share window, so that the
 // device has one external commit in flight however many messages wait.
 func (g *group) attemptSharedResync(ctx context.Context, window *sendWindow, retryCount int) error {
-	if err := window.resyncMutex.lock(ctx); err != nil {
+	if err := window.resyncMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer window.resyncMutex.unlock()
+	defer window.resyncMutex.Unlock()
 	isNeeded := func() bool { view := g.getView(); return !view.IsActive() && !view.NeedsJoin() }
 	if !isNeeded() {
 		return nil
@@ -156,9 +160,9 @@ func withResyncPriority(ctx context.Context, conflict *korvelv1.Conflict) contex
 	if conflict == nil {
 		return ctx
 	} else if conflict.ReservedMs > 0 {
-		ctx = withRetryPriority(ctx)
+		ctx = session.WithRetryPriority(ctx)
 	}
-	return withConflict(ctx)
+	return session.WithConflict(ctx)
 }
 
 // waitBeforeResync backs off, unless conflict has reserved the epoch, for which other members wait.

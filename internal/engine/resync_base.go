@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/protocol/treepatch"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -61,7 +62,7 @@ func (b resyncBase) decodeTree(response *korvelv1.GetGroupInfoResponse) ([]byte,
 
 func (g *group) readLostTree() (*storepb.LostTree, error) {
 	lost := &storepb.LostTree{}
-	encoded, err := g.device.writer.Find(lostTreePrefix + g.id.String())
+	encoded, err := g.device.writer.Find(persist.LostTreePrefix + g.id.String())
 	if err != nil {
 		return lost, err
 	}
@@ -73,13 +74,13 @@ func (e *stateEncoder) encodeLostTree() {
 	g := e.group
 	previous := g.secrets.mls
 	if !e.IsLost() && g.getView().IsLost() {
-		e.changes = append(e.changes, store.Change{Key: lostTreePrefix + g.id.String()})
+		e.changes = append(e.changes, store.Change{Key: persist.LostTreePrefix + g.id.String()})
 	}
 	if !e.IsLost() || previous == nil || previous.Tree().MemberCount() < treepatch.MinMemberCount {
 		return
 	}
 	if dictionary, err := treepatch.BuildDictionary(previous.Tree(), g.device.User()); err == nil {
 		lost := &storepb.LostTree{Epoch: previous.Epoch(), TreeHash: previous.Tree().Hash(), Dictionary: dictionary}
-		e.changes = append(e.changes, encodeChange(lostTreePrefix+g.id.String(), lost))
+		e.changes = append(e.changes, persist.EncodeChange(persist.LostTreePrefix+g.id.String(), lost))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/refresh"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -20,23 +21,10 @@ const (
 	innerRemoveTimeout = 150 * time.Millisecond
 )
 
-// callDespiteStorageFailure is account.call for the idempotent requests of a report of theft. A device that a
-// full disk has stopped sends request in a session of its own, and applies nothing of the reply.
-func (d *Device) callDespiteStorageFailure(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
-	response, err := d.account.call(ctx, request.CloneVT())
-	if err == nil || !errors.Is(d.Err(), ErrStorage) {
-		return response, err
-	}
-	response, err = d.callInNewSession(ctx, request)
-	err = translateError(err)
-	d.saveLockout(err)
-	return response, err
-}
-
 // ListDevices returns the user's linking, active and revoked devices.
 func (d *Device) ListDevices(ctx context.Context) ([]*korvelv1.Device, error) {
 	body := &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}
-	response, err := d.callDespiteStorageFailure(ctx, &korvelv1.Request{Body: body})
+	response, err := d.session.CallDespiteStorageFailure(ctx, &korvelv1.Request{Body: body})
 	return response.GetDevices().GetDevices(), err
 }
 
@@ -67,25 +55,25 @@ func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus,
 func (a *account) submitRevocation(ctx context.Context, request *korvelv1.RevokeRequest) (err error) {
 	removeCtx, cancel := context.WithTimeout(ctx, innerRemoveTimeout)
 	defer cancel()
-	if a.operationMutex.lock(removeCtx) == nil {
-		defer a.operationMutex.unlock()
+	if a.operationMutex.Lock(removeCtx) == nil {
+		defer a.operationMutex.Unlock()
 		request.InnerCommit, err = a.prepareInnerCommit(virtualclient.InnerChange{Remove: []ed25519.PublicKey{request.DeviceKey}})
 		if err != nil || a.waitForPending(removeCtx) != nil {
 			request.InnerCommit = nil
 		}
 	}
-	c := a.device.connection.Load()
+	c := a.device.session.FindConnection()
 	request.Sync = a.buildSyncRequest()
 	a.device.preloadStates()
 	body := &korvelv1.Request_Revoke{Revoke: request}
-	response, err := a.device.callDespiteStorageFailure(ctx, &korvelv1.Request{Body: body})
-	if err != nil || errors.Is(a.device.Err(), ErrStorage) {
+	response, err := a.device.session.CallDespiteStorageFailure(ctx, &korvelv1.Request{Body: body})
+	if err != nil || errors.Is(a.device.session.Err(), failure.ErrStorage) {
 		return err
 	}
 	if isComplete, err := a.applySyncResponse(response); err != nil || !isComplete {
 		a.requestSync()
 	} else if c != nil {
-		c.markAccountKnown()
+		c.MarkAccountKnown()
 	}
 	return nil
 }
@@ -125,9 +113,9 @@ func (d *Device) GetRevocation(ctx context.Context, id ID) (*korvelv1.Revocation
 func (d *Device) readRevocation(ctx context.Context, id ID, isDetailed bool) (*korvelv1.RevocationStatus, error) {
 	request := &korvelv1.GetRevocationRequest{DeviceKey: id[:], ListPending: isDetailed, CountChanges: isDetailed}
 	body := &korvelv1.Request_GetRevocation{GetRevocation: request}
-	response, err := d.callDespiteStorageFailure(ctx, &korvelv1.Request{Body: body})
+	response, err := d.session.CallDespiteStorageFailure(ctx, &korvelv1.Request{Body: body})
 	if err == nil && response.GetRevocation() == nil {
-		err = fmt.Errorf("%w: no RevocationStatus", errInvalidResponse)
+		err = fmt.Errorf("%w: no RevocationStatus", failure.ErrInvalidResponse)
 	}
 	return response.GetRevocation(), err
 }
@@ -147,7 +135,7 @@ func (d *Device) WatchRevocation(
 	}
 	var reported *korvelv1.RevocationStatus
 	for isOvertaken := false; ; {
-		changed := a.changed.getChannel()
+		changed := a.changed.GetChannel()
 		if status := a.getRevocationStatus(id); status != reported {
 			if reported = status; report != nil {
 				report(status.CloneVT())
@@ -178,8 +166,8 @@ func (d *Device) WatchRevocation(
 func (d *Device) pollRevocation(ctx context.Context, id ID) error {
 	earlier := d.account.getRevocationStatus(id)
 	status, err := d.readRevocation(ctx, id, false)
-	if isAbsent := hasCode(err, korvelv1.Error_NOT_FOUND); isAbsent && earlier != nil {
-		return ErrRevocationLost
+	if isAbsent := failure.HasCode(err, korvelv1.Error_NOT_FOUND); isAbsent && earlier != nil {
+		return failure.ErrRevocationLost
 	} else if isAbsent {
 		return nil
 	} else if err != nil {

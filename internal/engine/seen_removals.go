@@ -14,7 +14,9 @@ import (
 	"unicode/utf8"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -30,9 +32,9 @@ const (
 
 // formatRemovalKey hides user, because a store does not encrypt its keys.
 func (g *group) formatRemovalKey(user string) string {
-	digest := hmac.New(sha256.New, g.device.key.Seed())
-	digest.Write([]byte(removalPrefix + g.id.String() + user))
-	return fmt.Sprintf("%s%s/%.16x", removalPrefix, g.id, digest.Sum(nil))
+	digest := hmac.New(sha256.New, g.device.session.Key().Seed())
+	digest.Write([]byte(persist.RemovalPrefix + g.id.String() + user))
+	return fmt.Sprintf("%s%s/%.16x", persist.RemovalPrefix, g.id, digest.Sum(nil))
 }
 
 func (t *transaction) rememberRemoval(user string, sequence uint64) {
@@ -52,7 +54,7 @@ func (t *transaction) rememberRemoval(user string, sequence uint64) {
 
 // readSeenRemovals returns the sequence of each user's latest removal, as far as the writer has stored them.
 func (g *group) readSeenRemovals() (map[string]uint64, error) {
-	sequencesByGroup, err := g.device.scanSeenRemovals(removalPrefix + g.id.String())
+	sequencesByGroup, err := g.device.scanSeenRemovals(persist.RemovalPrefix + g.id.String())
 	return g.selectSeenRemovals(sequencesByGroup), err
 }
 
@@ -71,13 +73,13 @@ func (d *Device) scanSeenRemovals(prefix string) (map[string]map[string]uint64, 
 	if d.writer == nil {
 		return nil, nil
 	}
-	sequencesByGroup, rows := map[string]map[string]uint64{}, &intactRows{Store: d.config.Store}
+	sequencesByGroup, rows := map[string]map[string]uint64{}, &persist.IntactRows{Store: d.config.Store}
 	err := rows.Scan(prefix, func(key string, value []byte) error {
 		sequence, size := binary.Uvarint(value)
 		if size <= 0 {
-			return fmt.Errorf("%w: the value of key %q has no sequence", ErrStorage, key)
+			return fmt.Errorf("%w: the value of key %q has no sequence", failure.ErrStorage, key)
 		}
-		name, _, _ := strings.Cut(strings.TrimPrefix(key, removalPrefix), "/")
+		name, _, _ := strings.Cut(strings.TrimPrefix(key, persist.RemovalPrefix), "/")
 		if sequencesByGroup[name] == nil {
 			sequencesByGroup[name] = map[string]uint64{}
 		}
@@ -133,7 +135,7 @@ func limitTransferredRemovals(seen map[string]uint64) {
 func (g *group) listRemainingUsers(ctx context.Context, seen map[string]uint64) (users []string, err error) {
 	for _, request := range buildRemovalQueries(seen) {
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
-		if errors.Is(err, ErrNotMember) {
+		if errors.Is(err, failure.ErrNotMember) {
 			return slices.Collect(maps.Keys(seen)), nil
 		} else if err != nil {
 			return nil, err
@@ -146,13 +148,13 @@ func (g *group) listRemainingUsers(ctx context.Context, seen map[string]uint64) 
 func (g *group) removeRemainingUsers(ctx context.Context, request *korvelv1.LeaseRepairRequest) error {
 	for attemptCount := 0; ; attemptCount++ {
 		response, err := g.callLeaseRepair(ctx, request)
-		if errors.Is(err, ErrNotMember) {
+		if errors.Is(err, failure.ErrNotMember) {
 			return nil
 		} else if len(response.GetRemovedUsers()) == 0 {
 			return err
 		}
 		// With ErrNotMember, another device has removed one of them first.
-		if _, err := g.device.RemoveMembers(ctx, g.id, response.RemovedUsers...); !errors.Is(err, ErrNotMember) {
+		if _, err := g.device.RemoveMembers(ctx, g.id, response.RemovedUsers...); !errors.Is(err, failure.ErrNotMember) {
 			return err
 		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
 			return err

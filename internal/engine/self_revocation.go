@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -14,21 +14,21 @@ import (
 // revokeSelf succeeds only once no restore can reverse the revocation (P9), because the device cannot watch its status.
 func (d *Device) revokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, error) {
 	revoke := &korvelv1.RevokeRequest{
-		DeviceKey: d.getPublicKey(), Sync: d.account.buildSyncRequest(), Signature: korvelv1.SignSelfRevocation(d.key),
+		DeviceKey: d.session.PublicKey(), Sync: d.account.buildSyncRequest(), Signature: korvelv1.SignSelfRevocation(d.session.Key()),
 	}
 	request := &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: revoke}}
-	response, err := d.callDespiteStorageFailure(ctx, request)
-	if err != nil && !errors.Is(err, ErrRevoked) {
+	response, err := d.session.CallDespiteStorageFailure(ctx, request)
+	if err != nil && !errors.Is(err, failure.ErrRevoked) {
 		return nil, err
 	}
-	d.stop(ErrRevoked)
+	d.session.Stop(failure.ErrRevoked)
 	// The lockout can overtake the reply, which waits for the ledger. The refusal of a new session then has the status.
 	for failureCount := 0; err != nil; failureCount++ {
-		if backoff.Sleep(ctx, backoff.ComputeDelay(failureCount+1, statusPollInterval)) != nil || d.isClosed.Load() {
+		if backoff.Sleep(ctx, backoff.ComputeDelay(failureCount+1, statusPollInterval)) != nil || errors.Is(d.session.Err(), failure.ErrClosed) {
 			return nil, fmt.Errorf("%w, but a restore can still reverse that; call Revoke again: %w",
-				ErrRevoked, errors.Join(ErrOutcomeUnknown, context.Cause(ctx)))
+				failure.ErrRevoked, errors.Join(failure.ErrOutcomeUnknown, context.Cause(ctx)))
 		}
-		response, err = d.callInNewSession(ctx, request.CloneVT())
+		response, err = d.session.CallInNewSession(ctx, request.CloneVT())
 		if isAcknowledgedLockout(err) {
 			break
 		}
@@ -43,13 +43,4 @@ func isAcknowledgedLockout(err error) bool {
 	}
 	refusal, _ := errors.AsType[*korvelv1.Error](err)
 	return refusal.GetIsAcknowledged()
-}
-
-// callInNewSession works after the device has stopped.
-func (d *Device) callInNewSession(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
-	d.lifecycleMutex.Lock()
-	session := d.config.Client.OpenSession(d.User(), d.key, transport.Handler{ClientVersion: korvelv1.ClientVersion})
-	d.lifecycleMutex.Unlock()
-	defer session.Close()
-	return session.Call(transport.WithPriority(ctx), request)
 }

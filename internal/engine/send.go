@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
@@ -54,18 +57,18 @@ type outgoingMessage struct {
 }
 
 // Send encrypts plaintext for the group and returns once the message is durable in its log.
-func (d *Device) Send(ctx context.Context, id GroupID, plaintext []byte) (Position, error) {
+func (d *Device) Send(ctx context.Context, id api.GroupID, plaintext []byte) (api.Position, error) {
 	return d.sendMessage(transport.WithStartTime(ctx, time.Now()), id, plaintext, nil)
 }
 
-func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, entry *idempotentSend) (Position, error) {
+func (d *Device) sendMessage(ctx context.Context, id api.GroupID, plaintext []byte, entry *idempotentSend) (api.Position, error) {
 	if len(plaintext) > MaxPlaintextBytes {
-		return Position{}, fmt.Errorf("%w: plaintext has %d bytes, the limit is %d",
-			ErrInvalidArgument, len(plaintext), MaxPlaintextBytes)
+		return api.Position{}, fmt.Errorf("%w: plaintext has %d bytes, the limit is %d",
+			failure.ErrInvalidArgument, len(plaintext), MaxPlaintextBytes)
 	}
 	ctx = withSealWaitStart(ctx)
-	if err := d.waitUntilResumed(ctx); err != nil {
-		return Position{}, err
+	if err := d.session.WaitUntilResumed(ctx); err != nil {
+		return api.Position{}, err
 	}
 	g := d.acquireGroup(id)
 	defer g.release()
@@ -73,7 +76,7 @@ func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, 
 	m := &outgoingMessage{group: g, window: g.openSendWindow(), plaintext: plaintext, idempotency: entry}
 	defer g.closeSendWindow()
 	if m.window.slots.Acquire(ctx, 1) != nil {
-		return Position{}, context.Cause(ctx)
+		return api.Position{}, context.Cause(ctx)
 	}
 	defer m.window.slots.Release(1)
 	if m.idempotency != nil {
@@ -84,11 +87,11 @@ func (d *Device) sendMessage(ctx context.Context, id GroupID, plaintext []byte, 
 
 // isOutdatedMessage reports a refusal after which the log has no copy of the request and never will.
 func isOutdatedMessage(err error) bool {
-	return hasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_DUPLICATE_GENERATION, korvelv1.Error_EXPIRED,
+	return failure.HasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_DUPLICATE_GENERATION, korvelv1.Error_EXPIRED,
 		korvelv1.Error_NOT_MEMBER, korvelv1.Error_GROUP_SEALED, korvelv1.Error_REBUILD_REQUIRED)
 }
 
-func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, error) {
+func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (api.Position, error) {
 	// A restored store would repeat the generations of the messages sent since its backup.
 	needsSync := m.group.getView().NeedsHeadCheck()
 	for attemptCount := 1; ; attemptCount++ {
@@ -97,43 +100,43 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			prepare = m.syncGroup
 		}
 		if err := prepare(ctx); err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		}
 		view := m.group.getView()
 		if view.Repair.IsPending() {
 			if err := m.group.finishRepair(ctx); err != nil && !errors.Is(err, errNotActive) {
-				return Position{}, err
+				return api.Position{}, err
 			}
 			continue
 		}
 		if err := m.group.repeatLostRemovals(ctx, view.Sequence); err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		}
 		position, err := m.attemptSend(ctx)
-		if hasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
+		if failure.HasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
 			if _, err := m.group.ensureRebuilt(ctx); err != nil {
-				return Position{}, err
+				return api.Position{}, err
 			}
 		}
-		if errors.Is(err, ErrOutcomeUnknown) || !isOutdatedMessage(err) && !isAnyError(err, errNotActive, errStateChanged) {
+		if errors.Is(err, failure.ErrOutcomeUnknown) || !isOutdatedMessage(err) && !failure.IsAny(err, errNotActive, errStateChanged) {
 			return position, err
 		}
 		if attemptCount == 1 {
-			ctx = withConflict(ctx)
+			ctx = session.WithConflict(ctx)
 		}
 		missed := getMissedRecords(err)
 		needsSync = isOutdatedMessage(err) && missed == nil
-		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed != nil {
+		if failure.HasCode(err, korvelv1.Error_WRONG_EPOCH) && missed != nil {
 			m.wrapEpoch = cmp.Or(m.wrapEpoch, missed.Epoch)
-		} else if hasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
+		} else if failure.HasCode(err, korvelv1.Error_GROUP_SEALED) && missed != nil {
 			m.wrapEpoch = cmp.Or(m.wrapEpoch, missed.Epoch+1)
 			m.lengthenCommitPause()
 			if err := m.group.awaitUnseal(ctx, missed.Epoch, m.commitPause); err != nil {
-				return Position{}, err
+				return api.Position{}, err
 			}
 		}
-		if hasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > view.Epoch ||
-			hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) && missed.GetHeadSequence() > view.Sequence {
+		if failure.HasCode(err, korvelv1.Error_WRONG_EPOCH) && missed.GetEpoch() > view.Epoch ||
+			failure.HasCode(err, korvelv1.Error_DUPLICATE_GENERATION) && missed.GetHeadSequence() > view.Sequence {
 			m.lengthenCommitPause()
 			continue
 		}
@@ -142,21 +145,21 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (Position, erro
 			maxDelay = maxLostRaceDelay
 		}
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxDelay)); err != nil {
-			return Position{}, err
+			return api.Position{}, err
 		}
 	}
 }
 
 // lengthenCommitPause can be generous, because the next attempt ends the pause.
 func (m *outgoingMessage) lengthenCommitPause() {
-	roundTrip := max(time.Duration(m.window.lastSendDuration.Load()), m.group.device.getRoundTrip())
+	roundTrip := max(time.Duration(m.window.lastSendDuration.Load()), m.group.device.session.GetRoundTrip())
 	m.commitPause = min(max(2*roundTrip+minCommitPause, m.commitPause*5/4), time.Minute)
 }
 
-func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
+func (m *outgoingMessage) attemptSend(ctx context.Context) (api.Position, error) {
 	request, epoch, err := m.prepareRequest(ctx)
 	if err != nil {
-		return Position{}, err
+		return api.Position{}, err
 	}
 	request.CommitPauseMs, request.CanWrap = uint32(m.commitPause.Milliseconds()), m.wrapEpoch != 0 && m.wrapEpoch <= epoch
 	if m.idempotency != nil {
@@ -164,7 +167,7 @@ func (m *outgoingMessage) attemptSend(ctx context.Context) (Position, error) {
 	}
 	// The ratchet's advance is durable before the ciphertext leaves, so a crash repeats no key.
 	if err := m.group.device.writer.Flush(ctx); err != nil {
-		return Position{}, err
+		return api.Position{}, err
 	}
 	if m.idempotency != nil { // The caller asks for a message in the log, also after a restore.
 		return m.group.submitMessage(ctx, request, epoch)
@@ -193,8 +196,8 @@ func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendR
 		releaseTurn()
 	}
 	// Another member's commit cannot give this device a leaf from which it may send.
-	needsLeaf := isAnyError(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
-	if needsLeaf || isAnyError(err, errCommitFirst, errKeyLimit, mls.ErrGenerationLimit) {
+	needsLeaf := failure.IsAny(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
+	if needsLeaf || failure.IsAny(err, errCommitFirst, errKeyLimit, mls.ErrGenerationLimit) {
 		plan := planEpochEnd(epoch)
 		if needsLeaf || previous.RevocationCount < m.group.device.account.revocationCount.Load() {
 			plan = commitPlan{
@@ -284,9 +287,9 @@ func (g *group) releaseSendingKey(message []byte) {
 }
 
 // submitMessage sends request, which was encrypted in epoch.
-func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (Position, error) {
+func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (api.Position, error) {
 	response, err := g.callSend(ctx, request, epoch)
-	if hasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
+	if failure.HasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
 		digest := computeMessageDigest(request.Message)
 		// The next attempt meets any error of this update again.
 		_ = g.updateActive(func(t *transaction) error {
@@ -295,8 +298,8 @@ func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest
 		})
 	}
 	if err != nil {
-		return Position{}, err
+		return api.Position{}, err
 	}
 	g.releaseSendingKey(request.Message)
-	return Position{Sequence: response.GetSend().GetSequence(), Epoch: epoch}, nil
+	return api.Position{Sequence: response.GetSend().GetSequence(), Epoch: epoch}, nil
 }

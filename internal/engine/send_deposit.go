@@ -4,13 +4,14 @@ import (
 	"context"
 	"sync/atomic"
 
+	"korvel.example/korvel/internal/engine/concurrency"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // senderDeposits lets the running sends of one group share a deposit.
 type senderDeposits struct {
 	// mutex is held for one deposit.
-	mutex contextMutex
+	mutex concurrency.ContextMutex
 	// latest is allocated anew for each deposit that the service has answered.
 	latest atomic.Pointer[depositID]
 	// announced is a list that the service has sent before any message of its epoch was refused.
@@ -39,10 +40,10 @@ func (g *group) startDeposit(
 ) (awaitResult func() error) {
 	id, result := depositID{epoch, recipients.Version}, make(chan error, 1)
 	submit := func() error {
-		if err := s.mutex.lock(ctx); err != nil {
+		if err := s.mutex.Lock(ctx); err != nil {
 			return err
 		}
-		defer s.mutex.unlock()
+		defer s.mutex.Unlock()
 		defer s.announced.CompareAndSwap(recipients, nil)
 		if latest := s.latest.Load(); latest != previous && *latest == id {
 			return nil

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -18,16 +21,9 @@ func getMissedRecords(err error) *korvelv1.FetchResponse {
 	return refusal.GetMissed()
 }
 
-// markOutcomeUnknown takes an error that does not exclude an accepted copy of a request. The result's code is
-// OUTCOME_UNKNOWN, whatever the code of cause.
-func markOutcomeUnknown(cause error) error {
-	unknown := korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "the request has no final refusal")
-	return fmt.Errorf("%w: %w: %w", ErrOutcomeUnknown, unknown, cause)
-}
-
 // submitAtMostOnce is submitMessage that returns ErrOutcomeUnknown if a restore has followed a transmission without a
 // reply. The service's refusal does not cover the lost history, in which members may have received that copy (P7).
-func (g *group) submitAtMostOnce(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (Position, error) {
+func (g *group) submitAtMostOnce(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (api.Position, error) {
 	ctx, tracker := g.trackOutcome(ctx, request.AfterSequence)
 	position, err := g.submitMessage(ctx, request, epoch)
 	return position, tracker.qualifyError(ctx, err)
@@ -46,7 +42,7 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 	for outdatedCount, isRepetition := 0, false; ; isRepetition = true {
 		attempt, latest, awaitDeposit := request, deposits.latest.Load(), func() error { return nil }
 		if recipients != nil {
-			ctx, attempt = withConflict(ctx), request.CloneVT()
+			ctx, attempt = session.WithConflict(ctx), request.CloneVT()
 			attempt.DepositVersion, awaitDeposit = recipients.Version, g.startDeposit(ctx, deposits, epoch, recipients, previous)
 		}
 		start := time.Now()
@@ -67,23 +63,23 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 			deposits.announceRecipients(refusal.EscrowRecipients)
 			return response, err
 		case korvelv1.Error_REPAIR_REQUIRED:
-			ctx = withConflict(ctx)
+			ctx = session.WithConflict(ctx)
 			err = g.repairAfterRevokedCommit(ctx)
 		default:
 			if isRepetition && err != nil && !isOutdatedMessage(err) {
-				err = markOutcomeUnknown(err)
+				err = failure.MarkOutcomeUnknown(err)
 			}
 			return response, err
 		}
-		if isAnyError(err, errNotActive, errStateChanged, mls.ErrWrongEpoch) || isOutdatedMessage(err) {
+		if failure.IsAny(err, errNotActive, errStateChanged, mls.ErrWrongEpoch) || isOutdatedMessage(err) {
 			// The keys are gone, but only the same request can tell whether a copy of it was accepted.
 			// Its answer is final once the epoch has ended, which at the latest the device's resync ensures.
 			err = cmp.Or(backoff.Sleep(ctx, backoff.ComputeDelay(outdatedCount, maxConflictDelay)), g.ensureCurrent(ctx))
 			outdatedCount++
 		}
 		// The message's own refusal is final, and these are not.
-		if err != nil && !errors.Is(err, ErrNotMember) && !hasCode(err, korvelv1.Error_NOT_FOUND) && !isOutdatedMessage(err) {
-			return nil, markOutcomeUnknown(err)
+		if err != nil && !errors.Is(err, failure.ErrNotMember) && !failure.HasCode(err, korvelv1.Error_NOT_FOUND) && !isOutdatedMessage(err) {
+			return nil, failure.MarkOutcomeUnknown(err)
 		}
 	}
 }
@@ -123,10 +119,10 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 	window.sealWaitStarts.Store(waitStart, nil)
 	defer window.sealWaitStarts.Delete(waitStart)
 	unsealCount := window.unsealCount.Load()
-	if err := window.unsealMutex.lock(ctx); err != nil {
+	if err := window.unsealMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer window.unsealMutex.unlock()
+	defer window.unsealMutex.Unlock()
 	if g.getView().Epoch > epoch || window.unsealCount.Load() != unsealCount { // That reply's records may not be applied yet.
 		return nil
 	}
@@ -138,14 +134,14 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AwaitUnseal{AwaitUnseal: request}})
 		reply := response.GetUnseal()
 		switch {
-		case hasCode(err, korvelv1.Error_STALE_CREDENTIAL):
+		case failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL):
 			return g.device.account.sync(ctx)
-		case errors.Is(err, ErrNotMember):
+		case errors.Is(err, failure.ErrNotMember):
 			return g.sync(ctx)
 		case err != nil:
 			return fmt.Errorf("waiting in group %s, which a revocation has sealed: %w", g.id, err)
 		case reply.GetMissed() == nil:
-			return fmt.Errorf("%w: no AwaitUnsealResponse", errInvalidResponse)
+			return fmt.Errorf("%w: no AwaitUnsealResponse", failure.ErrInvalidResponse)
 		}
 		g.enqueue(reply.Missed.HeadSequence, reply.Missed.Records...)
 		if !reply.Sealed {
@@ -155,7 +151,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 		if reply.RepairRequired {
 			return g.requireRepairAfterRevokedCommit()
 		} else if reply.CommitInvitation != nil {
-			g.answerInvitation(withUrgency(ctx), reply.CommitInvitation)
+			g.answerInvitation(session.WithUrgency(ctx), reply.CommitInvitation)
 			return nil
 		} else if reply.CommitRequired {
 			_, err = g.commit(ctx, planEpochEnd(reply.Missed.Epoch))

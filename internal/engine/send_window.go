@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -35,7 +37,7 @@ type sendWindow struct {
 	edits     sync.Map
 	editSlots *semaphore.Weighted
 	// unsealMutex lets one sender at a time wait for a seal's end. unsealCount counts the replies that reported one.
-	unsealMutex contextMutex
+	unsealMutex concurrency.ContextMutex
 	unsealCount atomic.Uint64
 	deposits    senderDeposits
 	// lastSendDuration is that of the latest send request, in nanoseconds.
@@ -44,7 +46,7 @@ type sendWindow struct {
 	sealWaitStarts sync.Map
 	leafUpdates    leafUpdates
 	// resyncMutex is held for one external commit, and guards the conflict of the previous one.
-	resyncMutex    contextMutex
+	resyncMutex    concurrency.ContextMutex
 	resyncConflict *korvelv1.Conflict
 	// startedSyncs numbers the syncs. completedSync is guarded by turn.
 	startedSyncs  atomic.Uint64
@@ -88,7 +90,7 @@ func (m *outgoingMessage) syncGroup(ctx context.Context) error {
 	}
 	number := w.startedSyncs.Add(1)
 	err := m.group.sync(ctx)
-	if err == nil || errors.Is(err, ErrNotMember) { // The other calls then find the group inactive.
+	if err == nil || errors.Is(err, failure.ErrNotMember) { // The other calls then find the group inactive.
 		w.completedSync = number
 	}
 	return err

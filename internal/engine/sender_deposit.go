@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 
+	"korvel.example/korvel/internal/engine/failure"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -45,7 +46,7 @@ func (e *exportedEpoch) decryptWithAnyDeposit(record *korvelv1.Record) ([]byte, 
 	}
 	plaintext, err := e.decryptMessage(record)
 	for _, deposit := range e.senderDeposits[record.User] {
-		if err == nil || isTransient(err) {
+		if err == nil || failure.IsTransient(err) {
 			break
 		}
 		plaintext, err = deposit.decryptMessage(record)

@@ -6,11 +6,13 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/concurrency"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 type recordKey struct {
-	group    GroupID
+	group    api.GroupID
 	sequence uint64
 }
 
@@ -70,7 +72,7 @@ func (g *group) obtainRecords(ctx context.Context) error {
 	if other, isInFlight := commits.fetches.LoadOrStore(key, done); !isInFlight {
 		defer close(done)
 		defer commits.fetches.Delete(key)
-	} else if err := waitForChannel(ctx, other.(chan struct{})); err != nil {
+	} else if err := concurrency.WaitForChannel(ctx, other.(chan struct{})); err != nil {
 		return err
 	}
 	if g.takeSharedCommits(commits) || !g.getView().NeedsRecords() {

@@ -10,13 +10,16 @@ import (
 	"slices"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
 )
 
 // GroupState is the device's current view of a group.
 type GroupState struct {
-	ID GroupID
+	ID api.GroupID
 	// Sequence is the last record that the device has applied.
 	Sequence, Epoch uint64
 	// EpochAuthenticator is equal for all members at Epoch.
@@ -30,18 +33,18 @@ type GroupState struct {
 }
 
 // ListGroups returns the user's groups, sorted, as far as the device knows them.
-func (d *Device) ListGroups() (ids []GroupID) {
+func (d *Device) ListGroups() (ids []api.GroupID) {
 	for _, g := range d.getGroups() {
 		if g.getView().IsMember() {
 			ids = append(ids, g.id)
 		}
 	}
-	slices.SortFunc(ids, func(a, b GroupID) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(ids, func(a, b api.GroupID) int { return bytes.Compare(a[:], b[:]) })
 	return ids
 }
 
 // readGroup calls read with the state of a group of the user.
-func (d *Device) readGroup(id GroupID, read func(*transaction) error) error {
+func (d *Device) readGroup(id api.GroupID, read func(*transaction) error) error {
 	g := d.findGroup(id)
 	if g == nil || !g.getView().IsMember() {
 		return &missingLeafError{d.User(), id}
@@ -50,7 +53,7 @@ func (d *Device) readGroup(id GroupID, read func(*transaction) error) error {
 }
 
 // GetGroup returns the local state of a group, with no request.
-func (d *Device) GetGroup(id GroupID) (state GroupState, err error) {
+func (d *Device) GetGroup(id api.GroupID) (state GroupState, err error) {
 	err = d.readGroup(id, func(t *transaction) error {
 		state = GroupState{
 			ID: id, Sequence: t.Sequence, Epoch: t.Epoch, RevocationCount: t.RevocationCount, NeedsResync: t.mls == nil,
@@ -64,13 +67,13 @@ func (d *Device) GetGroup(id GroupID) (state GroupState, err error) {
 }
 
 // ListMembers returns the group's users in leaf order, or none while GroupState.NeedsResync is set.
-func (d *Device) ListMembers(id GroupID) (users []string, err error) {
+func (d *Device) ListMembers(id api.GroupID) (users []string, err error) {
 	err = d.readGroup(id, func(t *transaction) error {
 		if t.mls == nil {
 			return nil
 		}
 		return t.mls.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
-			users = append(users, readCredential(leaf.Credential).User)
+			users = append(users, trust.ReadCredential(leaf.Credential).User)
 			return nil
 		})
 	})
@@ -85,7 +88,7 @@ func (d *Device) ComputeStateDigest() ([]byte, error) {
 	for _, id := range d.ListGroups() {
 		if state, err := d.GetGroup(id); err == nil {
 			digest.Write(slices.Concat(id[:], state.EpochAuthenticator))
-		} else if !errors.Is(err, ErrNotMember) {
+		} else if !errors.Is(err, failure.ErrNotMember) {
 			return nil, err
 		}
 	}
@@ -100,7 +103,7 @@ type Secrets struct {
 	Keyring         *virtualclient.Keyring
 	Config          *mls.Config
 	AccountSequence uint64
-	Groups          map[GroupID]GroupSecrets
+	Groups          map[api.GroupID]GroupSecrets
 }
 
 // GroupSecrets is a group's state after the record at Sequence.
@@ -111,7 +114,7 @@ type GroupSecrets struct {
 
 // ExportSecrets returns a copy of the device's secrets that its later operations do not affect.
 func (d *Device) ExportSecrets() (*Secrets, error) {
-	secrets := &Secrets{User: d.User(), DeviceKey: d.PrivateKey(), Config: d.mlsConfig, Groups: map[GroupID]GroupSecrets{}}
+	secrets := &Secrets{User: d.User(), DeviceKey: d.PrivateKey(), Config: d.mlsConfig, Groups: map[api.GroupID]GroupSecrets{}}
 	d.account.mutex.Lock()
 	secrets.Inner, secrets.AccountSequence = d.account.inner, d.account.stored.Sequence
 	secrets.Keyring = d.keyring.Clone()

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"korvel.example/korvel/internal/engine/cpulimit"
 )
 
 // maxLoadedTrees bounds the states that hold what a commit has loaded: many subtrees and the tree's index.
@@ -97,14 +99,14 @@ func (d *Device) cacheTree(slot *secretSlot) {
 // preloadStates starts loading what a commit needs in each group, if the cache can hold them all. It uses the
 // time in which a report is on its way.
 func (d *Device) preloadStates() {
-	groups, c := d.getGroups(), d.connection.Load()
+	groups, c := d.getGroups(), d.session.FindConnection()
 	if d.writer == nil || c == nil || len(groups) > d.config.MaxLoadedGroups {
 		return
 	}
-	c.spawn(func() {
+	c.Spawn(func() {
 		for _, g := range groups {
 			// The refresh reports a failure.
-			_ = g.compute(withPriority(c.ctx, priorityHandshakes), func(t *transaction) error {
+			_ = g.compute(cpulimit.WithPriority(c.Context(), cpulimit.PriorityHandshakes), func(t *transaction) error {
 				_, err := t.mls.Tree().CountPathCiphertexts(t.mls.OwnIndex(), maxPreloadedCiphertexts)
 				return err
 			})

@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -20,36 +23,31 @@ const (
 
 // resumeGroups starts the pushes of a new session, and has the node push what the device missed.
 // See journal/device-cursor.md.
-func (d *Device) resumeGroups(c *connection) {
-	timer := time.AfterFunc(headsTimeout, c.markHeadsKnown)
+func (d *Device) resumeGroups(c *session.Connection) {
+	timer := time.AfterFunc(headsTimeout, c.MarkHeadsKnown)
 	defer timer.Stop()
 	d.scheduleGroups()
 	var unconfirmed []*group
-	d.retry(c.ctx, func(ctx context.Context) (err error) {
+	d.session.Retry(c.Context(), func(ctx context.Context) (err error) {
 		_, unconfirmed, err = d.compareHeads(transport.WithPriority(ctx), false)
 		return err
 	})
-	d.subscribe(c.ctx, unconfirmed)
-	c.markHeadsKnown()
+	d.subscribe(c.Context(), unconfirmed)
+	c.MarkHeadsKnown()
 	d.scheduleDownloads()
 }
 
 // prefetchHeads lets a refresh start one round trip earlier on a connection that is not yet open: the
 // request follows the authentication without waiting for its response, unlike that of resumeGroups.
 func (d *Device) prefetchHeads() {
-	if c := d.connection.Load(); c != nil && !isClosed(c.timeKnown) {
-		c.spawn(func() {
-			if _, _, err := d.compareHeads(transport.WithPriority(c.ctx), false); err == nil {
-				c.markHeadsKnown()
+	if c := d.session.FindConnection(); c != nil && !c.IsAuthenticated() {
+		c.Spawn(func() {
+			if _, _, err := d.compareHeads(transport.WithPriority(c.Context()), false); err == nil {
+				c.MarkHeadsKnown()
 				d.scheduleDownloads()
 			}
 		})
 	}
-}
-
-func (d *Device) callSubscribe(ctx context.Context, request *korvelv1.SubscribeRequest) (*korvelv1.SubscribeResponse, error) {
-	response, err := d.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: request}})
-	return response.GetSubscribe(), err
 }
 
 // compareHeads learns the heads of the confirmed groups by one request. The node does not follow the
@@ -61,11 +59,11 @@ func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirm
 		sequences[index] = g.getReceivedSequence()
 		summary.AddCursor(g.id, sequences[index])
 	}
-	response, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Summary: summary, IsLinearizable: isLinearizable})
+	response, err := d.session.CallSubscribe(ctx, &korvelv1.SubscribeRequest{Summary: summary, IsLinearizable: isLinearizable})
 	if err != nil {
 		return nil, nil, err
 	} else if response == nil {
-		return nil, nil, fmt.Errorf("%w: no SubscribeResponse", errInvalidResponse)
+		return nil, nil, fmt.Errorf("%w: no SubscribeResponse", failure.ErrInvalidResponse)
 	}
 	heads := make(map[string]uint64, len(response.Heads))
 	for _, head := range response.Heads {
@@ -91,7 +89,7 @@ func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirm
 
 // subscribe makes the node verify and follow groups, and announce their heads.
 func (d *Device) subscribe(ctx context.Context, groups []*group) {
-	d.retry(ctx, func(ctx context.Context) error { return d.sendCursors(ctx, groups) })
+	d.session.Retry(ctx, func(ctx context.Context) error { return d.sendCursors(ctx, groups) })
 }
 
 func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
@@ -102,8 +100,8 @@ func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
 		}
 	}
 	batches := slices.Collect(slices.Chunk(cursors, subscribeBatchSize))
-	return runParallel(ctx, len(batches), maxParallelCalls, func(ctx context.Context, index int) error {
-		_, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{Groups: batches[index]})
+	return concurrency.RunParallel(ctx, len(batches), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
+		_, err := d.session.CallSubscribe(ctx, &korvelv1.SubscribeRequest{Groups: batches[index]})
 		return err
 	})
 }
@@ -126,8 +124,8 @@ func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool,
 		return nil, err
 	}
 	// A full inbox stops the queues, and the caller may be its only reader.
-	mayContinue := func() bool { return d.hasQueueCapacity() || !d.inbox.hasCapacity() }
+	mayContinue := func() bool { return d.hasQueueCapacity() || !d.inbox.HasCapacity() }
 	return isConfirmed, d.downloadMissedRecords(ctx, func(ctx context.Context) error {
-		return d.capacityChanged.waitUntil(ctx, mayContinue)
+		return d.capacityChanged.WaitUntil(ctx, mayContinue)
 	})
 }

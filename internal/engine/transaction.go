@@ -9,10 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/internal/protocol/wrap"
@@ -33,8 +36,6 @@ const (
 var (
 	// errNotActive reports that the device does not hold the group's secrets.
 	errNotActive = errors.New("device: no state for the group")
-	// errAccountBehind asks for an account sync before a record is judged unreadable.
-	errAccountBehind = errors.New("device: record refers to an unknown derivation epoch")
 )
 
 // secretState is a group's secret state. With a store, it is loaded on first use.
@@ -78,7 +79,7 @@ type transaction struct {
 	group *group
 	groupstate.Progress
 	secretState
-	events     []Event
+	events     []inbox.Event
 	operations []*virtualclient.Operation
 	// restore is set if the transaction has applied a RESTORE record.
 	restore *korvelv1.Restore
@@ -128,7 +129,7 @@ func (g *group) runTransaction(change func(*transaction) error) error {
 
 // compute is update in a CPU slot, for an active group.
 func (g *group) compute(ctx context.Context, change func(*transaction) error) error {
-	return g.device.config.Shared.limiter.run(ctx, func() error { return g.updateActive(change) })
+	return g.device.config.Shared.limiter.Run(ctx, func() error { return g.updateActive(change) })
 }
 
 // updateActive is update, but returns errNotActive if the group has no state.
@@ -143,14 +144,14 @@ func (g *group) updateActive(change func(*transaction) error) error {
 
 func (t *transaction) commit() error {
 	g, d := t.group, t.group.device
-	if err := d.Err(); errors.Is(err, ErrClosed) {
+	if err := d.session.Err(); errors.Is(err, failure.ErrClosed) {
 		return err
 	}
 	changes, err := t.encodeChanges()
 	if err != nil {
-		return fmt.Errorf("%w: encoding group %s: %w", ErrStorage, g.id, err)
+		return fmt.Errorf("%w: encoding group %s: %w", failure.ErrStorage, g.id, err)
 	}
-	d.publish(changes, t.events)
+	d.inbox.Publish(changes, t.events)
 	g.secrets.secretState = t.secretState
 	g.handleEvent(groupstate.ProgressStored{Progress: t.Progress})
 	// The writer is ordered, so a secret is never deleted from the store before its result is there.
@@ -161,10 +162,10 @@ func (t *transaction) commit() error {
 }
 
 // addEvent returns the new event, which is valid until the next is added.
-func (t *transaction) addEvent(kind EventKind, record *korvelv1.Record, plaintext []byte) *Event {
-	t.events = append(t.events, Event{
+func (t *transaction) addEvent(kind inbox.EventKind, record *korvelv1.Record, plaintext []byte) *inbox.Event {
+	t.events = append(t.events, inbox.Event{
 		Kind: kind, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User, Plaintext: plaintext,
-		Time: decodeTime(record.UnixMs),
+		Time: inbox.DecodeTime(record.UnixMs),
 	})
 	return &t.events[len(t.events)-1]
 }
@@ -172,7 +173,7 @@ func (t *transaction) addEvent(kind EventKind, record *korvelv1.Record, plaintex
 // reportGap advances the cursor to lastSequence over records that cannot be read (P7).
 func (t *transaction) reportGap(lastSequence uint64) {
 	if lastSequence > t.Sequence {
-		t.events = append(t.events, Event{Kind: EventGap, Group: t.group.id, Sequence: t.Sequence + 1, LastSequence: lastSequence})
+		t.events = append(t.events, inbox.Event{Kind: inbox.EventGap, Group: t.group.id, Sequence: t.Sequence + 1, LastSequence: lastSequence})
 		t.Sequence = lastSequence
 	}
 }
@@ -207,7 +208,7 @@ func (t *transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operati
 		t.operations = append(t.operations, operation)
 	}
 	if ownLeaf != nil {
-		own, interval := readCredential(ownLeaf.Credential), t.group.device.config.SelfUpdateInterval
+		own, interval := trust.ReadCredential(ownLeaf.Credential), t.group.device.config.SelfUpdateInterval
 		t.RevocationCount, t.CredentialEpoch, t.hasReportedLeaf = own.RevocationCount, own.Epoch, false
 		if ownLeaf.Source == mls.LeafSourceKeyPackage {
 			interval = min(firstUpdateDelay, interval)
@@ -228,11 +229,6 @@ func (t *transaction) removeSentMessages(matches func(*storepb.SentMessage) bool
 	if t.sentMessages = slices.DeleteFunc(slices.Clone(t.sentMessages), matches); len(t.sentMessages) == 0 {
 		t.sentMessages = nil
 	}
-}
-
-// isTransient reports a failure that says nothing about the input, which is therefore retried.
-func isTransient(err error) bool {
-	return isAnyError(err, mls.ErrStorage, ErrStorage, credential.ErrUnknownIssuer)
 }
 
 // applyRecord applies the record after the cursor. isAccountCurrent reports that the account was
@@ -277,12 +273,12 @@ func (t *transaction) applyMessage(record *korvelv1.Record) error {
 		}
 	}
 	plaintext, err := t.decryptMessage(record)
-	if isTransient(err) {
+	if failure.IsTransient(err) {
 		return err
 	} else if err != nil {
 		t.reportGap(record.Sequence)
 	} else {
-		t.addEvent(EventMessage, record, plaintext)
+		t.addEvent(inbox.EventMessage, record, plaintext)
 	}
 	return nil
 }
@@ -301,9 +297,9 @@ func (t *transaction) decryptMessage(record *korvelv1.Record) ([]byte, error) {
 		err = checkSubmitter(record, decrypted.SenderLeaf)
 	}
 	// The other members' buckets are unknown. Valid skips in the current epoch cannot empty them, because of the next rule.
-	mayEmptyBuckets := err != nil && record.Epoch == t.Epoch || isAnyError(err, mls.ErrDecrypt, mls.ErrGenerationLimit) ||
+	mayEmptyBuckets := err != nil && record.Epoch == t.Epoch || failure.IsAny(err, mls.ErrDecrypt, mls.ErrGenerationLimit) ||
 		spentCount > skipTokensPerMessage && record.Epoch != t.Epoch
-	if mayEmptyBuckets && !isTransient(err) && record.User == t.group.device.User() {
+	if mayEmptyBuckets && !failure.IsTransient(err) && record.User == t.group.device.User() {
 		// The other members might refuse this device's next skip too, until a commit gives the user new tokens.
 		// Send makes that commit at once. Without the delay, a flood would cause one for each batch.
 		t.requireCommit(skipCommitDelay)
@@ -322,7 +318,7 @@ func (t *transaction) decryptMessage(record *korvelv1.Record) ([]byte, error) {
 
 // checkSubmitter refuses a message that one member relays for another, whose device could be revoked.
 func checkSubmitter(record *korvelv1.Record, senderLeaf *mls.LeafNode) error {
-	if signer := readCredential(senderLeaf.Credential).User; signer != record.User {
+	if signer := trust.ReadCredential(senderLeaf.Credential).User; signer != record.User {
 		return fmt.Errorf("%w: user %q submitted a message of user %q", mls.ErrInvalidSender, record.User, signer)
 	}
 	return nil
@@ -344,10 +340,10 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 	case err == nil:
 		t.adoptCommit(record, processed)
 		return nil
-	case isTransient(err) || errors.Is(err, errVoucherPending):
+	case failure.IsTransient(err) || errors.Is(err, errVoucherPending):
 		return err
-	case isAnyError(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome) && !isAccountCurrent:
-		return errAccountBehind
+	case failure.IsAny(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome) && !isAccountCurrent:
+		return failure.ErrAccountBehind
 	case record.Abridgement != nil && !isDefectOfBothForms(err):
 		t.group.dequeueRecord(record)
 		return errCommitAbridged
@@ -365,7 +361,7 @@ func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 	case errors.Is(err, mls.ErrRemoved):
 		t.applyOwnRemoval(record)
 		return nil
-	case isAnyError(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrGenerationConsumed, mls.ErrMissingProposal,
+	case failure.IsAny(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrGenerationConsumed, mls.ErrMissingProposal,
 		virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome):
 		d.config.Logger.Warn("secrets of a commit are unavailable", "group", t.group.id, "sequence", record.Sequence, "error", err)
 		t.loseSecrets(0)
@@ -420,7 +416,7 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 			ownLeaf = change.New
 		}
 		if !endsWindow && !bytes.Equal(change.Old.Credential.Identity, change.New.Credential.Identity) {
-			endsWindow = readCredential(change.New.Credential).Refreshes(readCredential(change.Old.Credential))
+			endsWindow = trust.ReadCredential(change.New.Credential).Refreshes(trust.ReadCredential(change.Old.Credential))
 		}
 	}
 	for _, change := range processed.Summary.Added {
@@ -450,8 +446,8 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 	if ownLeaf != nil && ownLeaf.Source != mls.LeafSourceCommit && !isRefresh {
 		t.startLeafReport()
 	}
-	d.observe(Observation{
-		Kind: ObservedCommit, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User,
+	d.observe(api.Observation{
+		Kind: api.ObservedCommit, Group: t.group.id, Sequence: record.Sequence, Epoch: record.Epoch, Sender: record.User,
 		Commit: record.Body, EpochAuthenticator: next.EpochAuthenticator(), Refresh: isRefresh, External: processed.Summary.External,
 		IsAbridged: record.Abridgement != nil,
 	})

@@ -27,7 +27,7 @@ func (d *Device) isEpochCertified(epoch *virtualclient.Epoch) bool {
 // isEpochForged reports that issued, the credential of epoch, has a distrusted key and cannot precede the account's
 // newest. The caller holds the mutex.
 func (a *account) isEpochForged(epoch *virtualclient.Epoch, issued *credential.Credential) bool {
-	return a.device.trust.isDistrusted(epoch.Credential()) && a.hasCurrentCredential() && !a.stored.InnerIsLost &&
+	return a.device.trust.IsDistrusted(epoch.Credential()) && a.hasCurrentCredential() && !a.stored.InnerIsLost &&
 		credential.CheckSuccessor(issued, a.credential) != nil
 }
 
@@ -40,9 +40,9 @@ func (a *account) applyTransferRecord(record *korvelv1.AccountRecord) error {
 	}
 	transfer.DeleteEpochs(func(epoch *virtualclient.Epoch) bool { // A forged count would outlast the sender's revocation.
 		issued, err := credential.Parse(epoch.Credential())
-		return err == nil && issued.RevocationCount > record.RevocationCount && a.device.trust.isDistrusted(epoch.Credential())
+		return err == nil && issued.RevocationCount > record.RevocationCount && a.device.trust.IsDistrusted(epoch.Credential())
 	})
-	a.stored.OwesEpochs = a.stored.OwesEpochs && !bytes.Equal(record.DeviceKey, a.device.getPublicKey()) &&
+	a.stored.OwesEpochs = a.stored.OwesEpochs && !bytes.Equal(record.DeviceKey, a.device.session.PublicKey()) &&
 		(a.holdsOmittedEscrowKey(transfer) || a.holdsOmittedLeaf(transfer))
 	if a.stored.OwesEpochs {
 		// Every sibling deletes this inner epoch's transfer key, so the next transfer needs an inner commit.

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -39,18 +41,18 @@ func (t *outcomeTracker) addEarlierTransmission(sequence uint64) {
 // qualifyError adds ErrOutcomeUnknown to err, the result of the call, if a restore may have followed a transmission
 // without a reply.
 func (t *outcomeTracker) qualifyError(ctx context.Context, err error) error {
-	if err == nil || !t.hasUnknownOutcome.Load() || errors.Is(err, ErrOutcomeUnknown) {
+	if err == nil || !t.hasUnknownOutcome.Load() || errors.Is(err, failure.ErrOutcomeUnknown) {
 		return err
 	} else if isIntact, checkErr := t.group.isHistoryIntact(ctx, t.sequence); checkErr != nil {
-		return markOutcomeUnknown(errors.Join(checkErr, err))
+		return failure.MarkOutcomeUnknown(errors.Join(checkErr, err))
 	} else if !isIntact {
-		return markOutcomeUnknown(err)
+		return failure.MarkOutcomeUnknown(err)
 	}
 	return err
 }
 
 // runGroupCall runs call, which changes the group id, and applies qualifyError to its result.
-func (d *Device) runGroupCall(ctx context.Context, id GroupID, call func(context.Context) (Position, error)) (Position, error) {
+func (d *Device) runGroupCall(ctx context.Context, id api.GroupID, call func(context.Context) (api.Position, error)) (api.Position, error) {
 	g := d.acquireGroup(id)
 	defer g.release()
 	ctx, tracker := g.trackOutcome(ctx, g.getView().Sequence)

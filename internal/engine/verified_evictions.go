@@ -8,6 +8,9 @@ import (
 	"slices"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
 	"korvel.example/korvel/mls"
@@ -23,18 +26,18 @@ const maxStoredEvictions = korvelv1.MaxGroupMembers
 // updateEvictions lets change edit the stored evictions. It discards those from before the latest join,
 // because the commits that the device missed may have ended any of them.
 func (t *transaction) updateEvictions(change func(escrow.Evictions)) error {
-	return t.reportEvictions(func(evictions escrow.Evictions) []MemberChange { change(evictions); return nil })
+	return t.reportEvictions(func(evictions escrow.Evictions) []inbox.MemberChange { change(evictions); return nil })
 }
 
 // reportEvictions is updateEvictions that also emits the result of change, in the same write.
-func (t *transaction) reportEvictions(change func(escrow.Evictions) []MemberChange) (err error) {
+func (t *transaction) reportEvictions(change func(escrow.Evictions) []inbox.MemberChange) (err error) {
 	g, writer := t.group, t.group.device.writer
-	key, encoded, stored := formerMembersPrefix+g.id.String(), g.escrow.encodedEvictions, &escrowpb.VerifiedEvictions{}
+	key, encoded, stored := persist.FormerMembersPrefix+g.id.String(), g.escrow.encodedEvictions, &escrowpb.VerifiedEvictions{}
 	if writer != nil {
 		encoded, err = writer.FindIntact(key)
 	}
 	if err := cmp.Or(err, stored.UnmarshalVT(encoded)); err != nil {
-		return fmt.Errorf("%w: loading key %q: %w", ErrStorage, key, err)
+		return fmt.Errorf("%w: loading key %q: %w", failure.ErrStorage, key, err)
 	}
 	if stored.JoinSequence != t.JoinSequence {
 		stored.Evictions = nil
@@ -42,15 +45,15 @@ func (t *transaction) reportEvictions(change func(escrow.Evictions) []MemberChan
 	evictions := escrow.IndexEvictions(stored.Evictions)
 	changes := change(evictions)
 	list := evictions.List()
-	write := encodeChange(key, &escrowpb.VerifiedEvictions{
+	write := persist.EncodeChange(key, &escrowpb.VerifiedEvictions{
 		JoinSequence: t.JoinSequence, Evictions: list[max(0, len(list)-maxStoredEvictions):],
 	})
 	if writer == nil {
 		g.escrow.encodedEvictions = write.Value
 	}
 	if len(changes) > 0 {
-		event := Event{Kind: EventMembersChanged, Group: g.id, Sequence: t.Sequence, Epoch: t.Epoch, Changes: changes}
-		g.device.publish([]store.Change{write}, []Event{event})
+		event := inbox.Event{Kind: inbox.EventMembersChanged, Group: g.id, Sequence: t.Sequence, Epoch: t.Epoch, Changes: changes}
+		g.device.inbox.Publish([]store.Change{write}, []inbox.Event{event})
 	} else if writer != nil && !bytes.Equal(write.Value, encoded) {
 		writer.Enqueue([]store.Change{write})
 	}
@@ -67,7 +70,7 @@ func (t *transaction) recordEvictions(summary *mls.CommitSummary) {
 	t.group.escrow.lastChangeEpoch = epoch
 	err := t.updateEvictions(func(evictions escrow.Evictions) { evictions.ApplyCommit(t.mls.Context(), summary, epoch) })
 	if err != nil {
-		t.group.device.stop(err)
+		t.group.device.session.Stop(err)
 	}
 }
 
@@ -115,11 +118,11 @@ func (t *transaction) reportRecipients(v *evictionVerifier, recipients escrow.Ev
 			return fmt.Errorf("%w: the eviction of user %q is unverified in epoch %d", mls.ErrWrongEpoch, users[0], t.Epoch)
 		}
 	}
-	return t.reportEvictions(func(evictions escrow.Evictions) (changes []MemberChange) {
+	return t.reportEvictions(func(evictions escrow.Evictions) (changes []inbox.MemberChange) {
 		for _, recipient := range recipients.List() {
 			stored := cmp.Or(evictions[recipient.User], recipient)
 			if !stored.IsReported {
-				changes = append(changes, MemberChange{stored.User, MemberEvicted})
+				changes = append(changes, inbox.MemberChange{User: stored.User, Kind: inbox.MemberEvicted})
 			}
 			evictions[stored.User], stored.IsReported, stored.LastDepositEpoch = stored, true, t.Epoch
 			t.group.escrow.hasReportedEvictions.Store(true)

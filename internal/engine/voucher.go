@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/credential"
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -30,23 +31,19 @@ type vouchedTree struct {
 	hash     []byte
 }
 
-func (t *trustDomain) isDistrusted(identity []byte) bool {
-	return t.keySet.Load().IsDistrusted(identity)
-}
-
 // fetchTreeHash returns nil if the service refuses. It repeats the request while the voucher is invalid, since the shard's
 // leader may get the new issuer key later than the device.
 func (g *group) fetchTreeHash(ctx context.Context, epoch uint64) ([]byte, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetVoucher{GetVoucher: &korvelv1.GetVoucherRequest{Epoch: epoch}}})
-		if isUnusable(err) {
+		if failure.IsUnusable(err) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err
 		}
 		reply := response.GetVoucher()
 		statement := credential.TreeStatement{GroupID: g.id[:], Epoch: epoch, TreeHash: reply.GetTreeHash()}
-		if err = g.device.trust.keySet.Load().VerifyVoucher(statement, reply.GetVoucher()); err == nil {
+		if err = g.device.trust.GetKeySet().VerifyVoucher(statement, reply.GetVoucher()); err == nil {
 			return statement.TreeHash, nil
 		}
 		if sleepErr := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); sleepErr != nil {
@@ -57,7 +54,7 @@ func (g *group) fetchTreeHash(ctx context.Context, epoch uint64) ([]byte, error)
 
 // verifyJoinedTree precedes the use of a state that the device has not reached by following the log.
 func (g *group) verifyJoinedTree(ctx context.Context, state *mls.Group) error {
-	keySet := g.device.trust.keySet.Load()
+	keySet := g.device.trust.GetKeySet()
 	if keySet.CountDistrustedKeys() == 0 {
 		return nil
 	}
@@ -72,7 +69,7 @@ func (g *group) verifyJoinedTree(ctx context.Context, state *mls.Group) error {
 	}
 	hash, err := g.fetchTreeHash(ctx, state.Epoch())
 	if err == nil && !bytes.Equal(hash, state.Context().TreeHash) {
-		return fmt.Errorf("%w: %w", errUnusableJoin, errUnvouchedTree)
+		return fmt.Errorf("%w: %w", failure.ErrUnusableJoin, errUnvouchedTree)
 	}
 	return err
 }
@@ -80,7 +77,7 @@ func (g *group) verifyJoinedTree(ctx context.Context, state *mls.Group) error {
 // verifyNewLeaves precedes the adoption of processed. An Update needs no voucher, because the old leaf has signed it.
 func (t *transaction) verifyNewLeaves(record *korvelv1.Record, processed virtualclient.Processed) error {
 	isDistrusted := func(change mls.LeafChange) bool {
-		return change.Index != processed.Group.OwnIndex() && t.group.device.trust.isDistrusted(change.New.Credential.Identity)
+		return change.Index != processed.Group.OwnIndex() && t.group.device.trust.IsDistrusted(change.New.Credential.Identity)
 	}
 	summary := processed.Summary
 	if !slices.ContainsFunc(summary.Added, isDistrusted) && (!summary.External || !slices.ContainsFunc(summary.Updated, isDistrusted)) {
@@ -112,7 +109,7 @@ func (g *group) fetchPendingVoucher(ctx context.Context) error {
 func (a *account) renewDistrustedCredential() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.device.trust.isDistrusted(a.stored.Credential) {
+	if a.device.trust.IsDistrusted(a.stored.Credential) {
 		a.stored.LacksCredential = true
 	}
 }

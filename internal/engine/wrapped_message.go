@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/mls"
@@ -28,7 +29,7 @@ type wrapTable struct {
 func (g *group) openWrapTable(sequence uint64, record *korvelv1.Record, nodeKeys []mls.NodeSecret) *wrapTable {
 	table, err := &wrapTable{sequence: sequence}, wrap.ErrNoEntry
 	if wrapped := wrap.Parse(record.GetBody()); wrapped != nil {
-		table.key, err = wrap.OpenTable(wrapped.Table, g.id[:], record.Epoch, nodeKeys, g.device.key)
+		table.key, err = wrap.OpenTable(wrapped.Table, g.id[:], record.Epoch, nodeKeys, g.device.session.Key())
 	}
 	if err != nil {
 		g.device.config.Logger.Warn("table of wrapped messages is unusable", "group", g.id, "sequence", sequence, "error", err)
@@ -68,7 +69,7 @@ func (g *group) fetchRecordAt(ctx context.Context, sequence uint64) (*korvelv1.R
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if records := response.GetFetch().GetRecords(); len(records) > 0 && records[0].Sequence == sequence {
 		return records[0], nil
-	} else if isUnusable(err) {
+	} else if failure.IsUnusable(err) {
 		return nil, nil
 	}
 	return nil, err

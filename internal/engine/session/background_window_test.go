@@ -1,4 +1,4 @@
-package engine
+package session
 
 import (
 	"sync"
@@ -50,7 +50,7 @@ func TestBackgroundWindowFillsALinkWithoutALongQueue(t *testing.T) {
 				})
 			}
 			tasks.Wait()
-			if limit := maxBackgroundBytes + replyBytes; link.maxQueuedBytes > limit {
+			if limit := MaxBackgroundBytes + replyBytes; link.maxQueuedBytes > limit {
 				t.Errorf("at %d B/s the link queued %d bytes, expected at most %d", bytesPerSecond, link.maxQueuedBytes, limit)
 			}
 			limit := taskCount * callsPerTask * replyBytes * link.timePerByte * 5 / 4

@@ -1,4 +1,4 @@
-package engine
+package session
 
 import (
 	"context"
@@ -9,12 +9,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"korvel.example/korvel/internal/engine/concurrency"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
 	// The window is what the link has carried in about the last transferPeriod, within these bounds.
-	minBackgroundBytes, maxBackgroundBytes = 256 << 10, 2 << 20
+	minBackgroundBytes, MaxBackgroundBytes = 256 << 10, 2 << 20
 	transferPeriod                         = time.Second
 	initialCallBytes                       = 32 << 10
 	// meanCallCount is about the number of calls in the mean size.
@@ -28,7 +29,7 @@ const (
 type backgroundWindow struct {
 	// turn orders the waiting tasks.
 	turn    *semaphore.Weighted
-	changed signal
+	changed concurrency.Signal
 
 	mutex sync.Mutex
 	// Only the tasks that have started since resetCount last rose are in taskCount.
@@ -48,8 +49,8 @@ func (w *backgroundWindow) computeRecentBytes() float64 {
 func (w *backgroundWindow) hasSpace() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	size := min(max(w.computeRecentBytes(), minBackgroundBytes), maxBackgroundBytes)
-	return float64(w.taskCount)*w.meanCallBytes < size && w.taskCount < maxParallelCalls
+	size := min(max(w.computeRecentBytes(), minBackgroundBytes), MaxBackgroundBytes)
+	return float64(w.taskCount)*w.meanCallBytes < size && w.taskCount < concurrency.MaxParallelCalls
 }
 
 // startTask waits for space and then for waitUntilReady. drainLink must return once the replies that are
@@ -78,7 +79,7 @@ func (w *backgroundWindow) waitForSpace(ctx context.Context, drainLink func() er
 	for {
 		start := time.Now()
 		stall, cancel := context.WithTimeout(ctx, stallTimeout)
-		err := w.changed.waitUntil(stall, w.hasSpace)
+		err := w.changed.WaitUntil(stall, w.hasSpace)
 		cancel()
 		if err == nil {
 			return nil
@@ -104,7 +105,7 @@ func (w *backgroundWindow) resetIfIdleSince(start time.Time) {
 }
 
 func (w *backgroundWindow) endTask(resetCount int) {
-	defer w.changed.broadcast()
+	defer w.changed.Broadcast()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if resetCount == w.resetCount {
@@ -114,7 +115,7 @@ func (w *backgroundWindow) endTask(resetCount int) {
 
 // recordCall takes the size of a task's request and response.
 func (w *backgroundWindow) recordCall(byteCount int) {
-	defer w.changed.broadcast()
+	defer w.changed.Broadcast()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.meanCallBytes += (float64(byteCount) - w.meanCallBytes) / meanCallCount
@@ -123,29 +124,29 @@ func (w *backgroundWindow) recordCall(byteCount int) {
 
 type backgroundKey struct{}
 
-// isBackground reports whether ctx belongs to work of runDeferred.
+// isBackground reports whether ctx belongs to work of RunDeferred.
 func isBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
 
-// limitFetchBytes returns maxBytes, or less in a background task.
-func limitFetchBytes(ctx context.Context, maxBytes uint32) uint32 {
+// LimitFetchBytes returns maxBytes, or less in a background task.
+func LimitFetchBytes(ctx context.Context, maxBytes uint32) uint32 {
 	if isBackground(ctx) {
 		return min(maxBytes, backgroundFetchBytes)
 	}
 	return maxBytes
 }
 
-// runDeferred calls work within the background window, once waitForBackgroundTurn allows it.
-func (d *Device) runDeferred(ctx context.Context, work func(context.Context) error) error {
-	c, err := d.getConnection()
+// RunDeferred calls work within the background window, once WaitForBackgroundTurn allows it.
+func (s *Session) RunDeferred(ctx context.Context, work func(context.Context) error) error {
+	c, err := s.GetConnection()
 	if err != nil {
 		return err
 	}
 	drainLink := func() error {
 		// The node answers this by itself, behind its earlier responses. That of a ping would pass them.
-		_, err := d.callSubscribe(ctx, &korvelv1.SubscribeRequest{})
+		_, err := s.CallSubscribe(ctx, &korvelv1.SubscribeRequest{})
 		return err
 	}
-	endTask, err := c.backgroundWindow.startTask(ctx, drainLink, func() error { return d.waitForBackgroundTurn(ctx) })
+	endTask, err := c.backgroundWindow.startTask(ctx, drainLink, func() error { return s.WaitForBackgroundTurn(ctx) })
 	if err != nil {
 		return err
 	}
@@ -153,7 +154,10 @@ func (d *Device) runDeferred(ctx context.Context, work func(context.Context) err
 	return work(context.WithValue(ctx, backgroundKey{}, true))
 }
 
-// waitForBackgroundTurn waits until no refresh needs the link and the store keeps up.
-func (d *Device) waitForBackgroundTurn(ctx context.Context) error {
-	return errors.Join(d.waitUntilResumed(ctx), d.refresher.waitUntilIdle(ctx), d.writer.WaitForCapacity(ctx))
+// WaitForBackgroundTurn waits until no refresh needs the link and the store keeps up.
+func (s *Session) WaitForBackgroundTurn(ctx context.Context) error {
+	return errors.Join(s.WaitUntilResumed(ctx), s.handler.WaitUntilIdle(ctx), s.writer.WaitForCapacity(ctx))
 }
+
+// backgroundFetchBytes keeps the replies in flight small, since a refresh may start at any time.
+const backgroundFetchBytes = 64 << 10

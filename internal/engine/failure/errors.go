@@ -1,11 +1,13 @@
-package engine
+package failure
 
 import (
 	"errors"
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -36,8 +38,8 @@ var (
 	ErrStorage = persist.ErrStorage
 )
 
-// errInvalidResponse reports a reply that a correct service does not send.
-var errInvalidResponse = errors.New("device: invalid response from the service")
+// ErrInvalidResponse reports a reply that a correct service does not send.
+var ErrInvalidResponse = errors.New("device: invalid response from the service")
 
 var errorsByCode = map[korvelv1.Error_Code]error{
 	korvelv1.Error_INVALID_ARGUMENT:     ErrInvalidArgument,
@@ -51,14 +53,14 @@ var errorsByCode = map[korvelv1.Error_Code]error{
 	korvelv1.Error_NO_KEY_PACKAGE:       ErrNoKeyPackage,
 }
 
-// translateError wraps a refusal by the service with the matching exported error.
-func translateError(err error) error {
+// Translate wraps a refusal by the service with the matching exported error.
+func Translate(err error) error {
 	causes := []error{err}
 	// The transport joins an unknown outcome with the refusal that ended the session.
 	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
 		causes = joined.Unwrap()
 	}
-	if slices.ContainsFunc(causes, func(cause error) bool { return hasCode(cause, korvelv1.Error_OUTCOME_UNKNOWN) }) {
+	if slices.ContainsFunc(causes, func(cause error) bool { return HasCode(cause, korvelv1.Error_OUTCOME_UNKNOWN) }) {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	for _, cause := range causes {
@@ -71,12 +73,45 @@ func translateError(err error) error {
 	return err
 }
 
-// hasCode reports whether err is a refusal with one of codes.
-func hasCode(err error, codes ...korvelv1.Error_Code) bool {
+// HasCode reports whether err is a refusal with one of codes.
+func HasCode(err error, codes ...korvelv1.Error_Code) bool {
 	return err != nil && slices.Contains(codes, korvelv1.GetErrorCode(err))
 }
 
-// isAnyError reports whether err matches one of targets.
-func isAnyError(err error, targets ...error) bool {
+// IsAny reports whether err matches one of targets.
+func IsAny(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
+
+// IsTransient reports a failure that says nothing about the input, which is therefore retried.
+func IsTransient(err error) bool {
+	return IsAny(err, mls.ErrStorage, ErrStorage, credential.ErrUnknownIssuer)
+}
+
+// MarkOutcomeUnknown takes an error that does not exclude an accepted copy of a request. The result's code is
+// OUTCOME_UNKNOWN, whatever the code of cause.
+func MarkOutcomeUnknown(cause error) error {
+	unknown := korvelv1.Errorf(korvelv1.Error_OUTCOME_UNKNOWN, "the request has no final refusal")
+	return fmt.Errorf("%w: %w: %w", ErrOutcomeUnknown, unknown, cause)
+}
+
+// ErrUnusableJoin wraps the reason for which a join can never be followed.
+var ErrUnusableJoin = errors.New("device: the join cannot be followed")
+
+// MarkUnusable wraps err, the failure to process join material, with ErrUnusableJoin if it is final.
+func MarkUnusable(err error) error {
+	if err == nil || IsTransient(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnusableJoin, err)
+}
+
+// IsUnusable reports that join material is invalid, or that the service does not have it for this user.
+func IsUnusable(err error) bool {
+	return errors.Is(err, ErrUnusableJoin) || HasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
+}
+
+var ErrLargeBacklog = errors.New("device: the backlog exceeds the fetch limit")
+
+// ErrAccountBehind asks for an account sync before a record is judged unreadable.
+var ErrAccountBehind = errors.New("device: record refers to an unknown derivation epoch")

@@ -1,4 +1,4 @@
-package engine
+package cpulimit
 
 import (
 	"context"
@@ -11,19 +11,18 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/test/bubble"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 	const backlogLength = 2000
-	limiter, release := newCPULimiter(1), make(chan struct{})
-	limiter.submit(priorityNormal, func() { <-release })
-	var order []priority
+	limiter, release := New(1), make(chan struct{})
+	limiter.Submit(PriorityNormal, func() { <-release })
+	var order []Priority
 	var jobs sync.WaitGroup
-	for level, count := range map[priority]int{priorityHandshakes: backlogLength, priorityMessages: backlogLength, priorityNormal: 1, priorityRefresh: 1, priorityRetry: 1} {
+	for level, count := range map[Priority]int{PriorityHandshakes: backlogLength, PriorityMessages: backlogLength, PriorityNormal: 1, PriorityRefresh: 1, PriorityRetry: 1} {
 		jobs.Add(count)
 		for range count {
-			limiter.submit(level, func() {
+			limiter.Submit(level, func() {
 				order = append(order, level)
 				jobs.Done()
 			})
@@ -31,8 +30,8 @@ func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 	}
 	close(release)
 	jobs.Wait()
-	for level, maxIndex := range map[priority]int{
-		priorityRetry: 0, priorityRefresh: 1, priorityMessages: 3, priorityNormal: 3, priorityHandshakes: handshakeTurnInterval,
+	for level, maxIndex := range map[Priority]int{
+		PriorityRetry: 0, PriorityRefresh: 1, PriorityMessages: 3, PriorityNormal: 3, PriorityHandshakes: handshakeTurnInterval,
 	} {
 		if index := slices.Index(order, level); index > maxIndex {
 			t.Errorf("the first job of priority %d ran at index %d, expected at most %d", level, index, maxIndex)
@@ -42,11 +41,11 @@ func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 
 func TestRefreshesUseHalfAsManySlotsAgain(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
-		limiter, release := newCPULimiter(4), make(chan struct{})
+		limiter, release := New(4), make(chan struct{})
 		var startedCount atomic.Int32
-		for index, level := range []priority{priorityMessages, priorityRefresh} {
+		for index, level := range []Priority{PriorityMessages, PriorityRefresh} {
 			for range 10 {
-				limiter.submit(level, func() {
+				limiter.Submit(level, func() {
 					startedCount.Add(1)
 					<-release
 				})
@@ -67,16 +66,16 @@ func TestRefreshesUseHalfAsManySlotsAgain(t *testing.T) {
 func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
 		const jobCount = 8
-		shared, release := &Shared{limiter: newCPULimiter(3)}, make(chan struct{})
+		limiter, release := New(3), make(chan struct{})
 		var runningCount atomic.Int32
 		for range jobCount {
-			shared.limiter.submit(priorityMessages, func() {
+			limiter.Submit(PriorityMessages, func() {
 				runningCount.Add(1)
 				<-release
 				runningCount.Add(-1)
 			})
 		}
-		if previous := shared.SetSlotCount(0); previous != 3 {
+		if previous := limiter.SetSlotCount(0); previous != 3 {
 			t.Errorf("SetSlotCount returned %d, expected 3", previous)
 		}
 		for finishedCount, expected := range [jobCount]int32{3, 2, 1, 1, 1, 1, 1, 1} {
@@ -90,27 +89,13 @@ func TestLowerSlotCountAppliesToQueuedJobs(t *testing.T) {
 	})
 }
 
-func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
-	for head, expected := range map[uint64]priority{1: priorityHandshakes, 2: priorityMessages} {
-		limiter := newCPULimiter(0)
-		config := Config{Shared: &Shared{limiter: limiter}, Hooks: Hooks{DisableRefresh: true}}
-		g := newActiveGroup(&Device{clock: &serviceClock{}, config: config}, 0)
-		g.device.connection.Store(&connection{ctx: t.Context()})
-		g.enqueue(head, &korvelv1.Record{Sequence: 1, Kind: korvelv1.Record_COMMIT})
-		g.schedule()
-		if len(limiter.jobs[expected]) != 1 {
-			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
-		}
-	}
-}
-
 func TestQueuedWorkEndsAtItsDeadline(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
-		limiter, start := newCPULimiter(1), time.Now()
-		limiter.submit(priorityRefresh, func() { time.Sleep(time.Minute) })
+		limiter, start := New(1), time.Now()
+		limiter.Submit(PriorityRefresh, func() { time.Sleep(time.Minute) })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		err := limiter.run(ctx, func() error {
+		err := limiter.Run(ctx, func() error {
 			t.Error("the work ran after its deadline")
 			return nil
 		})
@@ -125,7 +110,7 @@ func TestStartedWorkOutlastsItsDeadline(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		err := newCPULimiter(1).run(ctx, func() error {
+		err := New(1).Run(ctx, func() error {
 			time.Sleep(time.Minute)
 			return nil
 		})

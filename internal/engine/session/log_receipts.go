@@ -1,4 +1,4 @@
-package engine
+package session
 
 import (
 	"bytes"
@@ -59,11 +59,11 @@ func (r *logReceipts) listReceipts() (receipts [][]byte) {
 	return receipts
 }
 
-func (d *Device) keepLogReceipt(encoded []byte) {
-	r := &d.history.log
+func (s *Session) keepLogReceipt(encoded []byte) {
+	r := &s.history.log
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if kept := r.replaceReceipt(encoded); kept != nil && d.writer != nil {
-		d.writer.Enqueue([]store.Change{{Key: kept.storeKey, Value: kept.encoded}})
+	if kept := r.replaceReceipt(encoded); kept != nil && s.writer != nil {
+		s.writer.Enqueue([]store.Change{{Key: kept.storeKey, Value: kept.encoded}})
 	}
 }

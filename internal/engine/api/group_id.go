@@ -1,10 +1,11 @@
-package engine
+package api
 
 import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 
+	"korvel.example/korvel/internal/engine/failure"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -22,7 +23,7 @@ func ParseGroupID(text string) (GroupID, error) {
 	decoded, err := hex.DecodeString(text)
 	if err != nil || len(decoded) != korvelv1.GroupIDBytes {
 		return GroupID{}, fmt.Errorf("%w: group ID %q is not %d hexadecimal digits",
-			ErrInvalidArgument, text, 2*korvelv1.GroupIDBytes)
+			failure.ErrInvalidArgument, text, 2*korvelv1.GroupIDBytes)
 	}
 	return GroupID(decoded), nil
 }

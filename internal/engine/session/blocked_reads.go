@@ -1,4 +1,4 @@
-package engine
+package session
 
 import (
 	"context"
@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -14,13 +16,13 @@ import (
 type blockedReads struct {
 	// mutex precedes no other lock.
 	mutex      sync.Mutex
-	callCounts map[GroupID]int
+	callCounts map[api.GroupID]int
 	// cancels holds the download of each group's refresh.
-	cancels map[GroupID]*context.CancelCauseFunc
+	cancels map[api.GroupID]*context.CancelCauseFunc
 }
 
 // observeCall returns the context for one call about group id, and a function to run when that call has returned.
-func (b *blockedReads) observeCall(ctx context.Context, id GroupID) (_ context.Context, finishCall func()) {
+func (b *blockedReads) observeCall(ctx context.Context, id api.GroupID) (_ context.Context, finishCall func()) {
 	isBlocked := false
 	ctx = transport.WithRetryCallback(ctx, func(refusal *korvelv1.Error) {
 		if refusal.IsSegmentUnavailable && !isBlocked {
@@ -35,28 +37,29 @@ func (b *blockedReads) observeCall(ctx context.Context, id GroupID) (_ context.C
 	}
 }
 
-func (b *blockedReads) addCalls(id GroupID, delta int) {
+func (b *blockedReads) addCalls(id api.GroupID, delta int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.callCounts == nil {
-		b.callCounts = map[GroupID]int{}
+		b.callCounts = map[api.GroupID]int{}
 	}
 	b.callCounts[id] += delta
 	if b.callCounts[id] == 0 {
 		delete(b.callCounts, id)
 	} else if cancel := b.cancels[id]; cancel != nil {
-		(*cancel)(errLargeBacklog)
+		(*cancel)(failure.ErrLargeBacklog)
 	}
 }
 
-// runDownload ends download with errLargeBacklog if a call about group id is blocked. That need not be a call
+// RunDownload ends download with ErrLargeBacklog if a call about group id is blocked. That need not be a call
 // of download, which may be waiting for the group's logMutex.
-func (b *blockedReads) runDownload(ctx context.Context, id GroupID, download func(context.Context) error) error {
+func (s *Session) RunDownload(ctx context.Context, id api.GroupID, download func(context.Context) error) error {
+	b := &s.blockedReads
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	b.mutex.Lock()
 	if b.cancels == nil {
-		b.cancels = map[GroupID]*context.CancelCauseFunc{}
+		b.cancels = map[api.GroupID]*context.CancelCauseFunc{}
 	}
 	b.cancels[id] = &cancel
 	b.mutex.Unlock()
@@ -68,8 +71,8 @@ func (b *blockedReads) runDownload(ctx context.Context, id GroupID, download fun
 	if b.cancels[id] == &cancel { // Otherwise an attempt of a later connection has replaced it.
 		delete(b.cancels, id)
 	}
-	if err != nil && errors.Is(context.Cause(ctx), errLargeBacklog) {
-		return errLargeBacklog
+	if err != nil && errors.Is(context.Cause(ctx), failure.ErrLargeBacklog) {
+		return failure.ErrLargeBacklog
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package engine
+package cpulimit
 
 import (
 	"context"
@@ -17,31 +17,31 @@ const (
 	handshakeTurnInterval = 32
 )
 
-// priority selects the queue of CPU work.
-type priority int
+// Priority selects the queue of CPU work.
+type Priority int
 
 const (
-	// priorityNormal is for the application's calls. It shares the slots with the next two.
-	priorityNormal priority = iota
-	// priorityMessages is for pushed records that include or may precede a message, and priorityHandshakes for others.
-	priorityMessages
-	priorityHandshakes
-	// priorityRefresh precedes all of the above.
-	priorityRefresh
-	// priorityRetry is for a commit that holds a commit lease, which blocks other members' commits.
-	priorityRetry
+	// PriorityNormal is for the application's calls. It shares the slots with the next two.
+	PriorityNormal Priority = iota
+	// PriorityMessages is for pushed records that include or may precede a message, and PriorityHandshakes for others.
+	PriorityMessages
+	PriorityHandshakes
+	// PriorityRefresh precedes all of the above.
+	PriorityRefresh
+	// PriorityRetry is for a commit that holds a commit lease, which blocks other members' commits.
+	PriorityRetry
 	priorityCount
 )
 
 type priorityKey struct{}
 
-func withPriority(ctx context.Context, level priority) context.Context {
+func WithPriority(ctx context.Context, level Priority) context.Context {
 	return context.WithValue(ctx, priorityKey{}, level)
 }
 
-// cpuLimiter bounds concurrent public-key work to the cores, so that the first commits of a refresh
+// Limiter bounds concurrent public-key work to the cores, so that the first commits of a refresh
 // are on the wire while later ones are computed, and a retry does not queue behind them.
-type cpuLimiter struct {
+type Limiter struct {
 	// handoff passes a job to an idle goroutine.
 	handoff chan func()
 
@@ -51,28 +51,28 @@ type cpuLimiter struct {
 	turnCount                uint
 }
 
-func newCPULimiter(slotCount int) *cpuLimiter {
-	return &cpuLimiter{handoff: make(chan func()), slotCount: slotCount}
+func New(slotCount int) *Limiter {
+	return &Limiter{handoff: make(chan func()), slotCount: slotCount}
 }
 
 // countSlots returns how many jobs may be running when one of level starts. A refresh waits for the store and
 // for locks a third of its time, so one slot for each core would leave cores idle.
-func (l *cpuLimiter) countSlots(level priority) int {
-	if level >= priorityRefresh {
+func (l *Limiter) countSlots(level Priority) int {
+	if level >= PriorityRefresh {
 		return l.slotCount + l.slotCount/2
 	}
 	return l.slotCount
 }
 
-// run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
+// Run calls work in a slot, at the priority of ctx. The caller must hold no state mutex, and work
 // must not wait for the network. work runs on the slot's goroutine, so callers keep small stacks.
 // If ctx ends while work is queued, run returns at once and work is never called.
-func (l *cpuLimiter) run(ctx context.Context, work func() error) error {
-	level, _ := ctx.Value(priorityKey{}).(priority)
+func (l *Limiter) Run(ctx context.Context, work func() error) error {
+	level, _ := ctx.Value(priorityKey{}).(Priority)
 	result := make(chan error, 1)
 	// Whichever of the slot and the caller sets isDecided first determines whether work is called.
 	var isDecided atomic.Bool
-	l.submit(level, func() {
+	l.Submit(level, func() {
 		if ctx.Err() == nil && !isDecided.Swap(true) {
 			result <- work()
 		}
@@ -88,8 +88,8 @@ func (l *cpuLimiter) run(ctx context.Context, work func() error) error {
 	}
 }
 
-// submit is run for a caller that does not wait.
-func (l *cpuLimiter) submit(level priority, job func()) {
+// Submit is run for a caller that does not wait.
+func (l *Limiter) Submit(level Priority, job func()) {
 	l.mutex.Lock()
 	if l.busySlotCount >= l.countSlots(level) {
 		l.jobs[level] = append(l.jobs[level], job)
@@ -105,7 +105,7 @@ func (l *cpuLimiter) submit(level priority, job func()) {
 	}
 }
 
-func (l *cpuLimiter) runJobs(job func()) {
+func (l *Limiter) runJobs(job func()) {
 	for timeout := time.NewTimer(slotIdleTimeout); ; {
 		job()
 		for job = l.takeJob(); job != nil; job = l.takeJob() {
@@ -123,15 +123,15 @@ func (l *cpuLimiter) runJobs(job func()) {
 }
 
 // takeJob returns the job of the next turn, or frees the caller's slot and returns nil.
-func (l *cpuLimiter) takeJob() func() {
+func (l *Limiter) takeJob() func() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.turnCount++
-	preferred := [...]priority{priorityNormal, priorityMessages}[l.turnCount%2]
+	preferred := [...]Priority{PriorityNormal, PriorityMessages}[l.turnCount%2]
 	if l.turnCount%handshakeTurnInterval == 0 {
-		preferred = priorityHandshakes
+		preferred = PriorityHandshakes
 	}
-	for _, level := range [...]priority{priorityRetry, priorityRefresh, preferred, priorityNormal, priorityMessages, priorityHandshakes} {
+	for _, level := range [...]Priority{PriorityRetry, PriorityRefresh, preferred, PriorityNormal, PriorityMessages, PriorityHandshakes} {
 		if queue := l.jobs[level]; len(queue) > 0 && l.busySlotCount <= l.countSlots(level) {
 			job := queue[0]
 			queue[0], l.jobs[level] = nil, queue[1:]
@@ -140,4 +140,29 @@ func (l *cpuLimiter) takeJob() func() {
 	}
 	l.busySlotCount--
 	return nil
+}
+
+// SetSlotCount bounds the concurrent jobs to count, or to one if count is lower, and returns the previous bound.
+func (l *Limiter) SetSlotCount(count int) (previous int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous, l.slotCount = l.slotCount, max(count, 1)
+	return previous
+}
+
+// CountQueuedJobs returns the number of jobs that wait for a slot.
+func (l *Limiter) CountQueuedJobs() (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, queue := range l.jobs {
+		count += len(queue)
+	}
+	return count
+}
+
+// CountJobsAt is CountQueuedJobs for one priority.
+func (l *Limiter) CountJobsAt(level Priority) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.jobs[level])
 }

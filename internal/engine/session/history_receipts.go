@@ -1,4 +1,4 @@
-package engine
+package session
 
 import (
 	"bytes"
@@ -63,11 +63,12 @@ func (h *historyEvidence) getEvidence() (accountSequence uint64, receipts []*kor
 	return h.accountSequence, h.receipts
 }
 
-// keepReceipt stores receipt, which may be nil, unless the device has a later one of the same shard.
-func (h *historyEvidence) keepReceipt(writer *persist.Writer, receipt *korvelv1.HistoryReceipt, isOfGroup bool) {
+// KeepReceipt stores receipt, which may be nil, unless the device has a later one of the same shard.
+func (s *Session) KeepReceipt(receipt *korvelv1.HistoryReceipt, isOfGroup bool) {
 	if receipt == nil {
 		return
 	}
+	h := &s.history
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	hasSameShard := func(kept *korvelv1.HistoryReceipt) bool { return kept.ShardId == receipt.ShardId }
@@ -85,7 +86,7 @@ func (h *historyEvidence) keepReceipt(writer *persist.Writer, receipt *korvelv1.
 		next[0] = receipt
 	}
 	h.receipts = next[:min(len(next), korvelv1.MaxHistoryReceipts)]
-	if writer != nil {
-		writer.Enqueue([]store.Change{encodeChange(historyReceiptsKey, &korvelv1.AuthenticateRequest{HistoryReceipts: h.receipts})})
+	if s.writer != nil {
+		s.writer.Enqueue([]store.Change{persist.EncodeChange(historyReceiptsKey, &korvelv1.AuthenticateRequest{HistoryReceipts: h.receipts})})
 	}
 }

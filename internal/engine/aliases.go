@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/trust"
+	"korvel.example/korvel/mls"
+)
+
+// The types of the lower packages that Device exposes.
+type (
+	GroupID          = api.GroupID
+	Position         = api.Position
+	Observation      = api.Observation
+	ObservationKind  = api.ObservationKind
+	Event            = inbox.Event
+	EventKind        = inbox.EventKind
+	DeviceChange     = inbox.DeviceChange
+	MemberChange     = inbox.MemberChange
+	MemberChangeKind = inbox.MemberChangeKind
+)
+
+// The values of EventKind, MemberChangeKind and ObservationKind.
+const (
+	EventMessage         = inbox.EventMessage
+	EventGap             = inbox.EventGap
+	EventJoined          = inbox.EventJoined
+	EventRemoved         = inbox.EventRemoved
+	EventMalformedCommit = inbox.EventMalformedCommit
+	EventMembersChanged  = inbox.EventMembersChanged
+	EventRestored        = inbox.EventRestored
+	EventDeviceLinked    = inbox.EventDeviceLinked
+	EventDeviceRevoked   = inbox.EventDeviceRevoked
+
+	MemberAdded            = inbox.MemberAdded
+	MemberJoinedExternally = inbox.MemberJoinedExternally
+	MemberRemoved          = inbox.MemberRemoved
+	MemberRemovedByService = inbox.MemberRemovedByService
+	MemberReplaced         = inbox.MemberReplaced
+	MemberResynced         = inbox.MemberResynced
+	MemberEvicted          = inbox.MemberEvicted
+
+	ObservedCommitAttempt = api.ObservedCommitAttempt
+	ObservedCommit        = api.ObservedCommit
+	ObservedJoin          = api.ObservedJoin
+	ObservedGeneration    = api.ObservedGeneration
+)
+
+// The errors that an application can act on.
+var (
+	ErrClosed             = failure.ErrClosed
+	ErrOffline            = failure.ErrOffline
+	ErrNotEnrolled        = failure.ErrNotEnrolled
+	ErrAlreadyEnrolled    = failure.ErrAlreadyEnrolled
+	ErrRevocationLost     = failure.ErrRevocationLost
+	ErrRevoked            = failure.ErrRevoked
+	ErrDeactivated        = failure.ErrDeactivated
+	ErrNotMember          = failure.ErrNotMember
+	ErrAlreadyMember      = failure.ErrAlreadyMember
+	ErrGroupExists        = failure.ErrGroupExists
+	ErrKeyPackageRejected = failure.ErrKeyPackageRejected
+	ErrNoKeyPackage       = failure.ErrNoKeyPackage
+	ErrQuotaExceeded      = failure.ErrQuotaExceeded
+	ErrInvalidArgument    = failure.ErrInvalidArgument
+	ErrApprovalRequired   = failure.ErrApprovalRequired
+	ErrUnknownLinkCode    = failure.ErrUnknownLinkCode
+	ErrErased             = failure.ErrErased
+	ErrOutcomeUnknown     = failure.ErrOutcomeUnknown
+	ErrStorage            = failure.ErrStorage
+)
+
+// NewGroupID returns a random GroupID.
+func NewGroupID() GroupID { return api.NewGroupID() }
+
+// ParseGroupID decodes the result of GroupID.String.
+func ParseGroupID(text string) (GroupID, error) { return api.ParseGroupID(text) }
+
+// ReadIdentity is the mls.Config.Identity of outer groups.
+func ReadIdentity(leafCredential mls.Credential) []byte { return trust.ReadIdentity(leafCredential) }

@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+
+	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/session"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+)
+
+func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
+	for head, expected := range map[uint64]cpulimit.Priority{1: cpulimit.PriorityHandshakes, 2: cpulimit.PriorityMessages} {
+		limiter := cpulimit.New(0)
+		config := Config{Shared: &Shared{limiter: limiter}, Hooks: Hooks{DisableRefresh: true}}
+		g := newActiveGroup(&Device{session: connectSession(t), config: config}, 0)
+
+		g.enqueue(head, &korvelv1.Record{Sequence: 1, Kind: korvelv1.Record_COMMIT})
+		g.schedule()
+		if limiter.CountJobsAt(expected) != 1 {
+			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
+		}
+	}
+}
+
+// connectSession returns a session that is online, but reaches no node.
+func connectSession(t *testing.T) *session.Session {
+	client := transport.Dial(transport.Config{
+		Addresses:   []string{"node"},
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no network") },
+	})
+	t.Cleanup(client.Close)
+	config := session.Config{Client: client, Logger: slog.New(slog.DiscardHandler)}
+	connected := session.New(config, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil, idleHandler{})
+	connected.Connect()
+	t.Cleanup(func() { connected.Close() })
+	return connected
+}
+
+// idleHandler has the methods that a session calls without an authentication.
+type idleHandler struct{ session.Handler }
+
+func (idleHandler) HandleConnect()                       {}
+func (idleHandler) HandleDisconnect()                    {}
+func (idleHandler) HandleResumption(*session.Connection) {}
+func (idleHandler) HasPendingRevocation() bool           { return false }
+func (idleHandler) HasUnprocessedPush() bool             { return false }
