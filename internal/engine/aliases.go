@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
 )
 
 // The types of the lower packages that Device exposes.
@@ -78,3 +82,16 @@ func ParseGroupID(text string) (GroupID, error) { return api.ParseGroupID(text) 
 
 // ReadIdentity is the mls.Config.Identity of outer groups.
 func ReadIdentity(leafCredential mls.Credential) []byte { return trust.ReadIdentity(leafCredential) }
+
+// LastResortLifetime bounds how long a user with no device online can be invited.
+const LastResortLifetime = account.LastResortLifetime
+
+// BuildUploadRequest returns the request that publishes batch.
+func BuildUploadRequest(batch *virtualclient.KeyPackageBatch) *korvelv1.UploadKeyPackagesRequest {
+	return account.BuildUploadRequest(batch)
+}
+
+// ReadKeyring returns the derivation epochs of the device in source. Unlike ReadSecrets, it loads no group.
+func ReadKeyring(source store.Store) (*virtualclient.Keyring, error) {
+	return account.ReadKeyring(source)
+}

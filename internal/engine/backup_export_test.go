@@ -1,19 +1,8 @@
 package engine
 
-import (
-	"context"
-
-	"korvel.example/korvel/virtualclient"
-)
+import "context"
 
 // StartDerivationEpoch makes the inner commit that is otherwise periodic.
-func (d *Device) StartDerivationEpoch(ctx context.Context) (err error) {
-	if err := d.account.operationMutex.Lock(ctx); err != nil {
-		return err
-	}
-	defer d.account.operationMutex.Unlock()
-	for isAccepted := false; !isAccepted && err == nil; {
-		isAccepted, err = d.account.attemptInnerCommit(ctx, virtualclient.InnerChange{})
-	}
-	return err
+func (d *Device) StartDerivationEpoch(ctx context.Context) error {
+	return d.account.StartDerivationEpoch(ctx)
 }

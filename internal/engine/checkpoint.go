@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"encoding/hex"
 	"fmt"
 
 	"korvel.example/korvel/device/store"
@@ -11,7 +10,6 @@ import (
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
-	"korvel.example/korvel/virtualclient"
 )
 
 // treeHashPrefix holds, in a checkpoint, the hash of each group's tree in place of the tree.
@@ -26,11 +24,10 @@ func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Chang
 	if err := d.Close(); err != nil {
 		return nil, err
 	}
-	var err error
-	if d.account.stored.InnerGroup, err = d.account.inner.Marshal(); err != nil {
+	entries, err := d.account.EncodeCheckpoint()
+	if err != nil {
 		return nil, err
 	}
-	entries := []store.Change{persist.EncodeChange(persist.AccountKey, d.account.stored)}
 	for _, g := range d.getGroups() {
 		view, name := g.getView(), g.id.String()
 		entries = append(entries, encodeProgress(g.id, view.Progress))
@@ -47,13 +44,7 @@ func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Chang
 				}))
 		}
 	}
-	err = d.keyring.Clone().SaveChanges(func(records []virtualclient.Record) error {
-		for _, record := range records {
-			entries = append(entries, store.Change{Key: persist.KeyringPrefix + hex.EncodeToString(record.Key), Value: record.Value})
-		}
-		return nil
-	})
-	return entries, err
+	return entries, nil
 }
 
 // RestoreCheckpoint returns the device of a checkpoint, disconnected and without a store. loadTree

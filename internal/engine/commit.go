@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
@@ -24,8 +25,6 @@ import (
 )
 
 const (
-	// maxConflictDelay bounds the backoff between attempts that lose races.
-	maxConflictDelay = 4 * time.Second
 	// maxQueuedCommitDelay replaces it for a member's commit, which the service queues and delays itself.
 	maxQueuedCommitDelay = 100 * time.Millisecond
 	// obsoletePollInterval is the period at which a commit that waits for commitTurn calls isObsolete.
@@ -195,7 +194,7 @@ func computeConflictDelay(conflict *korvelv1.Conflict, attemptCount int) time.Du
 
 // attemptCommit submits plan once, on the local state. conflict is the previous attempt's.
 func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *korvelv1.Conflict) (result attemptResult, err error) {
-	attempt := func(generation generation) error {
+	attempt := func(generation account.Generation) error {
 		var prepared *submission
 		err := g.compute(ctx, func(t *transaction) (err error) {
 			if err := t.revalidatePlan(plan); err != nil {
@@ -215,12 +214,12 @@ func (g *group) attemptCommit(ctx context.Context, plan commitPlan, conflict *ko
 	a, view := g.device.account, g.getView()
 	onlyAdds := len(plan.add) > 0 && len(plan.remove) == 0 && !plan.needsPath &&
 		len(conflict.GetProposals()) == 0 && !slices.ContainsFunc(conflict.GetChanges(), pendingchange.HasRemoval)
-	if onlyAdds && view.RepairTime == 0 && view.RevocationCount >= a.revocationCount.Load() {
-		if err = attempt(generation{}); failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
-			err = a.sync(ctx)
+	if onlyAdds && view.RepairTime == 0 && view.RevocationCount >= a.GetRevocationCount() {
+		if err = attempt(account.Generation{}); failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL) {
+			err = a.Sync(ctx)
 		}
 	} else {
-		err = a.useGeneration(ctx, virtualclient.OperationLeafNode, attempt)
+		err = a.UseGeneration(ctx, virtualclient.OperationLeafNode, attempt)
 	}
 	if failure.IsAny(err, errNotActive, errStateChanged) {
 		return attemptResult{}, nil
@@ -243,8 +242,8 @@ func (t *transaction) revalidatePlan(plan commitPlan) error {
 
 // prepareHandshake builds the commit of plan, without a path if generation is zero, or the Update
 // proposal that conflict asks for.
-func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Conflict, generation generation) (*submission, error) {
-	if generation.EpochID != nil && generation.credentialEpoch < t.CredentialEpoch {
+func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Conflict, generation account.Generation) (*submission, error) {
+	if generation.EpochID != nil && generation.CredentialEpoch < t.CredentialEpoch {
 		return nil, failure.ErrAccountBehind
 	}
 	if conflict.GetEpoch() != t.Epoch {
@@ -284,7 +283,7 @@ func (t *transaction) prepareHandshake(plan commitPlan, conflict *korvelv1.Confl
 	return prepared, nil
 }
 
-func (t *transaction) createCommit(options mls.CommitOptions, generation generation) (*virtualclient.Committed, error) {
+func (t *transaction) createCommit(options mls.CommitOptions, generation account.Generation) (*virtualclient.Committed, error) {
 	if generation.EpochID != nil {
 		return t.group.device.keyring.Commit(generation.Generation, t.mls, options)
 	} else if len(options.References) > 0 {
@@ -372,7 +371,7 @@ func (t *transaction) selectProposals(proposals [][]byte, removed []mls.LeafInde
 	}), err
 }
 
-func (t *transaction) prepareUpdateProposal(generation generation) (*submission, error) {
+func (t *transaction) prepareUpdateProposal(generation account.Generation) (*submission, error) {
 	proposed, err := t.group.device.keyring.ProposeUpdate(generation.Generation, t.mls)
 	if err != nil {
 		return nil, err
@@ -385,7 +384,7 @@ func (t *transaction) prepareUpdateProposal(generation generation) (*submission,
 		observation:     api.Observation{Epoch: t.Epoch, Commit: request.Proposal},
 		proposal:        proposal,
 		baseSequence:    t.Sequence,
-		revocationCount: generation.revocationCount,
+		revocationCount: generation.RevocationCount,
 	}, nil
 }
 
@@ -398,7 +397,7 @@ func (t *transaction) markCoveredProposals(record *korvelv1.Record) {
 	}
 }
 
-func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint64, generation generation) *submission {
+func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint64, generation account.Generation) *submission {
 	request := &korvelv1.CommitRequest{
 		Commit: committed.Message.Marshal(), CompactGroupInfo: committed.GroupInfo.MarshalCompact(), AfterSequence: afterSequence,
 	}
@@ -409,7 +408,7 @@ func newCommitSubmission(committed *virtualclient.Committed, afterSequence uint6
 		request:         &korvelv1.Request{Body: &korvelv1.Request_Commit{Commit: request}},
 		observation:     api.Observation{Epoch: committed.Group.Epoch() - 1, Commit: request.Commit, External: committed.Summary.External},
 		operation:       committed.Operation,
-		revocationCount: generation.revocationCount,
+		revocationCount: generation.RevocationCount,
 	}
 }
 
@@ -430,11 +429,11 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	d, attempt := g.device, g.observeAttempt(prepared)
 	response, err := g.call(ctx, prepared.request)
 	if err != nil {
-		d.consumeIfRefused(prepared.operation, err)
+		d.account.ConsumeIfRefused(prepared.operation, err)
 		if failure.HasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
 			// Only the head distinguishes an invalid request from one whose epoch a restore has lost.
 			fetchErr := g.fetchRecords(ctx, 1)
-			if fetchErr != nil || isLaterIncarnation(g.getView().Head, prepared.baseSequence) {
+			if fetchErr != nil || groupstate.IsLaterIncarnation(g.getView().Head, prepared.baseSequence) {
 				return attemptResult{}, fetchErr
 			}
 		}
@@ -442,7 +441,7 @@ func (g *group) submit(ctx context.Context, prepared *submission) (attemptResult
 	}
 	reply := response.GetCommit()
 	if conflict := reply.GetConflict(); reply.GetSequence() == 0 {
-		d.consumeOperation(prepared.operation)
+		d.account.ConsumeOperation(prepared.operation)
 		g.enqueue(conflict.GetHeadSequence(), conflict.GetRecords()...)
 		return attemptResult{conflict: conflict, proposal: prepared.proposal}, nil
 	}

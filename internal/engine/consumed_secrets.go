@@ -43,7 +43,7 @@ func (d *Device) buildConsumedSecretBatch(ctx context.Context) (*consumedSecretB
 	if batch.secrets.IsEmpty() {
 		return nil, nil
 	}
-	err := d.account.sync(ctx)
+	err := d.account.Sync(ctx)
 	if err != nil || d.hasGroupWith(groupstate.State.NeedsJoin) {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (d *Device) dropBatchIfRead() {
 	batch.secrets.Drop()
 	d.consumedSecrets.batch = nil
 	if d.writer != nil {
-		d.saveKeyring()
+		d.account.SaveKeyring()
 	}
 }
 

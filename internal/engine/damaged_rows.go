@@ -1,13 +1,10 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"korvel.example/korvel/device/store"
@@ -23,27 +20,16 @@ import (
 // A damaged row costs only what it held, and a loss of records is a gap (P7). Only store.ErrCorrupt means damage:
 // another failure may be temporary, and deletes nothing. See journal/bugs/damaged-row.md.
 
-// readAccountRow returns the account's row or, if that is damaged, its copy. The next save replaces both.
-func readAccountRow(source store.Store) ([]byte, error) {
-	value, err := source.Get(persist.AccountKey)
-	if errors.Is(err, store.ErrCorrupt) {
-		if copied, copyErr := source.Get(persist.AccountCopyKey); copyErr == nil && copied != nil {
-			return copied, nil
-		}
-	}
-	return value, err
-}
-
 // loadRows reads what Open needs beside the account's row, and replaces the damaged rows among those.
 func (d *Device) loadRows(source store.Store) error {
 	rows := &persist.IntactRows{Store: source}
-	err := cmp.Or(d.account.load(rows), d.loadGroups(rows), d.session.LoadReceipts(rows))
+	err := cmp.Or(d.account.Load(rows), d.loadGroups(rows), d.session.LoadReceipts(rows))
 	invalidKeys, inboxErr := d.inbox.Load(source)
 	damagedKeys := append(rows.DamagedKeys, invalidKeys...)
 	if err = cmp.Or(err, inboxErr); err != nil || len(damagedKeys) == 0 {
 		return err
 	}
-	var deletions []store.Change
+	var deletedKeys []string
 	hasDamagedProgress := false
 	for _, key := range damagedKeys {
 		d.config.Logger.Warn("a row of the store is damaged", "key", key)
@@ -53,21 +39,18 @@ func (d *Device) loadRows(source store.Store) error {
 			if id, err := api.ParseGroupID(strings.TrimPrefix(key, persist.ProgressPrefix)); err == nil && d.hasStateRow(id) {
 				continue // restoreProgress overwrites it.
 			}
-		case strings.HasPrefix(key, persist.MembershipPrefix): // The next sync reads the whole index.
-			d.account.stored.MembershipVersion = 0
-		case strings.HasPrefix(key, persist.KeyringPrefix): // The resync starts a derivation epoch, and siblings send the others.
-			d.account.stored.InnerIsLost = true
+
 		case strings.HasPrefix(key, persist.InboxPrefix):
 			d.inbox.Publish(nil, []inbox.Event{{Kind: inbox.EventGap}})
 		}
-		deletions = append(deletions, store.Change{Key: key})
+		deletedKeys = append(deletedKeys, key)
 	}
 	if hasDamagedProgress {
 		if err := store.ScanKeys(source, persist.StatePrefix, d.restoreProgress); err != nil {
 			return err
 		}
 	}
-	d.account.save(deletions)
+	d.account.DiscardDamagedRows(deletedKeys)
 	return nil
 }
 
@@ -150,17 +133,4 @@ func (t *transaction) discardStoredState() error {
 	}
 	t.loseSecrets(0)
 	return nil
-}
-
-// copyEscrowSeed puts the escrow key into the account's row too. No other party may hold it, and without it the device
-// could link no sibling after damage to the row of its derivation epoch. The caller holds the mutex.
-func (a *account) copyEscrowSeed() {
-	for _, epoch := range a.device.keyring.Epochs() {
-		if !bytes.Equal(epoch.SigningPublicKey(), a.credential.GetEscrowKey()) {
-			continue
-		}
-		if seed := epoch.ExportSigningKey().Private[:ed25519.SeedSize]; !bytes.Contains(a.stored.RetiredSigningSeeds, seed) {
-			a.stored.RetiredSigningSeeds = slices.Concat(a.stored.RetiredSigningSeeds, seed)
-		}
-	}
 }

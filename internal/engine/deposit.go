@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
@@ -102,5 +103,5 @@ func (g *group) supplyPendingDeposit(ctx context.Context) error {
 func (g *group) isDepositPending(record *korvelv1.Record) bool {
 	checked := g.escrow.lastDepositCheck.Load()
 	return record.NeedsDeposit &&
-		(checked == nil || checked.Epoch != record.Epoch || isLaterIncarnation(record.Sequence, checked.Sequence))
+		(checked == nil || checked.Epoch != record.Epoch || groupstate.IsLaterIncarnation(record.Sequence, checked.Sequence))
 }

@@ -14,13 +14,13 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/persist"
-	"korvel.example/korvel/internal/engine/refresh"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/engine/trust"
@@ -43,7 +43,7 @@ type Device struct {
 
 	mlsConfig *mls.Config
 	keyring   *virtualclient.Keyring
-	account   *account
+	account   *account.Account
 	writer    *persist.Writer
 	inbox     *inbox.Inbox
 	sendLog   sendLog
@@ -52,8 +52,6 @@ type Device struct {
 	stateCache stateCache
 	// repairChanged is broadcast when groupstate.State.AwaitsRepair of any group may have changed.
 	repairChanged concurrency.Signal
-
-	keyringTask session.Task
 
 	downloadTask session.Task
 	// downloadMutex serialises downloadBatch.
@@ -85,7 +83,12 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 	d.refresher.initialize(d)
 	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
 	d.keyring.KeepConsumedSecrets()
-	d.account = &account{device: d, stored: stored, pending: map[string]*virtualclient.Transition{}}
+	d.account = account.New(account.Config{
+		RootKey: config.RootKey, IssuerKeys: config.IssuerKeys, KeyPackageCount: config.KeyPackageCount,
+		SelfUpdateInterval: config.SelfUpdateInterval, DisableRefresh: config.Hooks.DisableRefresh,
+		Publish: d.inbox.Publish, Observe: d.observe, Logger: config.Logger,
+	}, stored, d.session, d.writer, d.keyring, d.trust, config.Shared.limiter)
+	d.account.Attach(accountGroups{d}, &d.refresher)
 	return d
 }
 
@@ -99,37 +102,13 @@ func Open(config Config) (*Device, error) {
 	if err != nil {
 		return nil, checkForErasure(config, err)
 	}
-	d.account.stored.IsEnrolmentIncomplete = false
-	d.session.Connect()
+	d.account.ClearIncompleteEnrolment()
+	d.Connect()
 	return d, nil
 }
 
-// readAccount returns nil if source holds no device.
-func readAccount(source store.Store) (*storepb.Account, error) {
-	if source == nil {
-		return nil, nil
-	}
-	stored := &storepb.Account{}
-	value, err := readAccountRow(source)
-	switch err = cmp.Or(err, stored.UnmarshalVT(value)); {
-	case err != nil:
-		return nil, fmt.Errorf("%w: reading key %q: %w", failure.ErrStorage, persist.AccountKey, err)
-	case value == nil: // On a full disk, a lockout replaces the device.
-		return nil, session.CheckLockout(source)
-	case stored.FormatVersion == 0 || stored.FormatVersion > persist.StoreFormatVersion:
-		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", failure.ErrStorage, stored.FormatVersion, persist.StoreFormatVersion)
-	case len(stored.DeviceKeySeed) != ed25519.SeedSize:
-		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d",
-			failure.ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
-	}
-	stored.NeedsEscrowKey = stored.NeedsEscrowKey || stored.FormatVersion < firstEscrowKeyFormatVersion && len(stored.InnerGroup) > 0
-	upgradeReplacedLeaves(stored)
-	stored.FormatVersion = persist.StoreFormatVersion
-	return stored, nil
-}
-
 func loadDevice(config Config, source store.Store) (*Device, error) {
-	stored, err := readAccount(source)
+	stored, err := account.ReadStored(source)
 	if err != nil {
 		return nil, err
 	} else if len(stored.GetInnerGroup()) == 0 {
@@ -141,27 +120,8 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 	if err := d.loadRows(source); err != nil {
 		return nil, fmt.Errorf("%w: %w", failure.ErrStorage, err)
 	}
-	stored.NeedsEscrowKey = stored.NeedsEscrowKey && d.account.lacksEscrowKey()
-	d.markEnrolled()
+	d.account.FinishLoad()
 	return d, nil
-}
-
-func (d *Device) markEnrolled() {
-	d.account.revocationCount.Store(d.account.stored.RevocationCount)
-	d.refresher.reportAccount(refresh.AccountChanged{OwnCount: d.account.stored.RevocationCount}, nil)
-	d.account.startDeviceEvents()
-	d.session.MarkEnrolled(d.account.stored)
-}
-
-func (a *account) load(source store.Store) (err error) {
-	if a.inner, err = virtualclient.ParseInnerGroup(a.stored.InnerGroup); err != nil {
-		return err
-	}
-	if a.credential, err = credential.Parse(a.stored.Credential); err != nil {
-		return err
-	}
-	loadEpoch := func(_ string, value []byte) error { return a.device.keyring.Load(value) }
-	return cmp.Or(a.trustIssuers(), source.Scan(persist.KeyringPrefix, loadEpoch), source.Scan(persist.PendingPrefix, a.loadPending))
 }
 
 func (d *Device) loadGroups(source store.Store) error {
@@ -228,7 +188,7 @@ func (d *Device) Close() error {
 	if !d.session.Close() || d.writer == nil || d.session.IsErased() {
 		return nil
 	}
-	d.saveKeyring()
+	d.account.SaveKeyring()
 	return d.writer.Close()
 }
 

@@ -1,22 +1,20 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"korvel.example/korvel/device/store"
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
-	"korvel.example/korvel/virtualclient"
 )
 
 // Enrol creates the account of config.User with this as its first device. When it returns, other
@@ -59,20 +57,20 @@ func openIncompleteEnrolment(config Config) (*Device, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	stored, err := readAccount(config.Store)
+	stored, err := account.ReadStored(config.Store)
 	if err != nil || !stored.GetIsEnrolmentIncomplete() || !isStoreOfUser(stored, config.User) {
 		return nil, err
 	}
 	d, err := loadDevice(config, config.Store)
 	if err == nil {
-		d.session.Connect()
+		d.Connect()
 	}
 	return d, err
 }
 
 // HoldsRecoveredDevice reports whether Recover has created the device in source, for user.
 func HoldsRecoveredDevice(source store.Store, user string) bool {
-	stored, err := readAccount(source)
+	stored, err := account.ReadStored(source)
 	return err == nil && isStoreOfUser(stored, user) && stored.RecoveryCount > 0
 }
 
@@ -82,21 +80,19 @@ func isStoreOfUser(stored *storepb.Account, user string) bool {
 
 // completeEnrolment returns d once the user can be invited and d can read every new message, or closes it.
 func (d *Device) completeEnrolment(ctx context.Context) (*Device, error) {
-	err := d.fillPool(ctx)
+	err := d.account.FillPool(ctx)
 	if err == nil {
 		err = d.rejoinEvictingGroups(ctx)
 	}
 	if err == nil {
-		err = d.waitForSeal(ctx)
+		err = d.account.WaitForSeal(ctx)
 	}
 	if err == nil {
 		err = d.replaceStaleLeaves(ctx)
 	}
 	if err == nil {
-		err = d.account.update(func() error {
-			d.account.stored.IsEnrolmentIncomplete = false
-			return nil
-		})
+		d.account.ClearIncompleteEnrolment()
+		d.account.SaveState()
 	}
 	if err == nil { // Close would wait for this write too.
 		err = d.writer.Flush(context.WithoutCancel(ctx))
@@ -109,9 +105,9 @@ func (d *Device) completeEnrolment(ctx context.Context) (*Device, error) {
 
 // rejoinEvictingGroups ends the user's evictions, because a recovered device cannot open their deposits.
 func (d *Device) rejoinEvictingGroups(ctx context.Context) error {
-	if d.account.revocationCount.Load() == 0 || d.config.Hooks.DisableRefresh {
+	if d.account.GetRevocationCount() == 0 || d.config.Hooks.DisableRefresh {
 		return nil
-	} else if err := d.account.sync(ctx); err != nil {
+	} else if err := d.account.Sync(ctx); err != nil {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
@@ -125,7 +121,7 @@ func (d *Device) rejoinEvictingGroups(ctx context.Context) error {
 // replaceStaleLeaves waits for the resync of each group. A seal does not prevent an eviction, whose deposits would be
 // for the keys of the revoked devices (P7). A group that cannot be joined does not fail the recovery.
 func (d *Device) replaceStaleLeaves(ctx context.Context) error {
-	if d.account.revocationCount.Load() == 0 || d.config.Hooks.DisableRefresh {
+	if d.account.GetRevocationCount() == 0 || d.config.Hooks.DisableRefresh {
 		return nil
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
@@ -141,43 +137,6 @@ func (d *Device) replaceStaleLeaves(ctx context.Context) error {
 	})
 }
 
-// waitForSeal returns once no group accepts a message that only the revoked devices can decrypt (P8).
-func (d *Device) waitForSeal(ctx context.Context) error {
-	a := d.account
-	if a.revocationCount.Load() == 0 {
-		return nil
-	}
-	pollTicker := time.NewTicker(statusPollInterval)
-	defer pollTicker.Stop()
-	for err := a.sync(ctx); ; {
-		changed := a.changed.GetChannel()
-		if err != nil {
-			return fmt.Errorf("the account is recovered, but not all of its groups are known to be sealed; "+
-				"keep the store, and either repeat the recovery or open the device: %w", err)
-		} else if readLocked(a, a.isLatestRevocationSealed) {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-pollTicker.C:
-			err = a.sync(ctx)
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		}
-	}
-}
-
-// isLatestRevocationSealed ignores earlier statuses, which the seal includes and the service may not update.
-func (a *account) isLatestRevocationSealed() bool {
-	var latest *korvelv1.RevocationStatus
-	for _, status := range a.revocations {
-		if status.RevocationCount >= latest.GetRevocationCount() {
-			latest = status
-		}
-	}
-	return latest == nil || latest.Sealed || latest.Done
-}
-
 // connectUnenrolled returns a connected device with a new key, or with that of an interrupted attempt. A recovery
 // does not reuse the key of a link request, which the account lists already.
 func connectUnenrolled(ctx context.Context, config Config, isRecovery bool) (*Device, error) {
@@ -186,7 +145,7 @@ func connectUnenrolled(ctx context.Context, config Config, isRecovery bool) (*De
 	} else if config.User == "" {
 		return nil, fmt.Errorf("%w: Config.User is empty", failure.ErrInvalidArgument)
 	}
-	stored, err := readAccount(config.Store)
+	stored, err := account.ReadStored(config.Store)
 	if err != nil {
 		return nil, err
 	} else if len(stored.GetInnerGroup()) > 0 {
@@ -198,7 +157,7 @@ func connectUnenrolled(ctx context.Context, config Config, isRecovery bool) (*De
 	}
 	stored.DeviceName = config.Name
 	d := newDevice(config, stored)
-	d.session.Connect()
+	d.Connect()
 	if err := d.waitForService(ctx); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -211,7 +170,7 @@ func (d *Device) waitForService(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.account.applyHello(hello)
+	return d.account.ApplyHello(hello)
 }
 
 func generateRandomBytes(count int) []byte {
@@ -244,17 +203,8 @@ func (d *Device) callWithSignIn(
 // switchUser reconnects an unenrolled device with the ID of the account that Config.User means.
 func (d *Device) switchUser(ctx context.Context, user string) error {
 	d.Disconnect()
-	err := d.account.update(func() error {
-		stored := d.account.stored
-		stored.RequestedUser = cmp.Or(stored.RequestedUser, stored.User)
-		stored.User = user
-		d.session.SetUser(user)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	d.session.Connect()
+	d.account.SetUser(user)
+	d.Connect()
 	return d.waitForService(ctx)
 }
 
@@ -265,7 +215,7 @@ func (d *Device) useSignIn(
 		return fmt.Errorf("%w: Config.SignIn is nil", failure.ErrInvalidArgument)
 	}
 	var challenge []byte
-	for revocationCount := d.account.revocationCount.Load(); ; {
+	for revocationCount := d.account.GetRevocationCount(); ; {
 		signIn := &korvelv1.SignIn{RevocationCount: revocationCount, Salt: slices.Concat(challenge, generateRandomBytes(16))}
 		signIn.IdToken, err = d.config.SignIn(ctx, korvelv1.ComputeSignInNonce(action, subject, revocationCount, signIn.Salt))
 		if err != nil {
@@ -284,7 +234,7 @@ func (d *Device) useSignIn(
 }
 
 func (d *Device) submitEnrolment(ctx context.Context, isRecovery bool) error {
-	creation, err := d.account.prepareCreation()
+	creation, err := d.account.PrepareCreation()
 	if err != nil {
 		return err
 	}
@@ -299,7 +249,7 @@ func (d *Device) submitEnrolment(ctx context.Context, isRecovery bool) error {
 	response, err := d.callWithSignIn(ctx, action, d.ID(), func(signIn *korvelv1.SignIn) *korvelv1.Request {
 		return &korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{
 			SignIn: signIn, DeviceName: d.config.Name, GroupInfo: creation.GroupInfo.Marshal(), Tree: tree,
-			Credential: buildCredentialRequest(creation.Epoch, creation.Epoch.SigningPublicKey()), Recover: isRecovery,
+			Credential: account.BuildCredentialRequest(creation.Epoch, creation.Epoch.SigningPublicKey()), Recover: isRecovery,
 		}}}
 	})
 	if failure.HasCode(err, korvelv1.Error_ALREADY_EXISTS) {
@@ -314,56 +264,5 @@ func (d *Device) submitEnrolment(ctx context.Context, isRecovery bool) error {
 		return fmt.Errorf("%w: no INNER_CREATION record", failure.ErrInvalidResponse)
 	}
 	record := records[len(records)-1]
-	return d.activate(creation, record, record.Sequence)
-}
-
-// prepareCreation returns a new inner group, or the one that an interrupted attempt may have sent.
-func (a *account) prepareCreation() (creation *virtualclient.Transition, err error) {
-	err = a.update(func() (err error) {
-		if len(a.stored.PendingTransition) > 0 {
-			creation, err = virtualclient.ParseTransition(a.stored.PendingTransition)
-			return err
-		}
-		if creation, err = virtualclient.CreateInnerGroup(generateRandomBytes(korvelv1.GroupIDBytes), a.device.session.Key()); err != nil {
-			return err
-		}
-		if err := signCredentialRequest(creation, buildCredentialRequest(creation.Epoch, creation.Epoch.SigningPublicKey())); err != nil {
-			return err
-		}
-		a.stored.PendingTransition, err = creation.Marshal()
-		return err
-	})
-	return creation, err
-}
-
-// activate enters the device's first inner epoch, which record started, and follows the account's
-// log after sequence.
-func (d *Device) activate(transition *virtualclient.Transition, record *korvelv1.AccountRecord, sequence uint64) error {
-	a := d.account
-	if len(record.GetCredential()) == 0 {
-		return fmt.Errorf("%w: account record %d has no credential", failure.ErrInvalidResponse, record.GetSequence())
-	}
-	c, err := d.session.GetConnection()
-	if err != nil {
-		return err
-	}
-	err = a.update(func() error {
-		if err := a.adoptTransition(transition, record); err != nil {
-			return err
-		}
-		a.stored.Sequence, a.stored.RevocationCount, a.stored.JoinRequest = sequence, a.credential.RevocationCount, nil
-		if record.Kind == korvelv1.AccountRecord_INNER_CREATION {
-			a.stored.RecoveryCount, a.stored.IsEnrolmentIncomplete = a.credential.RevocationCount, true
-		} else {
-			a.stored.LinkCredentialEpoch = a.credential.Epoch
-			a.detectForkedWelcome(record)
-			a.stored.NeedsEscrowKey = a.lacksEscrowKey()
-		}
-		d.markEnrolled()
-		return nil
-	})
-	if err == nil {
-		c.Reauthenticate()
-	}
-	return err
+	return d.account.Activate(creation, record, record.Sequence)
 }

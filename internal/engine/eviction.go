@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/escrow"
@@ -68,10 +69,8 @@ func (g *group) readEvictedPeriod(ctx context.Context, joined *joinedState) erro
 	if joined.evictionSequence == 0 {
 		return nil
 	}
-	if a := g.device.account; readLocked(a, a.lacksEscrowKey) { // A sibling's transfer may supply it.
-		if err := a.syncEpochs(ctx); err != nil {
-			return err
-		}
+	if err := g.device.account.SyncEscrowKeys(ctx); err != nil {
+		return err
 	}
 	history, contexts := &commitHistory{g, joined.Group.Context(), joined.Group.Epoch()}, map[uint64]string{}
 	readAfter := func(cursor uint64) error {
@@ -215,7 +214,7 @@ func (r *exportedKeyReader) downloadDeposits(ctx context.Context, records []*kor
 			epoch.isRequested, numbers = true, append(numbers, record.Epoch)
 		}
 	}
-	signingKeys := readLocked(r.group.device.account, r.group.device.account.listSigningKeys)
+	signingKeys := r.group.device.account.GetSigningKeys()
 	return concurrency.RunParallel(ctx, len(numbers), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		return r.downloadMessageKeys(ctx, &korvelv1.GetEscrowRequest{Epoch: numbers[index]}, signingKeys, r.epochs[numbers[index]])
 	})
@@ -249,7 +248,7 @@ func (g *group) downloadDeposit(ctx context.Context, request *korvelv1.GetEscrow
 		if !failure.HasCode(err, korvelv1.Error_ESCROW_REQUIRED) {
 			return response.GetEscrow(), err
 		}
-		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, session.MaxConflictDelay)); err != nil {
 			return nil, err
 		}
 	}

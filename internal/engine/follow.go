@@ -184,7 +184,7 @@ func (g *group) applyQueue(ctx context.Context) error {
 			return err
 		}
 		checkedHead = g.getView().Head
-		if err := g.device.account.syncSecrets(ctx); err != nil {
+		if err := g.device.account.SyncSecrets(ctx); err != nil {
 			return err
 		}
 	}
@@ -274,7 +274,7 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 	g.enqueueRecords(fetched.GetHeadSequence(), records, false) // A restore makes the sequences jump.
 	if len(records) == 0 && !isRefused && lastMissing < view.Head {
 		// Only the index shows that a restore has ended the membership, and view may precede that.
-		if err := g.device.account.sync(ctx); err != nil {
+		if err := g.device.account.Sync(ctx); err != nil {
 			return err
 		} else if g.getView().Membership.GetSequence() > view.Membership.GetSequence() {
 			return g.sendFetch(ctx, request.CloneVT())
@@ -321,7 +321,7 @@ func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) (err err
 		case groupstate.StepAwaitRepair:
 			err = g.awaitRepair(ctx)
 		case groupstate.StepSyncAccount:
-			err = g.device.account.sync(ctx)
+			err = g.device.account.Sync(ctx)
 		case groupstate.StepResync:
 			if window == nil {
 				window = g.openSendWindow()

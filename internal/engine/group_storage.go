@@ -47,7 +47,7 @@ func countChunks(snapshotBytes int64) int {
 
 func (g *group) adoptStoredProgress(stored *storepb.Progress) {
 	view := g.handleEvent(groupstate.ProgressStored{Progress: groupstate.DecodeProgress(stored)})
-	if view.IsActive() && isLaterIncarnation(view.Sequence, 0) {
+	if view.IsActive() && groupstate.IsLaterIncarnation(view.Sequence, 0) {
 		g.handleEvent(groupstate.RestoreSurvived{}) // The store does not record whether the rebuild has finished.
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
@@ -202,7 +203,7 @@ func (g *group) checkLostRecord(ctx context.Context, sequence uint64) (isLost bo
 	}
 	// The restore may have lost the user's join too. The user then cannot read the RESTORE record, and the head is
 	// that of an earlier membership until the next join. Without a restore, the record has expired.
-	return fetched.GetHeadSequence() < sequence || isLaterIncarnation(fetched.GetHeadSequence(), sequence), nil
+	return fetched.GetHeadSequence() < sequence || groupstate.IsLaterIncarnation(fetched.GetHeadSequence(), sequence), nil
 }
 
 // cleanSendLog is the background work that deletes expired entries.

@@ -36,26 +36,10 @@ func Import(config Config, source ImportedAccount) (*Device, error) {
 		FormatVersion: persist.StoreFormatVersion, User: config.User, DeviceName: config.Name, DeviceKeySeed: source.DeviceKey.Seed(),
 		Sequence: uint64(1 + len(source.Uploads)), MembershipVersion: source.MembershipVersion,
 	})
-	if err := d.account.applyHello(source.Hello); err != nil {
+	if err := d.account.ApplyHello(source.Hello); err != nil {
 		return nil, err
 	}
-	return d, d.account.update(func() error {
-		record := &korvelv1.AccountRecord{Credential: source.Credential}
-		if err := d.account.adoptTransition(source.Creation, record); err != nil {
-			return err
-		}
-		for _, upload := range source.Uploads {
-			if err := d.keyring.ProcessKeyPackageUpload(upload); err != nil {
-				return err
-			}
-		}
-		for _, operation := range source.UsedOperations {
-			d.keyring.Consume(operation)
-		}
-		d.account.stored.CatchUpKeyEndEpoch = source.Creation.Inner.Group().Epoch() + 1 // The first key follows the next inner commit.
-		d.markEnrolled()
-		return nil
-	})
+	return d, d.account.ImportCreation(source.Creation, source.Credential, source.Uploads, source.UsedOperations)
 }
 
 // ImportGroup adopts the state that buildState returns as that of membership, which must not change afterwards.
@@ -67,12 +51,8 @@ func (d *Device) ImportGroup(
 	if err != nil {
 		return err
 	}
-	change := accountChange{account: d.account}
-	change.applyMembership(membership)
-	if d.writer != nil {
-		d.writer.Enqueue(change.changes)
-	}
-	err = change.changedGroups[0].update(func(t *transaction) error {
+	d.account.ImportMembership(membership)
+	err = d.findGroup(api.GroupID(membership.GroupId)).update(func(t *transaction) error {
 		t.Join(membership.Sequence, 0, 0) // With epoch 0, the state counts as verified since the creation.
 		t.enterEpoch(state, ownLeaf, nil)
 		return nil

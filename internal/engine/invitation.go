@@ -54,10 +54,10 @@ func (g *group) commitInvited(ctx context.Context, invitation *korvelv1.CommitIn
 	}
 	defer g.schedule()
 	d, a := g.device, g.device.account
-	if !a.hasReservedGeneration(virtualclient.OperationLeafNode) {
+	if !a.HasReservedGeneration(virtualclient.OperationLeafNode) {
 		d.config.Hooks.delayInvitedRequest(ctx, 0)
 	}
-	generation, err := a.takeGeneration(ctx, virtualclient.OperationLeafNode)
+	generation, err := a.TakeGeneration(ctx, virtualclient.OperationLeafNode)
 	if err == nil {
 		err = g.catchUpForInvitation(ctx, invitation.Epoch)
 	}
@@ -94,13 +94,6 @@ func (g *group) catchUpForInvitation(ctx context.Context, epoch uint64) error {
 	}
 	g.device.config.Hooks.delayInvitedRequest(ctx, 0)
 	return g.sync(ctx)
-}
-
-func (a *account) hasReservedGeneration(operationType virtualclient.OperationType) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	_, count := a.findRanges(operationType)
-	return count > 0
 }
 
 // verifyHeldProposals returns the valid Updates among records. The service cannot check a membership tag.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
@@ -116,7 +117,7 @@ func (g *group) attemptJoin(ctx context.Context) error {
 func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
 	a, membership := g.device.account, view.Membership
 	if membership != nil && view.NeedsJoin() && membership.JoinSequence == view.GetLatestJoin() &&
-		membership.RevocationCount < readLocked(a, func() uint64 { return a.stored.RecoveryCount }) {
+		membership.RevocationCount < a.GetRecoveryCount() {
 		return nil, fmt.Errorf("%w: it precedes the account's recovery", failure.ErrUnusableJoin)
 	}
 	minSequence := max(view.Sequence, view.UnusableJoin+1)
@@ -127,8 +128,8 @@ func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joi
 		}
 		joined, err := g.followJoin(ctx, view, join)
 		if failure.IsAny(err, virtualclient.ErrUnknownKeyPackage, virtualclient.ErrUnknownEpoch) ||
-			failure.IsUnusable(err) && readLocked(a, a.hasMissedSecrets) {
-			if err = g.device.account.syncSecrets(ctx); err == nil {
+			failure.IsUnusable(err) && a.HasMissedSecrets() {
+			if err = g.device.account.SyncSecrets(ctx); err == nil {
 				joined, err = g.followJoin(ctx, view, join)
 			}
 		}
@@ -144,7 +145,7 @@ func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joi
 
 func (g *group) downloadJoin(ctx context.Context, view groupstate.State, minSequence uint64) (*korvelv1.GetJoinResponse, error) {
 	// The tree comes with the reply, which saves a round trip, only if it is likely to be used.
-	needsTree := g.device.mlsConfig.Cache == nil && view.NeedsJoin() && !view.IsStale(g.device.account.revocationCount.Load())
+	needsTree := g.device.mlsConfig.Cache == nil && view.NeedsJoin() && !view.IsStale(g.device.account.GetRevocationCount())
 	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree, MinSequence: minSequence}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
 	g.handleEvent(groupstate.JoinReported{Sequence: response.GetJoin().GetLatestSequence()})
@@ -160,7 +161,7 @@ func (g *group) followJoin(ctx context.Context, view groupstate.State, join *kor
 		return nil, fmt.Errorf("%w: epoch %d is not after epoch %d", failure.ErrUnusableJoin, epoch, view.Epoch)
 	}
 	if !view.IsNew() {
-		if err := g.device.account.verifyIncarnation(ctx, join.GetSequence()); err != nil {
+		if err := g.device.account.VerifyIncarnation(ctx, join.GetSequence()); err != nil {
 			return nil, err
 		}
 	}
@@ -348,7 +349,7 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id api.GroupID) error {
 		return fmt.Errorf("%w: %w", failure.ErrGroupExists, err)
 	} else if err != nil {
 		return err
-	} else if view := g.getView(); isLaterIncarnation(view.Sequence, view.CredentialEpoch) {
+	} else if view := g.getView(); groupstate.IsLaterIncarnation(view.Sequence, view.CredentialEpoch) {
 		// A restore may have lost an earlier copy of the request, whose secrets a sibling has used and deleted.
 		return d.ResyncGroup(ctx, id)
 	}
@@ -365,8 +366,8 @@ func (g *group) submitCreation(ctx context.Context) error {
 		return fmt.Errorf("%w: %w: group %s", failure.ErrGroupExists, failure.ErrAlreadyMember, id)
 	}
 	defer g.schedule()
-	return d.account.useGeneration(ctx, virtualclient.OperationKeyPackage, func(generation generation) error {
-		extensions := mls.Extensions{{Type: mls.ExtensionExternalSenders, Data: d.account.getExternalSenders()}}
+	return d.account.UseGeneration(ctx, virtualclient.OperationKeyPackage, func(generation account.Generation) error {
+		extensions := mls.Extensions{{Type: mls.ExtensionExternalSenders, Data: d.account.GetExternalSenders()}}
 		created, err := d.keyring.CreateGroup(generation.Generation, id[:], extensions)
 		if err != nil {
 			return err
@@ -381,7 +382,7 @@ func (g *group) submitCreation(ctx context.Context) error {
 		}
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_CreateGroup{CreateGroup: request}})
 		if err != nil {
-			d.consumeIfRefused(created.Operation, err)
+			d.account.ConsumeIfRefused(created.Operation, err)
 			return err
 		}
 		joined := &joinedState{

@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/protocol/wrap"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -48,7 +50,7 @@ func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error 
 			return err
 		}
 		for _, record := range records {
-			if record.Epoch >= view.Epoch+korvelv1.MessageEpochWindow || isLaterIncarnation(record.Sequence, view.Sequence) {
+			if record.Epoch >= view.Epoch+korvelv1.MessageEpochWindow || groupstate.IsLaterIncarnation(record.Sequence, view.Sequence) {
 				return nil
 			} else if record.Kind != korvelv1.Record_MESSAGE || last.MessageKeys[record.Epoch] == nil {
 				continue
@@ -63,6 +65,6 @@ func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error 
 
 func (r *exportedKeyReader) isSentMessage(record *korvelv1.Record) bool {
 	return record.User == r.group.device.User() && slices.ContainsFunc(r.sentMessages, func(sent *storepb.SentMessage) bool {
-		return sent.Epoch == record.Epoch && bytes.Equal(sent.Digest, computeMessageDigest(record.Body))
+		return sent.Epoch == record.Epoch && bytes.Equal(sent.Digest, wrap.ComputeDigest(record.Body))
 	})
 }

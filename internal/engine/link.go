@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
@@ -45,15 +45,9 @@ func BeginLink(ctx context.Context, config Config) (*Link, error) {
 }
 
 func (l *Link) register(ctx context.Context) error {
-	d, a := l.device, l.device.account
-	err := a.update(func() (err error) {
-		if len(a.stored.JoinRequest) > 0 {
-			l.request, err = virtualclient.ParseJoinRequest(a.stored.JoinRequest)
-		} else if l.request, err = virtualclient.CreateJoinRequestAt(d.session.Key(), d.session.Clock().ReadTime()); err == nil {
-			a.stored.JoinRequest = l.request.Marshal()
-		}
-		return err
-	})
+	d := l.device
+	var err error
+	l.request, err = d.account.PrepareJoinRequest()
 	if err != nil {
 		return err
 	}
@@ -114,9 +108,9 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		transfer = &virtualclient.Transfer{}
 	} else if snapshotSequence, size := binary.Uvarint(transfer.ApplicationData); size > 0 {
 		sequence = min(sequence, snapshotSequence)
-		d.account.adoptLinkData(transfer.ApplicationData[size:], transfer)
+		d.account.AdoptLinkData(transfer.ApplicationData[size:], transfer)
 	}
-	d.addTransferredEpochs(transfer)
+	d.account.AddTransferredEpochs(transfer)
 	// Holding logMutex keeps a group from resyncing before its state is imported.
 	for _, transferred := range transfer.Groups {
 		if len(transferred.GroupID) != len(api.GroupID{}) || d.getOrAddGroup(api.GroupID(transferred.GroupID)).logMutex.TryLock() != nil {
@@ -124,7 +118,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		}
 		d.findGroup(api.GroupID(transferred.GroupID)).saveTransferredState(transferred)
 	}
-	if err := d.activate(transition, response.GetRecord(), sequence); err != nil {
+	if err := d.account.Activate(transition, response.GetRecord(), sequence); err != nil {
 		return err
 	}
 	err = concurrency.RunParallel(ctx, len(transfer.Groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
@@ -136,51 +130,38 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.session.WaitUntilResumed(ctx), d.account.announceFirstCatchUpKey(ctx), d.writer.Flush(ctx))
-}
-
-// detectForkedWelcome makes a new device resync if its inner epoch is not the one that the commit in record started.
-// The service refuses the device's first commit after any other difference. The caller holds the mutex.
-func (a *account) detectForkedWelcome(record *korvelv1.AccountRecord) {
-	message, err := mls.ParseMessage(record.Body)
-	if err != nil || message.Public == nil {
-		return
-	}
-	if joined := a.inner.Group().Context(); !bytes.Equal(joined.GroupID, message.Public.GroupID) || joined.Epoch != message.Public.Epoch+1 {
-		a.skipInnerCommit(record, fmt.Errorf("%w: it leads to epoch %d of group %x", mls.ErrInvalidWelcome, joined.Epoch, joined.GroupID))
-		a.stored.ExpectedInnerGroupId = message.Public.GroupID
-	}
+	return errors.Join(d.session.WaitUntilResumed(ctx), d.account.AnnounceFirstCatchUpKey(ctx), d.writer.Flush(ctx))
 }
 
 // ApproveLink adds the device that shows code, and transfers the state of every group to it.
 func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 	keyPackage, err := d.findLinkRequest(ctx, code)
 	if err == nil {
-		err = d.account.announceFirstCatchUpKey(ctx)
+		err = d.account.AnnounceFirstCatchUpKey(ctx)
 	}
 	if err != nil {
 		return ID{}, err
 	}
-	d.account.approvalCount.Add(1)
-	defer d.account.approvalCount.Add(-1)
-	for err = errEvictable; errors.Is(err, errEvictable); {
+	endApproval := d.account.BeginApproval()
+	defer endApproval()
+	for err = account.ErrEvictable; errors.Is(err, account.ErrEvictable); {
 		err = d.transferGroups(ctx, keyPackage)
 	}
 	if err == nil {
 		err = d.endUnreportedEvictions(ctx)
 	}
-	if err == nil { // addDevice may have found its commit in a push, which does not wait for the ledger (P9).
+	if err == nil { // AddDevice may have found its commit in a push, which does not wait for the ledger (P9).
 		err = d.prepareLink(ctx, keyPackage.Leaf.SignatureKey)
 	}
 	if err != nil {
 		return ID{}, err
 	}
 	// The new device could not send from a leaf of the old last-resort package without a commit.
-	return ID(keyPackage.Leaf.SignatureKey), d.fillPool(ctx)
+	return ID(keyPackage.Leaf.SignatureKey), d.account.FillPool(ctx)
 }
 
 func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage) error {
-	revocationCount := d.account.revocationCount.Load()
+	revocationCount := d.account.GetRevocationCount()
 	if err := d.prepareLink(ctx, keyPackage.Leaf.SignatureKey); err != nil {
 		return err
 	} else if err := d.endEvictions(ctx); err != nil {
@@ -190,33 +171,19 @@ func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage)
 	if err != nil {
 		return err
 	}
-	return d.account.addDevice(ctx, keyPackage, minEpochs, revocationCount)
-}
-
-// addDevice returns errEvictable once the account's count exceeds revocationCount.
-func (a *account) addDevice(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[api.GroupID]uint64, revocationCount uint64) error {
-	key := keyPackage.Leaf.SignatureKey
-	ctx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
-	defer cancel(nil)
-	if err := a.operationMutex.Lock(ctx); err != nil {
+	return d.account.AddDevice(ctx, keyPackage, revocationCount, func(ctx context.Context, transfer *virtualclient.Transfer) error {
+		if slices.ContainsFunc(d.getGroups(), (*group).isEvictable) {
+			return account.ErrEvictable
+		}
+		_, err := d.exportGroups(ctx, transfer, minEpochs)
 		return err
-	}
-	defer a.operationMutex.Unlock()
-	for attemptCount := 0; !readLocked(a, func() bool { return a.hasInnerLeaf(key) }); attemptCount++ {
-		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
-			return err
-		}
-		if err := a.attemptLink(ctx, keyPackage, minEpochs, revocationCount); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 // findLinkRequest returns the inner KeyPackage whose own signature key matches code, so the service
 // cannot substitute a device.
 func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPackage, error) {
-	devices, err := d.ListDevices(ctx)
+	devices, err := d.account.ListDevices(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -229,31 +196,4 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 		}
 	}
 	return nil, fmt.Errorf("%w: %q", failure.ErrUnknownLinkCode, code)
-}
-
-func (a *account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, minEpochs map[api.GroupID]uint64, revocationCount uint64) error {
-	if err := a.ensureCredential(ctx); err != nil {
-		return err
-	} else if err := a.completeKeyring(ctx); err != nil {
-		return err
-	} else if err := a.device.writer.Flush(ctx); err != nil { // exportGroups reads from the store.
-		return err
-	}
-	a.mutex.Lock()
-	inner, transfer := a.inner, a.buildEpochTransfer()
-	transfer.ApplicationData = append(binary.AppendUvarint(nil, a.stored.Sequence), transfer.ApplicationData...)
-	a.mutex.Unlock()
-	if a.revocationCount.Load() > revocationCount || slices.ContainsFunc(a.device.getGroups(), (*group).isEvictable) {
-		return errEvictable
-	}
-	if _, err := a.device.exportGroups(ctx, transfer, minEpochs); err != nil {
-		return err
-	}
-	change := virtualclient.InnerChange{Add: keyPackage, Now: a.device.session.Clock().ReadTime(), Transfer: transfer}
-	request, err := a.prepareInnerCommit(change)
-	// The transfer lacks the derivation epoch of an inner commit that arrived meanwhile.
-	if request != nil && err == nil && readLocked(a, func() bool { return a.inner == inner }) {
-		_, err = a.submitInnerCommit(ctx, request)
-	}
-	return err
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"korvel.example/korvel/internal/engine/concurrency"
@@ -15,9 +14,6 @@ import (
 // group, and no group has a reason to evict the user (P7). A repair needs no reason, but it reads the account's devices
 // after its proposal: either endEvictions finds that proposal, or the read follows prepareLink.
 
-// errEvictable reports that a revocation has followed prepareLink, or a restore endEvictions.
-var errEvictable = errors.New("device: a group may evict the user")
-
 // prepareLink makes the device with key a recipient in the repairs' later evictions, until the next revocation.
 // If that device is already linked, it instead waits until no restore can lose the link.
 func (d *Device) prepareLink(ctx context.Context, key []byte) error {
@@ -26,20 +22,8 @@ func (d *Device) prepareLink(ctx context.Context, key []byte) error {
 	return err
 }
 
-// withCancelOnRevocation returns a context that ends with errEvictable at the first revocation after initialCount, whose
-// refresh needs operationMutex and the uplink (P3).
-func (a *account) withCancelOnRevocation(parent context.Context, initialCount uint64) (context.Context, context.CancelCauseFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
-	go func() {
-		if a.changed.WaitUntil(ctx, func() bool { return a.revocationCount.Load() > initialCount }) == nil {
-			cancel(errEvictable)
-		}
-	}()
-	return ctx, cancel
-}
-
 func (g *group) isEvictable() bool {
-	view, count := g.getView(), g.device.account.revocationCount.Load()
+	view, count := g.getView(), g.device.account.GetRevocationCount()
 	// The records before the refresh may be wrapped for the present devices only.
 	precedesRefresh := view.IsActive() && view.HasLeaf() && view.RevocationCount < count
 	return view.IsStale(count) || precedesRefresh || view.MayBeSkippedByRebuild() ||
@@ -66,7 +50,7 @@ func (d *Device) endEvictions(ctx context.Context) error {
 
 func (g *group) preventEviction(ctx context.Context) error {
 	d := g.device
-	isCurrent := func(view groupstate.State) bool { return !view.IsStale(d.account.revocationCount.Load()) }
+	isCurrent := func(view groupstate.State) bool { return !view.IsStale(d.account.GetRevocationCount()) }
 	err := d.SyncGroup(ctx, g.id)
 	switch view := g.getView(); {
 	case err != nil:

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
@@ -129,7 +130,7 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 		isValid = groupContext.Epoch == fetched.GetEpoch()
 	}
 	if !isValid && groupContext == nil { // Only the index shows an eviction, and a removal that follows one.
-		if err := g.device.account.sync(ctx); err != nil {
+		if err := g.device.account.Sync(ctx); err != nil {
 			return err
 		}
 		isValid = cursor.Sequence <= g.getView().Membership.GetSequence()
@@ -145,9 +146,9 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 		return sequence > max(cursor.Sequence, fetched.GetHeadSequence())
 	})
 	// Only a restore can reverse a real removal, and the approver has repeated those of the restores before the link.
-	linkEpoch := readLocked(g.device.account, func() uint64 { return g.device.account.stored.LinkCredentialEpoch })
+	linkEpoch := g.device.account.GetLinkCredentialEpoch()
 	for _, user := range remainingUsers {
-		if !isLaterIncarnation(fetched.GetHeadSequence(), max(cursor.SeenRemovals[user], linkEpoch)) {
+		if !groupstate.IsLaterIncarnation(fetched.GetHeadSequence(), max(cursor.SeenRemovals[user], linkEpoch)) {
 			delete(cursor.SeenRemovals, user)
 		}
 	}

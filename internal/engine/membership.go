@@ -242,10 +242,10 @@ func (d *Device) SyncGroup(ctx context.Context, id api.GroupID) error {
 // SyncAccount reads the account, after which ListGroups has every group that the account lists.
 // It also refills a low pool of KeyPackages.
 func (d *Device) SyncAccount(ctx context.Context) error {
-	if err := d.account.sync(ctx); err != nil {
+	if err := d.account.Sync(ctx); err != nil {
 		return err
 	}
-	d.finishUpload(ctx)
+	d.account.FinishUpload(ctx)
 	return context.Cause(ctx)
 }
 
@@ -265,9 +265,9 @@ func (g *group) skipRefusal(err error) error {
 // connected device stays current without this; Sync is for a caller that must know that it is.
 // The account lists a group a moment after the commit that adds the user; SyncGroup has no such lag.
 func (d *Device) Sync(ctx context.Context) error {
-	if err := d.account.sync(ctx); err != nil {
+	if err := d.account.Sync(ctx); err != nil {
 		return err
-	} else if err := d.account.reportDeviceChanges(ctx); err != nil {
+	} else if err := d.account.ReportDeviceChanges(ctx); err != nil {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() && !g.getView().NeedsJoin() })

@@ -23,7 +23,7 @@ func (t *transaction) verifyUpdatePath(record *korvelv1.Record, processed virtua
 		return
 	} else if hasWrongExternalKey { // The members' recovery key stays the one before this commit.
 		return
-	} else if t.RevocationCount < d.account.revocationCount.Load() {
+	} else if t.RevocationCount < d.account.GetRevocationCount() {
 		// The report of an earlier commit would follow the seal. Verifying a refresh in each group would delay their
 		// use, and help only if another revocation follows before the members' next updates.
 		return

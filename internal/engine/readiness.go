@@ -11,9 +11,14 @@ func (d *Device) WaitUntilResumed(ctx context.Context) error { return d.session.
 // AreGroupsUsable reports whether the device can read and send in every group that it knows, with a leaf of at
 // least revocationCount. Unlike GetGroup, it loads no group from the store.
 func (d *Device) AreGroupsUsable(revocationCount uint64) bool {
+	return d.account.GetRevocationCount() >= revocationCount && d.areLeavesUsable(revocationCount)
+}
+
+// areLeavesUsable reports that each of the user's groups is active, with a leaf of at least revocationCount.
+func (d *Device) areLeavesUsable(revocationCount uint64) bool {
 	isUnusable := func(g *group) bool {
 		view := g.getView()
 		return view.IsMember() && (!view.IsActive() || view.RevocationCount < revocationCount)
 	}
-	return d.account.revocationCount.Load() >= revocationCount && !slices.ContainsFunc(d.getGroups(), isUnusable)
+	return !slices.ContainsFunc(d.getGroups(), isUnusable)
 }

@@ -9,8 +9,7 @@ import (
 )
 
 func TestOnlyAnActiveGroupWithACurrentLeafIsUsable(t *testing.T) {
-	d := &Device{account: &account{}, groups: map[api.GroupID]*group{}}
-	d.account.revocationCount.Store(1)
+	d := &Device{groups: map[api.GroupID]*group{}}
 	g := d.getOrAddGroup(api.GroupID{})
 	g.handleEvent(groupstate.MembershipChanged{Membership: &korvelv1.Membership{State: korvelv1.Membership_MEMBER}})
 	for _, isActive := range []bool{false, true} {
@@ -20,7 +19,7 @@ func TestOnlyAnActiveGroupWithACurrentLeafIsUsable(t *testing.T) {
 				progress.Join(1, 1, 0)
 			}
 			g.handleEvent(groupstate.ProgressStored{Progress: progress})
-			if actual, expected := d.AreGroupsUsable(1), isActive && leafCount == 1; actual != expected {
+			if actual, expected := d.areLeavesUsable(1), isActive && leafCount == 1; actual != expected {
 				t.Errorf("AreGroupsUsable(1) is %t at %+v, expected %t", actual, progress, expected)
 			}
 		}

@@ -2,16 +2,15 @@ package engine
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/refresh"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const yieldPollInterval = 3 * time.Second
@@ -66,9 +65,9 @@ func (r *refresher) handleEventLocked(event refresh.Event) {
 			}
 			r.timer = time.AfterFunc(time.Until(action.Time), func() { r.handleEvent(refresh.TimerFired{}) })
 		case refresh.UploadReplacement:
-			d.session.ScheduleTask(&d.account.replacementTask, d.uploadReplacement)
+			d.account.ScheduleReplacementUpload()
 		case refresh.ReplaceKeyPackages:
-			d.session.ScheduleTask(&d.account.keyPackageTask, d.replenishKeyPackages)
+			d.account.ScheduleKeyPackageUpload()
 		}
 	}
 	if r.scheduler.GetYieldDeadline().IsZero() {
@@ -101,44 +100,49 @@ func (r *refresher) describeGroup(g *group) refresh.Group {
 
 // reportGroup tells the scheduler that g has changed to view, if that concerns a stale leaf.
 func (r *refresher) reportGroup(g *group, view groupstate.State) {
-	if view.NeedsRefreshReport(r.device.account.revocationCount.Load()) {
+	if view.NeedsRefreshReport(r.device.account.GetRevocationCount()) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.handleEventLocked(refresh.GroupChanged{Group: r.describeGroup(g)})
 	}
 }
 
-// reportAccount completes event with the state of the account, whose mutex the caller holds, and of
-// changedGroups.
-func (r *refresher) reportAccount(event refresh.AccountChanged, changedGroups []*group) {
-	d, a := r.device, r.device.account
-	event.RevocationCount, event.AwaitsCredential = a.stored.RevocationCount, !a.hasCurrentCredential()
-	for _, status := range a.revocations {
-		if !status.Done {
-			event.RevokedTags = append(event.RevokedTags, korvelv1.ComputeDeviceTag(status.DeviceKey))
-		}
-	}
-	slices.Sort(event.RevokedTags)
+// ReportAccount implements account.Refresher.
+func (r *refresher) ReportAccount(event refresh.AccountChanged, changedGroups []api.GroupID) {
+	d := r.device
 	if d.config.Hooks.IgnoreUnattendedGroups {
 		event.UnattendedGroups = nil
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	groups := d.findGroups(changedGroups)
 	if event.RevocationCount > r.revocationCount {
-		r.revocationCount, changedGroups = event.RevocationCount, d.getGroups()
+		r.revocationCount, groups = event.RevocationCount, d.getGroups()
 	}
-	for _, g := range changedGroups {
+	for _, g := range groups {
 		event.Groups = append(event.Groups, r.describeGroup(g))
 	}
 	r.handleEventLocked(event)
 }
 
-// takeResponsibility makes this device refresh every group for the revocations that it knows.
-func (r *refresher) takeResponsibility() {
-	a := r.device.account
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	r.reportAccount(refresh.AccountChanged{OwnCount: a.stored.RevocationCount}, nil)
+// ReportReplacement implements account.Refresher.
+func (r *refresher) ReportReplacement(revocationCount uint64) {
+	r.handleEvent(refresh.ReplacementUploaded{RevocationCount: revocationCount})
+}
+
+// IsResponsible implements account.Refresher.
+func (r *refresher) IsResponsible() bool {
+	return queryScheduler(r, (*refresh.Scheduler).IsResponsible)
+}
+
+// NeedsReplacement implements account.Refresher.
+func (r *refresher) NeedsReplacement() bool {
+	return queryScheduler(r, (*refresh.Scheduler).NeedsReplacement)
+}
+
+// CountRemainingAttempts implements account.Refresher.
+func (r *refresher) CountRemainingAttempts() int {
+	return queryScheduler(r, (*refresh.Scheduler).CountRemainingAttempts)
 }
 
 // reportResumption starts the refreshes on c once it has read the account and the groups' heads.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
@@ -54,7 +55,7 @@ func (r *refresher) endAttempt(c *session.Connection, g *group, conflict *korvel
 		r.device.config.Logger.Warn("refresh failed", "user", r.device.User(), "group", g.id, "error", err)
 	}
 	if errors.Is(err, failure.ErrNotMember) {
-		r.device.account.requestSync()
+		r.device.account.RequestSync()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -86,7 +87,7 @@ func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err err
 	g.handleEvent(groupstate.RefreshStarted{})
 	switch a.Method {
 	case refresh.MethodJoin:
-		return result, g.device.account.uploadTimeout.runBounded(ctx, func(ctx context.Context) error {
+		return result, g.device.account.RunBoundedByUploads(ctx, func(ctx context.Context) error {
 			return g.device.session.RunDownload(ctx, g.id, g.join)
 		})
 	case refresh.MethodResync:
@@ -97,14 +98,14 @@ func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err err
 	} else if err := a.replayBacklog(ctx); err != nil {
 		return result, err
 	}
-	err = g.device.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) (err error) {
+	err = g.device.account.UseGeneration(ctx, virtualclient.OperationLeafNode, func(generation account.Generation) (err error) {
 		result, err = a.submitHandshake(ctx, generation)
 		return err
 	})
 	return result, err
 }
 
-func (a *refreshAttempt) submitHandshake(ctx context.Context, generation generation) (attemptResult, error) {
+func (a *refreshAttempt) submitHandshake(ctx context.Context, generation account.Generation) (attemptResult, error) {
 	g := a.group
 	var prepared *submission
 	// A state that is loaded only for the refresh is freed at once. The device then applies its commit like
@@ -129,7 +130,7 @@ func (a *refreshAttempt) submitHandshake(ctx context.Context, generation generat
 	return g.submit(ctx, prepared)
 }
 
-func (a *refreshAttempt) prepareHandshake(t *transaction, generation generation) (*submission, error) {
+func (a *refreshAttempt) prepareHandshake(t *transaction, generation account.Generation) (*submission, error) {
 	plan := commitPlan{isObsolete: func(view groupstate.State) bool { return !view.IsStale(a.RevocationCount) }}
 	if err := t.revalidatePlan(plan); err != nil {
 		return nil, err
@@ -154,7 +155,7 @@ func (a *refreshAttempt) replayBacklog(ctx context.Context) (err error) {
 		}
 	}
 	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().Sequence < a.TargetSequence {
-		err = g.device.account.uploadTimeout.runBounded(ctx, g.applyQueue)
+		err = g.device.account.RunBoundedByUploads(ctx, g.applyQueue)
 	}
 	return err
 }

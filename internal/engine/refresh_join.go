@@ -24,7 +24,7 @@ func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*j
 	joined, joinErr := g.findUsableJoin(ctx, view)
 	a, membership := g.device.account, view.Membership
 	// No refresh up to a recovery of the account is from a derivation epoch that the device has.
-	knownCount := max(view.RevocationCount, readLocked(a, func() uint64 { return a.stored.RecoveryCount }))
+	knownCount := max(view.RevocationCount, a.GetRecoveryCount())
 	if !view.IsLost() || membership.GetRevocationCount() <= knownCount || joinErr != nil && !failure.IsUnusable(joinErr) {
 		return joined, joinErr
 	}
@@ -48,7 +48,7 @@ func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSeque
 			return nil, err
 		}
 		for _, record := range records {
-			if isLaterIncarnation(record.Sequence, view.Sequence) {
+			if groupstate.IsLaterIncarnation(record.Sequence, view.Sequence) {
 				return nil, nil // A restore rebuilds the group from Welcomes.
 			} else if record.Kind == korvelv1.Record_PROPOSAL {
 				serviceProposals = append(serviceProposals, record.Body)
@@ -59,7 +59,7 @@ func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSeque
 			if count := g.readRefreshCount(record); count > knownCount && view.AcceptsJoin(record.Sequence, record.Epoch+1) {
 				joined, err := g.followRefresh(ctx, record, serviceProposals)
 				if errors.Is(err, virtualclient.ErrUnknownEpoch) {
-					if err = g.device.account.syncEpochs(ctx); err == nil {
+					if err = g.device.account.SyncEpochs(ctx); err == nil {
 						joined, err = g.followRefresh(ctx, record, serviceProposals)
 					}
 				}

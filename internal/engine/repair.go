@@ -111,7 +111,7 @@ func (g *group) repairGroup(ctx context.Context) error {
 		}
 	}
 	if errors.Is(err, failure.ErrNotMember) {
-		return errors.Join(err, g.device.account.sync(ctx))
+		return errors.Join(err, g.device.account.Sync(ctx))
 	}
 	return err
 }

@@ -34,14 +34,10 @@ func parseRestore(record *korvelv1.Record) *korvelv1.Restore {
 		return nil
 	}
 	restore := &korvelv1.Restore{}
-	if restore.UnmarshalVT(record.Body) != nil || !isLaterIncarnation(record.Sequence, restore.PreviousSequence) {
+	if restore.UnmarshalVT(record.Body) != nil || !groupstate.IsLaterIncarnation(record.Sequence, restore.PreviousSequence) {
 		return nil
 	}
 	return restore
-}
-
-func isLaterIncarnation(sequence, earlierSequence uint64) bool {
-	return korvelv1.GetIncarnation(sequence) > korvelv1.GetIncarnation(earlierSequence)
 }
 
 // getPreviousSequence returns the sequence of the record before record.
@@ -109,7 +105,7 @@ func (g *group) rebuildInBackground(ctx context.Context) error {
 	}
 	return g.update(func(t *transaction) error {
 		// After another restore the task runs again.
-		t.HasRemovedLeaves = t.HasRemovedLeaves && isLaterIncarnation(t.Sequence, view.Sequence)
+		t.HasRemovedLeaves = t.HasRemovedLeaves && groupstate.IsLaterIncarnation(t.Sequence, view.Sequence)
 		return nil
 	})
 }
@@ -144,19 +140,19 @@ func (t *transaction) enterIncarnation(previous groupstate.Progress) {
 
 // mayAwaitRebuild reports a join or resync after a restore. Neither shows whether the rebuild has finished.
 func (t *transaction) mayAwaitRebuild(previous groupstate.Progress) bool {
-	return t.IsActive() && isLaterIncarnation(t.Sequence, 0) && (!previous.IsActive() || isLaterIncarnation(t.Sequence, previous.Sequence))
+	return t.IsActive() && groupstate.IsLaterIncarnation(t.Sequence, 0) && (!previous.IsActive() || groupstate.IsLaterIncarnation(t.Sequence, previous.Sequence))
 }
 
 // reportLostJoin covers the entry of buildLostMembership, whose sequence starts no incarnation.
 func (t *transaction) reportLostJoin(entry *korvelv1.Membership) {
-	if entry != nil && entry.JoinSequence == 0 && !isLaterIncarnation(entry.Sequence, t.Sequence) {
+	if entry != nil && entry.JoinSequence == 0 && !groupstate.IsLaterIncarnation(entry.Sequence, t.Sequence) {
 		t.addEvent(inbox.EventRestored, &korvelv1.Record{Sequence: entry.Sequence}, nil)
 	}
 }
 
 // wasRestoredAfter reads the group's head, and reports whether a restore has followed sequence.
 func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
-	return g.fetchRecords(ctx, 1) == nil && isLaterIncarnation(g.getView().Head, sequence)
+	return g.fetchRecords(ctx, 1) == nil && groupstate.IsLaterIncarnation(g.getView().Head, sequence)
 }
 
 // rebuildBeforeCommit precedes an ordinary commit, after which the user's KeyPackages could be too old to
@@ -164,7 +160,7 @@ func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
 // A removal does not wait, because the rebuild would give the user a Welcome.
 func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error {
 	view := g.getView()
-	mayFollowRestart := plan.isMaintenance && isLaterIncarnation(view.Sequence, 0) // Only RepairTime is stored.
+	mayFollowRestart := plan.isMaintenance && groupstate.IsLaterIncarnation(view.Sequence, 0) // Only RepairTime is stored.
 	if !view.NeedsRebuildCheck() && !mayFollowRestart || len(plan.remove) > 0 {
 		return nil
 	} else if _, err := g.ensureRebuilt(ctx); err != nil {
@@ -176,7 +172,7 @@ func (g *group) rebuildBeforeCommit(ctx context.Context, plan commitPlan) error 
 // syncLeaves is sync for a plan that the local tree has refused with cause. A user whose removal a restore has repeated
 // keeps a leaf until the rebuild.
 func (g *group) syncLeaves(ctx context.Context, cause error) error {
-	if errors.Is(cause, failure.ErrAlreadyMember) && isLaterIncarnation(g.getView().Sequence, 0) {
+	if errors.Is(cause, failure.ErrAlreadyMember) && groupstate.IsLaterIncarnation(g.getView().Sequence, 0) {
 		if _, err := g.ensureRebuilt(ctx); err != nil {
 			return err
 		}
@@ -259,7 +255,7 @@ func (g *group) rebuildGroup(ctx context.Context, lease *korvelv1.LeaseRepairRes
 // A restored leaf may precede its user's recovery, so that no device has its escrow key. The rebuild must therefore
 // try a Welcome before any eviction (P7). Removals and replacements do not rely on NeedsRebuildCheck.
 func (t *transaction) defersEvictions(plan commitPlan) bool {
-	if !isLaterIncarnation(t.Sequence, 0) || plan.finishesRebuild || plan.onlyEndsEpoch {
+	if !groupstate.IsLaterIncarnation(t.Sequence, 0) || plan.finishesRebuild || plan.onlyEndsEpoch {
 		return false
 	}
 	return len(plan.remove)+len(plan.replace) > 0 || t.group.getView().NeedsRebuildCheck()
@@ -275,7 +271,7 @@ func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error
 			plan.authenticatedData = keyUpdate
 			err = g.checkKeyUpdate(keyUpdate)
 		} else if failure.HasCode(err, korvelv1.Error_REBUILD_REQUIRED) {
-			err = backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
+			err = backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, session.MaxConflictDelay))
 		} else {
 			return err
 		}

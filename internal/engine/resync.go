@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/session"
@@ -30,15 +31,15 @@ func (g *group) attemptResync(ctx context.Context) (attemptResult, error) {
 
 func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result attemptResult, err error) {
 	d := g.device
-	err = d.account.useGeneration(ctx, virtualclient.OperationLeafNode, func(generation generation) error {
+	err = d.account.UseGeneration(ctx, virtualclient.OperationLeafNode, func(generation account.Generation) error {
 		view := g.getView()
 		request := &korvelv1.GetGroupInfoRequest{
-			Pruned: true, CompressTree: true, Reserve: view.IsStale(generation.revocationCount),
+			Pruned: true, CompressTree: true, Reserve: view.IsStale(generation.RevocationCount),
 		}
 		request.BaseEpoch, request.BaseTreeHash = base.epoch, base.treeHash
 		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
 		// A sibling may have refreshed the leaf meanwhile.
-		if err != nil || request.Reserve && !g.getView().IsStale(generation.revocationCount) {
+		if err != nil || request.Reserve && !g.getView().IsStale(generation.RevocationCount) {
 			return err
 		}
 		var prepared *submission
@@ -59,7 +60,7 @@ func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result 
 }
 
 func (g *group) prepareResync(
-	response *korvelv1.GetGroupInfoResponse, base resyncBase, seenEpoch uint64, generation generation,
+	response *korvelv1.GetGroupInfoResponse, base resyncBase, seenEpoch uint64, generation account.Generation,
 ) (*submission, error) {
 	d := g.device
 	info, err := mls.ParseGroupInfo(response.GetGroupInfo())
@@ -170,5 +171,5 @@ func waitBeforeResync(ctx context.Context, conflict *korvelv1.Conflict, attemptC
 	if conflict.GetReservedMs() > 0 {
 		return nil
 	}
-	return backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))
+	return backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, session.MaxConflictDelay))
 }

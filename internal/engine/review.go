@@ -22,7 +22,7 @@ func (d *Device) NewReviewClient() undo.ReviewClient {
 
 // ReadReviewSummary returns the review of the status of id, or an open and incomplete one if that cannot be read.
 func (d *Device) ReadReviewSummary(ctx context.Context, id ID) *korvelv1.Review {
-	status, err := d.GetRevocation(ctx, id)
+	status, err := d.account.GetRevocation(ctx, id)
 	if err != nil || status.Review == nil {
 		return &korvelv1.Review{DeviceKey: id[:], IsOpen: true}
 	}
@@ -40,10 +40,10 @@ func (d *Device) callGetReview(ctx context.Context, request *korvelv1.GetReviewR
 func (d *Device) callDecideReview(ctx context.Context, request *korvelv1.DecideReviewRequest) error {
 	_, err := d.session.CallDespiteStorageFailure(ctx, &korvelv1.Request{Body: &korvelv1.Request_DecideReview{DecideReview: request}})
 	if err == nil && len(request.RevokedKeys) > 0 {
-		if d.account.sync(ctx) != nil { // The revocations stand, and the refresh starts after a later sync.
-			d.account.requestSync()
+		if d.account.Sync(ctx) != nil { // The revocations stand, and the refresh starts after a later sync.
+			d.account.RequestSync()
 		}
-		d.refresher.takeResponsibility()
+		d.account.TakeResponsibility()
 	}
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -97,7 +98,7 @@ func (g *group) repeatLostRemovals(ctx context.Context, cursor uint64) error {
 		return err
 	}
 	seen, err := g.readSeenRemovals()
-	maps.DeleteFunc(seen, func(_ string, sequence uint64) bool { return !isLaterIncarnation(cursor, sequence) })
+	maps.DeleteFunc(seen, func(_ string, sequence uint64) bool { return !groupstate.IsLaterIncarnation(cursor, sequence) })
 	for _, request := range buildRemovalQueries(seen) {
 		err = errors.Join(err, g.removeRemainingUsers(ctx, request))
 	}
@@ -156,7 +157,7 @@ func (g *group) removeRemainingUsers(ctx context.Context, request *korvelv1.Leas
 		// With ErrNotMember, another device has removed one of them first.
 		if _, err := g.device.RemoveMembers(ctx, g.id, response.RemovedUsers...); !errors.Is(err, failure.ErrNotMember) {
 			return err
-		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); err != nil {
+		} else if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, session.MaxConflictDelay)); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/platform/backoff"
+	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -140,7 +141,7 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (api.Position, 
 			m.lengthenCommitPause()
 			continue
 		}
-		maxDelay := maxConflictDelay
+		maxDelay := session.MaxConflictDelay
 		if m.group.getView().Head > view.Sequence {
 			maxDelay = maxLostRaceDelay
 		}
@@ -199,7 +200,7 @@ func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendR
 	needsLeaf := failure.IsAny(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
 	if needsLeaf || failure.IsAny(err, errCommitFirst, errKeyLimit, mls.ErrGenerationLimit) {
 		plan := planEpochEnd(epoch)
-		if needsLeaf || previous.RevocationCount < m.group.device.account.revocationCount.Load() {
+		if needsLeaf || previous.RevocationCount < m.group.device.account.GetRevocationCount() {
 			plan = commitPlan{
 				isObsolete: func(view groupstate.State) bool { return view.CredentialEpoch > previous.CredentialEpoch },
 			}
@@ -219,7 +220,7 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 			return errStateChanged
 		}
 		// An own Update proposal blocks no message: the group gets it only with its commit. See docs/deviations.md.
-		if t.RevocationCount < d.account.revocationCount.Load() || t.MayReuseGenerations {
+		if t.RevocationCount < d.account.GetRevocationCount() || t.MayReuseGenerations {
 			return errCommitFirst
 		} else if err := m.checkProposals(t); err != nil {
 			return err
@@ -242,7 +243,7 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 		}
 		if !d.config.DeliverOwnMessages {
 			t.sentMessages = append(slices.Clip(t.sentMessages), &storepb.SentMessage{
-				Digest: computeMessageDigest(request.Message), Epoch: epoch, Generation: encrypted.Generation,
+				Digest: wrap.ComputeDigest(request.Message), Epoch: epoch, Generation: encrypted.Generation,
 			})
 		}
 		return nil
@@ -271,10 +272,10 @@ func (m *outgoingMessage) checkProposals(t *transaction) error {
 // releaseSendingKey deletes the key of an accepted message, whose record may not arrive before the device closes.
 // During a link it does not: the transferred cursor may precede that record.
 func (g *group) releaseSendingKey(message []byte) {
-	if g.device.account.approvalCount.Load() > 0 {
+	if g.device.account.IsApproving() {
 		return
 	}
-	digest := computeMessageDigest(message)
+	digest := wrap.ComputeDigest(message)
 	// After an error the record's application deletes it.
 	_ = g.updateActive(func(t *transaction) error {
 		for _, sent := range t.sentMessages {
@@ -290,7 +291,7 @@ func (g *group) releaseSendingKey(message []byte) {
 func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (api.Position, error) {
 	response, err := g.callSend(ctx, request, epoch)
 	if failure.HasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
-		digest := computeMessageDigest(request.Message)
+		digest := wrap.ComputeDigest(request.Message)
 		// The next attempt meets any error of this update again.
 		_ = g.updateActive(func(t *transaction) error {
 			t.removeSentMessages(func(sent *storepb.SentMessage) bool { return bytes.Equal(sent.Digest, digest) })

@@ -74,7 +74,7 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 		if failure.IsAny(err, errNotActive, errStateChanged, mls.ErrWrongEpoch) || isOutdatedMessage(err) {
 			// The keys are gone, but only the same request can tell whether a copy of it was accepted.
 			// Its answer is final once the epoch has ended, which at the latest the device's resync ensures.
-			err = cmp.Or(backoff.Sleep(ctx, backoff.ComputeDelay(outdatedCount, maxConflictDelay)), g.ensureCurrent(ctx))
+			err = cmp.Or(backoff.Sleep(ctx, backoff.ComputeDelay(outdatedCount, session.MaxConflictDelay)), g.ensureCurrent(ctx))
 			outdatedCount++
 		}
 		// The message's own refusal is final, and these are not.
@@ -135,7 +135,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 		reply := response.GetUnseal()
 		switch {
 		case failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL):
-			return g.device.account.sync(ctx)
+			return g.device.account.Sync(ctx)
 		case errors.Is(err, failure.ErrNotMember):
 			return g.sync(ctx)
 		case err != nil:

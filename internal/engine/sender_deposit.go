@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/protocol/wrap"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -13,7 +14,7 @@ import (
 // downloadSenderDeposits sets epoch.senderDeposits for the sender of record.
 func (r *exportedKeyReader) downloadSenderDeposits(ctx context.Context, record *korvelv1.Record, epoch *exportedEpoch) error {
 	var deposits []*exportedEpoch
-	signingKeys := readLocked(r.group.device.account, r.group.device.account.listSigningKeys)
+	signingKeys := r.group.device.account.GetSigningKeys()
 	for index := range uint32(korvelv1.MaxDevices) {
 		deposit := &exportedEpoch{public: epoch.public}
 		request := &korvelv1.GetEscrowRequest{Epoch: record.Epoch, Sender: record.User, SenderDepositIndex: index}
@@ -40,7 +41,7 @@ func (e *exportedEpoch) lacksSenderDeposits(record *korvelv1.Record) bool {
 
 // decryptWithAnyDeposit refuses a replay itself, because a message consumes its key in only one deposit.
 func (e *exportedEpoch) decryptWithAnyDeposit(record *korvelv1.Record) ([]byte, error) {
-	digest := string(computeMessageDigest(record.Body))
+	digest := string(wrap.ComputeDigest(record.Body))
 	if e.decryptedDigests[digest] {
 		return nil, errNoMessageKey
 	}

@@ -15,10 +15,10 @@ import (
 
 // resume follows each authentication. Push is soft state, so every head is compared again.
 func (d *Device) resume(c *session.Connection, hello *korvelv1.Hello) {
-	if err := d.account.applyHello(hello); err != nil {
+	if err := d.account.ApplyHello(hello); err != nil {
 		d.config.Logger.Warn("applying Hello failed", "error", err)
 	}
-	d.account.requestSync()
+	d.account.RequestSync()
 	d.startMaintenanceTimer(firstMaintenanceDelay)
 	d.resumeGroups(c)
 }
@@ -43,9 +43,7 @@ func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
 type sessionHandler struct{ device *Device }
 
 func (h sessionHandler) HandleConnect() {
-	h.device.account.mutex.Lock()
-	defer h.device.account.mutex.Unlock()
-	h.device.account.restartEpochsDeadline()
+	h.device.account.HandleConnect()
 }
 
 func (h sessionHandler) HandleDisconnect() {
@@ -65,10 +63,10 @@ func (h sessionHandler) HandleGroupUpdate(update *korvelv1.GroupUpdate) {
 }
 
 func (h sessionHandler) HandleAccountUpdate(update *korvelv1.AccountUpdate) {
-	h.device.account.handlePush(update)
+	h.device.account.HandlePush(update)
 }
 
-func (h sessionHandler) HasPendingRevocation() bool { return h.device.account.hasPendingRevocation() }
+func (h sessionHandler) HasPendingRevocation() bool { return h.device.account.HasPendingRevocation() }
 
 func (h sessionHandler) HasUnprocessedPush() bool {
 	return slices.ContainsFunc(h.device.getGroups(), (*group).hasUnprocessedPush)

@@ -84,7 +84,7 @@ func (d *Device) ListMembers(id api.GroupID) (users []string, err error) {
 // authenticator. Siblings that have converged have equal digests.
 func (d *Device) ComputeStateDigest() ([]byte, error) {
 	digest := sha256.New()
-	digest.Write(binary.BigEndian.AppendUint64(nil, d.account.revocationCount.Load()))
+	digest.Write(binary.BigEndian.AppendUint64(nil, d.account.GetRevocationCount()))
 	for _, id := range d.ListGroups() {
 		if state, err := d.GetGroup(id); err == nil {
 			digest.Write(slices.Concat(id[:], state.EpochAuthenticator))
@@ -115,10 +115,7 @@ type GroupSecrets struct {
 // ExportSecrets returns a copy of the device's secrets that its later operations do not affect.
 func (d *Device) ExportSecrets() (*Secrets, error) {
 	secrets := &Secrets{User: d.User(), DeviceKey: d.PrivateKey(), Config: d.mlsConfig, Groups: map[api.GroupID]GroupSecrets{}}
-	d.account.mutex.Lock()
-	secrets.Inner, secrets.AccountSequence = d.account.inner, d.account.stored.Sequence
-	secrets.Keyring = d.keyring.Clone()
-	d.account.mutex.Unlock()
+	secrets.Inner, secrets.Keyring, secrets.AccountSequence = d.account.ExportSecrets()
 	for _, g := range d.getGroups() {
 		err := g.updateActive(func(t *transaction) (err error) {
 			secrets.Groups[g.id] = GroupSecrets{t.mls, t.Sequence}

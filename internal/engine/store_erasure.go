@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/erasure"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/session"
@@ -24,7 +25,7 @@ func (d *Device) RequestErasure(ctx context.Context, id ID) error {
 func buildErasureConfig(config Config) erasure.Config {
 	return erasure.Config{
 		Client: config.Client, RootKey: config.RootKey, IssuerKeys: config.IssuerKeys,
-		ReadAccount: func() (*storepb.Account, error) { return readAccount(config.Store) },
+		ReadAccount: func() (*storepb.Account, error) { return account.ReadStored(config.Store) },
 		EraseStore:  func() error { return session.EraseOnRequest(config.Store) },
 	}
 }

@@ -108,7 +108,7 @@ func (g *group) runTransaction(change func(*transaction) error) error {
 	previous := g.getView().Progress
 	t := &transaction{group: g, Progress: previous, secretState: g.secrets.secretState}
 	err := change(t)
-	if isLaterIncarnation(t.Sequence, previous.Sequence) {
+	if groupstate.IsLaterIncarnation(t.Sequence, previous.Sequence) {
 		t.enterIncarnation(previous)
 	}
 	if t.mayAwaitRebuild(previous) {
@@ -156,7 +156,7 @@ func (t *transaction) commit() error {
 	g.handleEvent(groupstate.ProgressStored{Progress: t.Progress})
 	// The writer is ordered, so a secret is never deleted from the store before its result is there.
 	for _, operation := range t.operations {
-		d.consumeOperation(operation)
+		d.account.ConsumeOperation(operation)
 	}
 	return nil
 }
@@ -256,15 +256,13 @@ func (t *transaction) applyRecord(record *korvelv1.Record, isAccountCurrent bool
 	return err
 }
 
-func computeMessageDigest(body []byte) []byte { return wrap.ComputeDigest(body) }
-
 func (t *transaction) applyMessage(record *korvelv1.Record) error {
 	record, err := t.unwrapMessage(record)
 	if err != nil {
 		return err
 	}
 	if d := t.group.device; len(t.sentMessages) > 0 && record.User == d.User() {
-		digest := computeMessageDigest(record.Body)
+		digest := wrap.ComputeDigest(record.Body)
 		matches := func(sent *storepb.SentMessage) bool { return bytes.Equal(sent.Digest, digest) }
 		if index := slices.IndexFunc(t.sentMessages, matches); index >= 0 {
 			t.mls = t.mls.ReleaseSendingKey(t.sentMessages[index].Epoch, t.sentMessages[index].Generation)
@@ -326,7 +324,7 @@ func checkSubmitter(record *korvelv1.Record, senderLeaf *mls.LeafNode) error {
 
 func (t *transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool) error {
 	d := t.group.device
-	if record.Epoch < t.Epoch && t.MayReuseGenerations && isLaterIncarnation(t.Sequence, 0) {
+	if record.Epoch < t.Epoch && t.MayReuseGenerations && groupstate.IsLaterIncarnation(t.Sequence, 0) {
 		// Release 0.1.0 has skipped a RESTORE record, and kept the secrets of the lost history.
 		t.loseSecrets(0)
 		t.Epoch, t.RevocationCount = record.Epoch+1, 0
@@ -451,4 +449,16 @@ func (t *transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 		Commit: record.Body, EpochAuthenticator: next.EpochAuthenticator(), Refresh: isRefresh, External: processed.Summary.External,
 		IsAbridged: record.Abridgement != nil,
 	})
+}
+
+// computeDueTime returns the service's time after delay, in Unix milliseconds.
+func (t *transaction) computeDueTime(delay time.Duration) int64 {
+	return t.group.device.session.Clock().ReadTime().Add(delay).UnixMilli()
+}
+
+// scheduleEscrowKeyUpdate also follows each change of the own leaf, which may come from an earlier KeyPackage.
+func (t *transaction) scheduleEscrowKeyUpdate() {
+	if t.group.device.account.NeedsEscrowKeyUpdate(t.CredentialEpoch) {
+		t.UpdateTime = t.computeDueTime(0)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/failure"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -16,7 +17,7 @@ var errLinkPending = errors.New("device: the link request can still be approved"
 // store's link, enrolment or recovery was accepted, errLinkPending if a sibling can still approve the link, ErrNotEnrolled
 // if the account does not list the store's key, and otherwise the service's error, such as ErrRevoked.
 func CheckUnfinishedLink(ctx context.Context, config Config) error {
-	stored, err := readAccount(config.Store)
+	stored, err := account.ReadStored(config.Store)
 	if err != nil || len(stored.GetJoinRequest())+len(stored.GetPendingTransition()) == 0 {
 		return cmp.Or(err, failure.ErrNotEnrolled)
 	}

@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupstate"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -66,7 +67,7 @@ func (g *group) isHistoryIntact(ctx context.Context, sequence uint64) (bool, err
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: fetch}})
 	// A user whose join is lost gets an error, or the head of an earlier membership.
 	head := response.GetFetch().GetHeadSequence()
-	if err != nil || head < sequence || isLaterIncarnation(head, sequence) {
+	if err != nil || head < sequence || groupstate.IsLaterIncarnation(head, sequence) {
 		return false, err
 	} else if !response.GetFetch().GetIsRemoved() {
 		return true, nil
@@ -74,12 +75,10 @@ func (g *group) isHistoryIntact(ctx context.Context, sequence uint64) (bool, err
 	// A repeated removal precedes the RESTORE record, so only the account's index shows that restore to the user.
 	// The index has no entry that the device knows only from before a rollback of the account.
 	a := g.device.account
-	if err := a.sync(ctx); err != nil {
+	if err := a.Sync(ctx); err != nil {
 		return false, err
 	}
-	return readLocked(a, func() bool {
-		entry := g.getView().Membership
-		return entry.GetJoinSequence() != 0 && entry.Incarnation >= korvelv1.GetIncarnation(a.stored.MembershipVersion) &&
-			!isLaterIncarnation(entry.Sequence, sequence)
-	}), nil
+	entry, version := a.GetIndexEntry(g.id)
+	return entry.GetJoinSequence() != 0 && entry.Incarnation >= korvelv1.GetIncarnation(version) &&
+		!groupstate.IsLaterIncarnation(entry.Sequence, sequence), nil
 }

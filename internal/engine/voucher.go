@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -46,7 +47,7 @@ func (g *group) fetchTreeHash(ctx context.Context, epoch uint64) ([]byte, error)
 		if err = g.device.trust.GetKeySet().VerifyVoucher(statement, reply.GetVoucher()); err == nil {
 			return statement.TreeHash, nil
 		}
-		if sleepErr := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay)); sleepErr != nil {
+		if sleepErr := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, session.MaxConflictDelay)); sleepErr != nil {
 			return nil, errors.Join(sleepErr, err)
 		}
 	}
@@ -103,13 +104,4 @@ func (g *group) fetchPendingVoucher(ctx context.Context) error {
 		g.vouchedTree.Store(&vouchedTree{records[0].Sequence, hash})
 	}
 	return err
-}
-
-// renewDistrustedCredential follows a refusal of the credential as stale. The account may have lost its record of it.
-func (a *account) renewDistrustedCredential() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.device.trust.IsDistrusted(a.stored.Credential) {
-		a.stored.LacksCredential = true
-	}
 }

@@ -157,7 +157,7 @@ func (s *State) adoptProgress(next Progress) (actions Actions) {
 	if s.IsDesynchronized() {
 		actions = WakeRepairWaiters
 	}
-	if isLaterIncarnation(next.Sequence, s.Sequence) {
+	if IsLaterIncarnation(next.Sequence, s.Sequence) {
 		s.acceptedCount = 0 // The restore may have lost that commit.
 	}
 	if next.IsActive() {

@@ -91,7 +91,7 @@ func (p Progress) IsRemoved() bool { return p.phase == phaseRemoved }
 
 // GetSeenEpoch returns the highest epoch that the device has seen in the history that leads to sequence.
 func (p Progress) GetSeenEpoch(sequence uint64) uint64 {
-	if isLaterIncarnation(sequence, p.Sequence) {
+	if IsLaterIncarnation(sequence, p.Sequence) {
 		return 0
 	}
 	return p.Epoch
@@ -202,7 +202,8 @@ func (p *Progress) EnterIncarnation(previous Progress, hasRecord, hasNewSecrets 
 	return losesSecrets
 }
 
-func isLaterIncarnation(sequence, earlierSequence uint64) bool {
+// IsLaterIncarnation reports that a restore lies between earlierSequence and sequence.
+func IsLaterIncarnation(sequence, earlierSequence uint64) bool {
 	return korvelv1.GetIncarnation(sequence) > korvelv1.GetIncarnation(earlierSequence)
 }
 

@@ -71,7 +71,7 @@ func (g *randomGroup) runTransaction() {
 	if g.random.IntN(20) == 0 {
 		p.Sequence = korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(p.Sequence) + 1)
 	}
-	hasPassedRestore, hasRecord, hasJoined := isLaterIncarnation(p.Sequence, previous.Sequence), false, false
+	hasPassedRestore, hasRecord, hasJoined := IsLaterIncarnation(p.Sequence, previous.Sequence), false, false
 	switch choice := g.random.IntN(8); {
 	case !p.IsActive() && choice < 4:
 		hasJoined = true

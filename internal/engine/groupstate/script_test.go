@@ -196,7 +196,7 @@ func (g *scriptedGroup) runTransaction(c command) Progress {
 		c.t.Fatalf("unknown command %q", c.name)
 	}
 	p.Sequence = max(p.Sequence, sequence)
-	if isLaterIncarnation(p.Sequence, g.state.Sequence) {
+	if IsLaterIncarnation(p.Sequence, g.state.Sequence) {
 		p.EnterIncarnation(g.state.Progress, c.name == "restore", c.name == "join")
 	}
 	return p

@@ -148,7 +148,7 @@ func (s State) NeedsRebuildCheck() bool { return s.checks&checkRebuild != 0 }
 
 // NeedsRemovalCheck reports that cursor has passed a restore since the latest RemovalsRepeated.
 func (s State) NeedsRemovalCheck(cursor uint64) bool {
-	return isLaterIncarnation(cursor, s.removalsRepeatedAt)
+	return IsLaterIncarnation(cursor, s.removalsRepeatedAt)
 }
 
 // IsRefreshing reports a running attempt of a refresh, which fetches the records that it needs.
@@ -177,7 +177,7 @@ func (s State) GetLeafCount() uint64 {
 
 // MayBeSkippedByRebuild reports that the user has not joined since the group's latest restore.
 func (s State) MayBeSkippedByRebuild() bool {
-	return s.HasLeaf() && isLaterIncarnation(s.Head, s.GetLatestJoin())
+	return s.HasLeaf() && IsLaterIncarnation(s.Head, s.GetLatestJoin())
 }
 
 // GetMaintenanceTime returns when, in Unix milliseconds, the group needs a background commit.

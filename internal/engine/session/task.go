@@ -75,3 +75,6 @@ func (s *Session) ScheduleMaintenance(interval time.Duration) {
 
 // RequestMaintenance starts Handler.RunMaintenance now.
 func (s *Session) RequestMaintenance() { s.ScheduleTask(&s.maintenanceTask, s.handler.RunMaintenance) }
+
+// MaxConflictDelay bounds the backoff between attempts that lose races.
+const MaxConflictDelay = 4 * time.Second

@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -21,13 +22,13 @@ const rollbackSecretRetention = 24 * time.Hour
 var errLostRevocation = fmt.Errorf("%w, and must recover the account: %w", failure.ErrRevoked, failure.ErrRevocationLost)
 
 // isNextRecord reports whether the log has no record between the cursor, which may be a lost one, and record.
-func (a *account) isNextRecord(record *korvelv1.AccountRecord) bool {
+func (a *Account) isNextRecord(record *korvelv1.AccountRecord) bool {
 	return cmp.Or(record.PreviousSequence, record.Sequence-1) <= a.stored.Sequence && a.stored.Sequence < record.Sequence
 }
 
 // applyRestoreRecord follows the copies of the lost inner commits, so the inner groups differ only if
 // the ledger lacked one.
-func (a *account) applyRestoreRecord(record *korvelv1.AccountRecord) {
+func (a *Account) applyRestoreRecord(record *korvelv1.AccountRecord) {
 	a.ranges, a.stored.CatchUpKeyEndEpoch = nil, 0 // The ledger has no catch-up keys.
 	if !bytes.Equal(record.Body, a.inner.Group().Context().ConfirmedTranscriptHash) {
 		a.stored.InnerIsLost = true
@@ -37,20 +38,20 @@ func (a *account) applyRestoreRecord(record *korvelv1.AccountRecord) {
 // mayRollBackInnerGroup reports that the device must resync, and has no credential from after the
 // account's latest rollback or has never been in the account's inner group. It uses no derivation epoch until the
 // issuer has certified it (I1).
-func (a *account) mayRollBackInnerGroup() bool {
+func (a *Account) mayRollBackInnerGroup() bool {
 	return a.stored.InnerIsLost && (len(a.stored.ExpectedInnerGroupId) > 0 ||
 		korvelv1.GetIncarnation(a.stored.Sequence) > korvelv1.GetIncarnation(a.credential.Epoch))
 }
 
 // applyInnerRollback deletes the derivation epochs whose numbers the inner group will use again, and
 // starts rollbackSecretRetention.
-func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
+func (a *Account) applyInnerRollback(next *virtualclient.InnerGroup) {
 	if !a.mayRollBackInnerGroup() {
 		return
 	}
 	a.retentionEndUnixMs.Store(time.Now().Add(rollbackSecretRetention).UnixMilli())
 	var ids [][]byte
-	for _, epoch := range a.device.keyring.Epochs() {
+	for _, epoch := range a.keyring.Epochs() {
 		if epoch.Number() >= next.Group().Epoch() {
 			ids = append(ids, epoch.ID())
 		}
@@ -58,12 +59,12 @@ func (a *account) applyInnerRollback(next *virtualclient.InnerGroup) {
 	a.dropEpochs(ids)
 }
 
-// verifyIncarnation requires a credential from the incarnation of sequence. Only the issuer can
+// VerifyIncarnation requires a credential from the incarnation of sequence. Only the issuer can
 // therefore make the device return to an earlier epoch of a group.
-func (a *account) verifyIncarnation(ctx context.Context, sequence uint64) error {
+func (a *Account) VerifyIncarnation(ctx context.Context, sequence uint64) error {
 	isCertified := func() bool {
 		return korvelv1.GetIncarnation(sequence) == 0 ||
-			korvelv1.GetIncarnation(a.credential.Epoch) >= korvelv1.GetIncarnation(sequence) && !a.device.trust.IsDistrusted(a.stored.Credential)
+			korvelv1.GetIncarnation(a.credential.Epoch) >= korvelv1.GetIncarnation(sequence) && !a.trust.IsDistrusted(a.stored.Credential)
 	}
 	if readLocked(a, isCertified) {
 		return nil
@@ -95,34 +96,35 @@ func (c *accountChange) endLostMemberships(version uint64) {
 		return
 	}
 	c.indexIncarnation = incarnation
-	for _, g := range c.device.getGroups() {
-		switch view := g.getView(); {
+	a := c
+	for id, view := range c.groups.ListViews() {
+		switch {
 		case view.Membership == nil && view.IsActive():
-			c.device.session.ScheduleTask(&session.Task{}, g.verifyUnindexedMembership)
+			c.session.ScheduleTask(&session.Task{}, func(ctx context.Context) error { return a.verifyUnindexedMembership(ctx, id) })
 		case view.Membership != nil && view.Membership.Incarnation < incarnation &&
 			view.Membership.State != korvelv1.Membership_REMOVED:
-			c.applyMembership(g.buildLostMembership())
+			c.applyMembership(c.buildLostMembership(id))
 		}
 	}
 }
 
-func (g *group) buildLostMembership() *korvelv1.Membership {
-	return &korvelv1.Membership{GroupId: g.id[:], State: korvelv1.Membership_REMOVED, Sequence: g.getView().Head + 1}
+func (a *Account) buildLostMembership(id api.GroupID) *korvelv1.Membership {
+	return &korvelv1.Membership{GroupId: id[:], State: korvelv1.Membership_REMOVED, Sequence: a.groups.GetView(id).Head + 1}
 }
 
 // verifyUnindexedMembership tells a join that the index has yet to list from one that a restore has lost.
-func (g *group) verifyUnindexedMembership(ctx context.Context) error {
-	request := &korvelv1.FetchRequest{AfterSequence: g.getView().Head, MaxBytes: 1}
-	_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+func (a *Account) verifyUnindexedMembership(ctx context.Context, id api.GroupID) error {
+	request := &korvelv1.FetchRequest{AfterSequence: a.groups.GetView(id).Head, MaxBytes: 1}
+	_, err := a.session.CallGroup(ctx, id[:], &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if !errors.Is(err, failure.ErrNotMember) {
 		return err
 	}
-	defer g.schedule()
-	change := accountChange{account: g.device.account}
+	defer a.groups.ScheduleGroups([]api.GroupID{id}, nil)
+	change := accountChange{Account: a}
 	change.mutex.Lock()
 	defer change.mutex.Unlock()
-	if g.getView().Membership == nil {
-		change.applyMembership(g.buildLostMembership())
+	if a.groups.GetView(id).Membership == nil {
+		change.applyMembership(a.buildLostMembership(id))
 		change.save(change.changes)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -27,14 +27,14 @@ const (
 )
 
 // skipInnerCommit passes an inner commit that the device cannot process.
-func (a *account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
-	a.device.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", cause)
+func (a *Account) skipInnerCommit(record *korvelv1.AccountRecord, cause error) {
+	a.config.Logger.Warn("inner commit is unusable", "sequence", record.Sequence, "error", cause)
 	a.stored.InnerIsLost = true
 	a.noteMissedEpoch(record.Sequence)
 }
 
 // sendOwedEpochs sends the derivation epochs to a sibling, or a copy of this device, that resynced.
-func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
+func (a *Account) sendOwedEpochs(ctx context.Context) (err error) {
 	// The first transfer ends the resynced device's wait, so a sibling that has the escrow key should precede this device.
 	if readLocked(a, func() bool { return a.stored.OwesEpochs && a.lacksEscrowKey() }) {
 		err = backoff.Sleep(ctx, missedEpochsTimeout/2)
@@ -50,9 +50,9 @@ func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
 	}
 	a.mutex.Unlock()
 	if request.Message != nil {
-		call := a.device.session.CallWithPriority
+		call := a.session.CallWithPriority
 		if len(request.Message) > maxUrgentTransferBytes {
-			call = a.device.session.Call
+			call = a.session.Call
 		}
 		callCtx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
 		defer cancel(nil)
@@ -61,18 +61,18 @@ func (a *account) sendOwedEpochs(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return a.sync(ctx)
+	return a.Sync(ctx)
 }
 
 // sealOwedEpochs returns a transfer that the service accepts, or nil. A stolen sibling's uploads can fill the keyring, and
 // the recipient can fetch their seeds itself. The caller holds the mutex.
-func (a *account) sealOwedEpochs() ([]byte, error) {
+func (a *Account) sealOwedEpochs() ([]byte, error) {
 	transfer := a.buildEpochTransfer()
 	if transfer.CountBytes() > maxEpochTransferBytes {
 		transfer.DeleteKeyPackages()
 	}
 	if byteCount := transfer.CountBytes(); byteCount > maxEpochTransferBytes {
-		a.device.config.Logger.Warn("the transfer for a resynced sibling is too large", "bytes", byteCount)
+		a.config.Logger.Warn("the transfer for a resynced sibling is too large", "bytes", byteCount)
 		a.stored.OwesEpochs = false
 		return nil, nil
 	}
@@ -80,8 +80,8 @@ func (a *account) sealOwedEpochs() ([]byte, error) {
 }
 
 // resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.
-func (a *account) resyncInnerGroup(ctx context.Context) error {
-	response, err := a.device.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
+func (a *Account) resyncInnerGroup(ctx context.Context) error {
+	response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 		return err
 	}
 	// The revocations may have been in an expired part of the log.
-	devices, err := a.device.ListDevices(ctx)
+	devices, err := a.ListDevices(ctx)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transition, err := readLocked(a, func() *virtualclient.InnerGroup { return a.inner }).Resync(info, tree, a.device.session.Key())
+	transition, err := readLocked(a, func() *virtualclient.InnerGroup { return a.inner }).Resync(info, tree, a.session.Key())
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 			mayHaveLeaf := device.RevocationCount > a.credential.RevocationCount || a.mayRollBackInnerGroup()
 			if device.State == korvelv1.Device_REVOKED && mayHaveLeaf {
 				a.stored.RevokedKeys = append(a.stored.RevokedKeys, device.Key)
-			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.device.session.PublicKey()) {
+			} else if device.State == korvelv1.Device_ACTIVE && !bytes.Equal(device.Key, a.session.PublicKey()) {
 				a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
 			}
 		}
@@ -140,13 +140,13 @@ func (a *account) resyncInnerGroup(ctx context.Context) error {
 	return err
 }
 
-// syncEpochs obtains every derivation epoch that the device can still get.
-func (a *account) syncEpochs(ctx context.Context) error {
-	if err := errors.Join(a.sync(ctx), a.waitForEpochs(ctx)); err != nil {
+// SyncEpochs obtains every derivation epoch that the device can still get.
+func (a *Account) SyncEpochs(ctx context.Context) error {
+	if err := errors.Join(a.Sync(ctx), a.waitForEpochs(ctx)); err != nil {
 		return err
 	}
 	needsResync := func() bool { return a.stored.InnerIsLost }
-	if readLocked(a, needsResync) && !a.device.config.Hooks.DisableRefresh {
+	if readLocked(a, needsResync) && !a.config.DisableRefresh {
 		if err := a.operationMutex.Lock(ctx); err != nil {
 			return err
 		}
@@ -163,20 +163,20 @@ func (a *account) syncEpochs(ctx context.Context) error {
 }
 
 // restartEpochsDeadline gives siblings time again if none has answered the latest inner resync. The caller holds the mutex.
-func (a *account) restartEpochsDeadline() {
+func (a *Account) restartEpochsDeadline() {
 	if a.stored.LostPrivateKey == nil {
 		return
 	}
 	keys, _ := a.inner.Devices() // The inner tree is wholly in memory.
 	for _, key := range keys {
 		isRevoked := slices.ContainsFunc(a.stored.RevokedKeys, func(revoked []byte) bool { return bytes.Equal(revoked, key) })
-		if !isRevoked && !key.Equal(a.device.session.PublicKey()) {
+		if !isRevoked && !key.Equal(a.session.PublicKey()) {
 			a.epochsDeadline = time.Now().Add(missedEpochsTimeout)
 		}
 	}
 }
 
-func (a *account) applyDeferredTransfers() {
+func (a *Account) applyDeferredTransfers() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.stored.DeferredTransfers) > 0 && !time.Now().Before(a.epochsDeadline) {
@@ -186,7 +186,7 @@ func (a *account) applyDeferredTransfers() {
 }
 
 // waitForEpochs obtains the epochs that the device has missed before its latest inner resync.
-func (a *account) waitForEpochs(ctx context.Context) error {
+func (a *Account) waitForEpochs(ctx context.Context) error {
 	if err := a.fetchMissedEpochs(ctx); err != nil {
 		return err
 	}
@@ -194,7 +194,7 @@ func (a *account) waitForEpochs(ctx context.Context) error {
 }
 
 // waitForTransfer waits for a sibling's transfer, if one is expected.
-func (a *account) waitForTransfer(ctx context.Context) error {
+func (a *Account) waitForTransfer(ctx context.Context) error {
 	for {
 		changed := a.changed.GetChannel()
 		select {

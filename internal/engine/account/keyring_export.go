@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"korvel.example/korvel/device/store"

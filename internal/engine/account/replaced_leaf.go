@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ const (
 )
 
 // sealEpochForBackups precedes the adoption of transition. issued is identity if that certifies its epoch, or nil.
-func (a *account) sealEpochForBackups(transition *virtualclient.Transition, identity []byte, issued *credential.Credential) {
+func (a *Account) sealEpochForBackups(transition *virtualclient.Transition, identity []byte, issued *credential.Credential) {
 	var newlyReplaced []*storepb.ReplacedLeaf
 	if a.inner != nil {
 		newlyReplaced = a.updateReplacedLeaves(transition)
@@ -49,7 +49,7 @@ func (a *account) sealEpochForBackups(transition *virtualclient.Transition, iden
 }
 
 // updateReplacedLeaves also records the device's own leaf, which it passes to the devices that it links.
-func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (newlyReplaced []*storepb.ReplacedLeaf) {
+func (a *Account) updateReplacedLeaves(transition *virtualclient.Transition) (newlyReplaced []*storepb.ReplacedLeaf) {
 	stored, nextTree := a.stored, transition.Inner.Group().Tree()
 	// The inner tree is wholly in memory, so reading it cannot fail.
 	_ = a.inner.Group().Tree().VisitLeaves(func(index mls.LeafIndex, leaf *mls.LeafNode) error {
@@ -80,7 +80,7 @@ func (a *account) updateReplacedLeaves(transition *virtualclient.Transition) (ne
 }
 
 // buildReplacedLeaf describes the leaf at index in the current inner tree.
-func (a *account) buildReplacedLeaf(index mls.LeafIndex, leaf *mls.LeafNode) *storepb.ReplacedLeaf {
+func (a *Account) buildReplacedLeaf(index mls.LeafIndex, leaf *mls.LeafNode) *storepb.ReplacedLeaf {
 	return &storepb.ReplacedLeaf{
 		DeviceKey: leaf.SignatureKey, EncryptionKey: leaf.EncryptionKey, Signature: leaf.Signature, IsObserved: true,
 		SignedContent: leaf.MarshalSignedContent(a.inner.Group().Context().GroupID, index),
@@ -115,9 +115,9 @@ func appendBounded[T any](list []T, element T, maxCount int) []T {
 	return append(slices.Delete(list, 0, max(0, len(list)+1-maxCount)), element)
 }
 
-// adoptLinkData takes the encoded EpochTransfer of the sibling that links this device. That may be stolen, so its size
+// AdoptLinkData takes the encoded EpochTransfer of the sibling that links this device. That may be stolen, so its size
 // is bounded.
-func (a *account) adoptLinkData(encoded []byte, transfer *virtualclient.Transfer) {
+func (a *Account) AdoptLinkData(encoded []byte, transfer *virtualclient.Transfer) {
 	sent := &storepb.EpochTransfer{}
 	if len(encoded) > maxLinkDataBytes || sent.UnmarshalVT(encoded) != nil {
 		return
@@ -130,7 +130,7 @@ func (a *account) adoptLinkData(encoded []byte, transfer *virtualclient.Transfer
 }
 
 // mergeReplacedLeaves adopts what a sibling has sealed for the inner commits that this device has missed.
-func (a *account) mergeReplacedLeaves(sent []*storepb.ReplacedLeaf) {
+func (a *Account) mergeReplacedLeaves(sent []*storepb.ReplacedLeaf) {
 	for _, replaced := range listAdoptableLeaves(sent[:min(len(sent), maxReplacedLeaves)]) {
 		others := slices.DeleteFunc(a.stored.ReplacedLeaves, func(known *storepb.ReplacedLeaf) bool {
 			isSameLeaf := bytes.Equal(known.EncryptionKey, replaced.EncryptionKey)
@@ -144,8 +144,8 @@ func (a *account) mergeReplacedLeaves(sent []*storepb.ReplacedLeaf) {
 }
 
 // buildEpochTransfer returns what a sibling needs after a resync or link, apart from the groups.
-func (a *account) buildEpochTransfer() *virtualclient.Transfer {
-	transfer := a.device.keyring.BeginTransfer()
+func (a *Account) buildEpochTransfer() *virtualclient.Transfer {
+	transfer := a.keyring.BeginTransfer()
 	sent := &storepb.EpochTransfer{ReplacedLeaves: a.stored.ReplacedLeaves, RetiredSigningSeeds: a.stored.RetiredSigningSeeds}
 	sent.EpochChain = a.stored.EpochChain
 	transfer.ApplicationData, _ = sent.MarshalVT() // It cannot fail.
@@ -154,9 +154,9 @@ func (a *account) buildEpochTransfer() *virtualclient.Transfer {
 
 // recordMissedEpoch follows the inner commit in record. If the device has skipped that, and a copy of its store or a
 // rollback has replaced its leaf, siblings may have sealed the epoch for it.
-func (a *account) recordMissedEpoch(record *korvelv1.AccountRecord) {
+func (a *Account) recordMissedEpoch(record *korvelv1.AccountRecord) {
 	missed := a.stored.MissedEpochIds
-	isLeafReplaced := len(missed) > 0 || bytes.Equal(record.DeviceKey, a.device.session.PublicKey()) || a.mayRollBackInnerGroup()
+	isLeafReplaced := len(missed) > 0 || bytes.Equal(record.DeviceKey, a.session.PublicKey()) || a.mayRollBackInnerGroup()
 	if !a.stored.InnerIsLost || !isLeafReplaced {
 		return
 	}
@@ -167,8 +167,8 @@ func (a *account) recordMissedEpoch(record *korvelv1.AccountRecord) {
 
 // applyEpochTransfer adopts the epochs that open with a lost leaf. It defers the others while another sibling may
 // still serve a missed epoch.
-func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
-	keyring, sent := a.device.keyring, &storepb.EpochTransfer{}
+func (a *Account) applyEpochTransfer(transfer *virtualclient.Transfer) {
+	keyring, sent := a.keyring, &storepb.EpochTransfer{}
 	if sent.UnmarshalVT(transfer.ApplicationData) != nil {
 		sent.Reset()
 	}
@@ -196,29 +196,28 @@ func (a *account) applyEpochTransfer(transfer *virtualclient.Transfer) {
 		}
 		isComplete = isComplete || isServed
 	}
-	a.device.addTransferredEpochs(transfer.TakeUnusedEpochs())
+	a.AddTransferredEpochs(transfer.TakeUnusedEpochs())
 	isMissing := func(id []byte) bool { return keyring.FindEpoch(id) == nil }
 	isComplete = isComplete && !slices.ContainsFunc(a.stored.MissedEpochIds, isMissing)
 	if !isComplete && time.Now().Before(a.epochsDeadline) {
 		// The keyring keeps the first version of an epoch, and this one lacks the used operation secrets.
 		a.stored.DeferredTransfers = appendBounded(a.stored.DeferredTransfers, transfer.MarshalEpochs(), maxDeferredTransfers)
-		d := a.device
-		time.AfterFunc(time.Until(a.epochsDeadline), func() { d.session.RequestMaintenance() })
+		time.AfterFunc(time.Until(a.epochsDeadline), func() { a.session.RequestMaintenance() })
 		return
 	}
-	a.device.addTransferredEpochs(transfer)
+	a.AddTransferredEpochs(transfer)
 	a.finishEpochTransfer()
 }
 
 // finishEpochTransfer ends the wait for siblings, of which at least one has answered. The caller holds the mutex.
-func (a *account) finishEpochTransfer() {
+func (a *Account) finishEpochTransfer() {
 	for _, encoded := range a.stored.DeferredTransfers {
 		if transfer, err := virtualclient.ParseTransferEpochs(encoded, a.inner.Group().Epoch()); err == nil {
-			a.device.addTransferredEpochs(transfer)
+			a.AddTransferredEpochs(transfer)
 		}
 	}
 	for _, upload := range a.stored.SkippedUploads {
-		_ = a.device.keyring.ProcessKeyPackageUpload(upload) // Its first failure was logged.
+		_ = a.keyring.ProcessKeyPackageUpload(upload) // Its first failure was logged.
 	}
 	if a.stored.LostSequence != 0 { // The transfers may have supplied the epochs of further uploads.
 		a.noteMissedUpload(a.stored.LostSequence)
@@ -229,7 +228,7 @@ func (a *account) finishEpochTransfer() {
 	a.epochsWithoutEscrowKey.Store(nil)
 }
 
-func (a *account) deleteLostKey() {
+func (a *Account) deleteLostKey() {
 	a.stored.LostPrivateKey, a.stored.LostPublicKey, a.stored.SkippedUploads = nil, nil, nil
 	a.stored.LaterLostPrivateKey, a.stored.LaterLostPublicKey, a.stored.MissedEpochIds = nil, nil, nil
 	a.stored.LostSequence = a.stored.MissedEpochSequence

@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -11,6 +11,8 @@ import (
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -18,7 +20,6 @@ import (
 )
 
 func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
-	d := c.device
 	switch record.Kind {
 	case korvelv1.AccountRecord_INNER_COMMIT:
 		if err := c.applyInnerCommit(record); err != nil {
@@ -26,8 +27,8 @@ func (c *accountChange) applyRecord(record *korvelv1.AccountRecord) error {
 		}
 		c.recordMissedEpoch(record)
 	case korvelv1.AccountRecord_REVOCATION:
-		if bytes.Equal(record.Body, d.session.PublicKey()) {
-			d.session.Stop(failure.ErrRevoked)
+		if bytes.Equal(record.Body, c.session.PublicKey()) {
+			c.session.Stop(failure.ErrRevoked)
 			return failure.ErrRevoked
 		} else if c.stored.InnerIsLost || c.hasInnerLeaf(record.Body) {
 			c.stored.RevokedKeys = append(c.stored.RevokedKeys, record.Body)
@@ -69,7 +70,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	if message.Public == nil || message.Public.Epoch < c.inner.Group().Epoch() {
 		// A linked device starts reading before the commit that added it.
 		return nil
-	} else if !bytes.Equal(message.Public.GroupID, c.inner.Group().Context().GroupID) && isLaterIncarnation(record.Sequence, 0) {
+	} else if !bytes.Equal(message.Public.GroupID, c.inner.Group().Context().GroupID) && groupstate.IsLaterIncarnation(record.Sequence, 0) {
 		// A restore repeats the commits of an inner group that a recovery has replaced. Its RESTORE record follows them,
 		// and shows whether the device is in the account's inner group.
 		return nil
@@ -77,7 +78,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	transition, err := c.inner.ProcessCommit(message)
 	switch {
 	case errors.Is(err, mls.ErrRemoved):
-		c.device.session.Stop(failure.ErrRevoked)
+		c.session.Stop(failure.ErrRevoked)
 		return failure.ErrRevoked
 	case errors.Is(err, virtualclient.ErrUnauthorizedCommit):
 		// A resync would join the forged group, so the device refuses to pass this record.
@@ -91,7 +92,7 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	for _, upload := range transition.Uploads {
 		// In an earlier epoch, the committer's leaf index may be another device's.
 		operation, err := virtualclient.ParseUploadOperation(upload)
-		if current := c.device.keyring.Current(); err == nil && current != nil && bytes.Equal(operation.EpochID, current.ID()) {
+		if current := c.keyring.Current(); err == nil && current != nil && bytes.Equal(operation.EpochID, current.ID()) {
 			c.applyUpload(upload, record.Sequence)
 		}
 	}
@@ -99,35 +100,35 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 }
 
 // applyUpload takes an empty upload for one that the service has omitted.
-func (a *account) applyUpload(upload []byte, sequence uint64) {
+func (a *Account) applyUpload(upload []byte, sequence uint64) {
 	// An epoch keeps the first claim of a reference, so no upload may overtake a missed one of its epoch.
 	if len(upload) == 0 || a.stored.MissedUploadSequence != 0 && !a.hasAllUploadsOfEpoch {
 		a.skipUploads(sequence)
 		return
 	}
 	// A Welcome for a KeyPackage that cannot be derived leads to a resync.
-	err := a.device.keyring.ProcessKeyPackageUpload(upload)
+	err := a.keyring.ProcessKeyPackageUpload(upload)
 	if errors.Is(err, virtualclient.ErrUnknownEpoch) && a.stored.LostSequence != 0 {
 		a.skipUploads(sequence)
 	} else if err != nil {
-		a.device.config.Logger.Warn("KeyPackage upload is unusable", "sequence", sequence, "error", err)
+		a.config.Logger.Warn("KeyPackage upload is unusable", "sequence", sequence, "error", err)
 	}
 }
 
 // adoptTransition enters the inner epoch that record started.
-func (a *account) adoptTransition(transition *virtualclient.Transition, record *korvelv1.AccountRecord) (err error) {
-	d, epoch := a.device, transition.Epoch
+func (a *Account) adoptTransition(transition *virtualclient.Transition, record *korvelv1.AccountRecord) (err error) {
+	epoch := transition.Epoch
 	// The service certifies what the committer claims. A false claim must not stop the log, or a
 	// thief could block its own revocation.
-	issued, err := d.verifyEpochCredential(epoch, record.Credential)
-	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, d.session.PublicKey())
+	issued, err := a.verifyEpochCredential(epoch, record.Credential)
+	isOwn := a.credential == nil || bytes.Equal(record.DeviceKey, a.session.PublicKey())
 	if failure.IsTransient(err) || err != nil && isOwn && len(record.Credential) > 0 {
 		return err
-	} else if a.credential == nil && record.Kind != korvelv1.AccountRecord_INNER_CREATION && d.trust.IsDistrusted(record.Credential) {
+	} else if a.credential == nil && record.Kind != korvelv1.AccountRecord_INNER_CREATION && a.trust.IsDistrusted(record.Credential) {
 		// Only this credential proves that the approver is a sibling.
 		return fmt.Errorf("%w: the link's credential has a distrusted issuer key; link the device again", failure.ErrInvalidResponse)
 	} else if issued != nil && !a.acceptsEscrowKey(issued) {
-		d.config.Logger.Warn("the credential has an unknown escrow key", "credential_epoch", issued.Epoch)
+		a.config.Logger.Warn("the credential has an unknown escrow key", "credential_epoch", issued.Epoch)
 		if a.credential == nil {
 			return fmt.Errorf("%w: the first credential has the unknown escrow key %x", failure.ErrInvalidResponse, issued.EscrowKey)
 		}
@@ -145,7 +146,7 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	a.stored.PendingTransition, a.stored.InnerIsLost, a.stored.ExpectedInnerGroupId = nil, false, nil
 	a.trimRevokedKeys()
 	if epoch != nil {
-		d.keyring.AddEpoch(epoch)
+		a.keyring.AddEpoch(epoch)
 	}
 	if a.stored.LacksCredential = issued == nil; issued == nil {
 		return nil
@@ -154,12 +155,12 @@ func (a *account) adoptTransition(transition *virtualclient.Transition, record *
 	if len(issued.EscrowKey) > 0 || record.Kind == korvelv1.AccountRecord_INNER_CREATION {
 		a.copyEscrowSeed()
 	}
-	return d.keyring.SetCredential(epoch.ID(), record.Credential)
+	return a.keyring.SetCredential(epoch.ID(), record.Credential)
 }
 
 // encodeInnerGroup puts inner into the stored account, if the device has a store.
-func (a *account) encodeInnerGroup(inner *virtualclient.InnerGroup) error {
-	if a.device.writer == nil {
+func (a *Account) encodeInnerGroup(inner *virtualclient.InnerGroup) error {
+	if a.writer == nil {
 		return nil
 	}
 	encoded, err := inner.Marshal()
@@ -170,42 +171,42 @@ func (a *account) encodeInnerGroup(inner *virtualclient.InnerGroup) error {
 }
 
 // verifyEpochCredential returns the credential in encoded if it certifies epoch for this user.
-func (d *Device) verifyEpochCredential(epoch *virtualclient.Epoch, encoded []byte) (*credential.Credential, error) {
+func (a *Account) verifyEpochCredential(epoch *virtualclient.Epoch, encoded []byte) (*credential.Credential, error) {
 	if epoch == nil || len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: inner commit has no derivation epoch or no credential", failure.ErrInvalidResponse)
 	}
-	issued, err := d.trust.VerifyCredential(encoded, epoch.SigningPublicKey())
+	issued, err := a.trust.VerifyCredential(encoded, epoch.SigningPublicKey())
 	if err != nil {
 		return nil, err
-	} else if issued.User != d.User() || !bytes.Equal(issued.EpochID, epoch.ID()) {
+	} else if issued.User != a.session.User() || !bytes.Equal(issued.EpochID, epoch.ID()) {
 		return nil, fmt.Errorf("%w: credential is for user %q and epoch_id %x", failure.ErrInvalidResponse, issued.User, issued.EpochID)
 	}
 	return issued, nil
 }
 
 // trimRevokedKeys forgets the revoked devices that have no inner leaf.
-func (a *account) trimRevokedKeys() {
+func (a *Account) trimRevokedKeys() {
 	a.stored.RevokedKeys = slices.DeleteFunc(a.stored.RevokedKeys, func(key []byte) bool { return !a.hasInnerLeaf(key) })
 }
 
-func (a *account) hasInnerLeaf(key ed25519.PublicKey) bool {
+func (a *Account) hasInnerLeaf(key ed25519.PublicKey) bool {
 	// The inner tree is wholly in memory, so reading it cannot fail.
 	devices, _ := a.inner.Devices()
 	return slices.ContainsFunc(devices, func(device ed25519.PublicKey) bool { return device.Equal(key) })
 }
 
 // hasCurrentCredential reports that no revoked device knows the newest derivation epoch (I1, I2).
-func (a *account) hasCurrentCredential() bool {
+func (a *Account) hasCurrentCredential() bool {
 	return !a.credential.IsStale(a.stored.RevocationCount) && len(a.stored.RevokedKeys) == 0 && !a.stored.LacksCredential
 }
 
-func (a *account) needsInnerWork() bool {
+func (a *Account) needsInnerWork() bool {
 	isNeeded := !a.hasCurrentCredential() || a.stored.InnerIsLost || a.stored.OwesEpochs
-	return isNeeded && !a.device.config.Hooks.DisableRefresh
+	return isNeeded && !a.config.DisableRefresh
 }
 
 // readLocked returns the result of read under the account's mutex.
-func readLocked[T any](a *account, read func() T) T {
+func readLocked[T any](a *Account, read func() T) T {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return read()
@@ -213,7 +214,7 @@ func readLocked[T any](a *account, read func() T) T {
 
 // maintainInnerGroup is the background work that removes revoked devices, resyncs, and sends a
 // resynced sibling the derivation epochs that it missed.
-func (a *account) maintainInnerGroup(ctx context.Context) error {
+func (a *Account) maintainInnerGroup(ctx context.Context) error {
 	if err := a.operationMutex.Lock(ctx); err != nil {
 		return err
 	}
@@ -231,14 +232,14 @@ func (a *account) maintainInnerGroup(ctx context.Context) error {
 
 // ensureCredential makes the device a current member of an inner group with no revoked leaf. The
 // caller holds operationMutex.
-func (a *account) ensureCredential(ctx context.Context) (err error) {
+func (a *Account) ensureCredential(ctx context.Context) (err error) {
 	for attemptCount := 0; err == nil; attemptCount++ {
 		a.mutex.Lock()
 		isLost, isCurrent := a.stored.InnerIsLost, a.hasCurrentCredential()
 		a.mutex.Unlock()
 		if !isLost && isCurrent {
 			return nil
-		} else if err = backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxConflictDelay)); err != nil {
+		} else if err = backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, session.MaxConflictDelay)); err != nil {
 			return err
 		} else if isLost && isCurrent {
 			// A transfer that is on its way is sealed in the inner epoch that a resync leaves.
@@ -254,7 +255,7 @@ func (a *account) ensureCredential(ctx context.Context) (err error) {
 
 // prepareInnerCommit builds the commit of change, which also removes every revoked device (I1). It
 // returns nil if the device must resync first.
-func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request *korvelv1.InnerCommitRequest, err error) {
+func (a *Account) prepareInnerCommit(change virtualclient.InnerChange) (request *korvelv1.InnerCommitRequest, err error) {
 	err = a.update(func() error {
 		if a.stored.InnerIsLost {
 			return nil
@@ -277,7 +278,7 @@ func (a *account) prepareInnerCommit(change virtualclient.InnerChange) (request 
 	return request, err
 }
 
-func buildCredentialRequest(epoch *virtualclient.Epoch, escrowKey []byte) *korvelv1.CredentialRequest {
+func BuildCredentialRequest(epoch *virtualclient.Epoch, escrowKey []byte) *korvelv1.CredentialRequest {
 	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey(), EscrowKey: escrowKey}
 }
 
@@ -291,8 +292,8 @@ func signCredentialRequest(transition *virtualclient.Transition, request *korvel
 }
 
 // buildInnerCommitRequest precedes the use of the epoch of transition. The caller holds the mutex.
-func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition) (*korvelv1.InnerCommitRequest, error) {
-	credentialRequest := buildCredentialRequest(transition.Epoch, a.credential.GetEscrowKey())
+func (a *Account) buildInnerCommitRequest(transition *virtualclient.Transition) (*korvelv1.InnerCommitRequest, error) {
+	credentialRequest := BuildCredentialRequest(transition.Epoch, a.credential.GetEscrowKey())
 	if err := signCredentialRequest(transition, credentialRequest); err != nil {
 		return nil, err
 	}
@@ -302,7 +303,7 @@ func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition) 
 		SealedEpochs: a.sealEpochForSiblings(transition),
 	}
 	// If the devices have no common escrow key yet, the service records the new signing key as this device's.
-	request.Credential.EscrowKeyEndorsement = a.device.endorseEscrowKey(transition.Epoch.SigningPublicKey())
+	request.Credential.EscrowKeyEndorsement = a.endorseEscrowKey(transition.Epoch.SigningPublicKey())
 	if transition.Welcome != nil {
 		request.Welcome = (&mls.Message{Welcome: transition.Welcome}).Marshal()
 	}
@@ -310,7 +311,7 @@ func (a *account) buildInnerCommitRequest(transition *virtualclient.Transition) 
 }
 
 // attemptInnerCommit submits change once. The caller holds operationMutex.
-func (a *account) attemptInnerCommit(ctx context.Context, change virtualclient.InnerChange) (isAccepted bool, err error) {
+func (a *Account) attemptInnerCommit(ctx context.Context, change virtualclient.InnerChange) (isAccepted bool, err error) {
 	request, err := a.prepareInnerCommit(change)
 	if request == nil || err != nil {
 		return false, err
@@ -326,17 +327,17 @@ func (a *account) attemptInnerCommit(ctx context.Context, change virtualclient.I
 }
 
 // submitInnerCommit sends the pending commit and applies the account's log past the outcome.
-func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.InnerCommitRequest) (isAccepted bool, err error) {
+func (a *Account) submitInnerCommit(ctx context.Context, request *korvelv1.InnerCommitRequest) (isAccepted bool, err error) {
 	if err := a.waitForPending(ctx); err != nil {
 		return false, err
 	}
-	call := a.device.session.CallWithPriority
+	call := a.session.CallWithPriority
 	if len(request.Welcome) > 0 { // A link's transfer must not share the priority of a revocation (P3).
-		call = a.device.session.Call
+		call = a.session.Call
 	}
 	response, err := call(ctx, &korvelv1.Request{Body: &korvelv1.Request_InnerCommit{InnerCommit: request}})
 	if failure.HasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL) {
-		return false, a.sync(ctx)
+		return false, a.Sync(ctx)
 	} else if err != nil {
 		return false, err
 	}
@@ -346,7 +347,16 @@ func (a *account) submitInnerCommit(ctx context.Context, request *korvelv1.Inner
 		}
 	}
 	if readLocked(a, func() bool { return a.pending[formatPendingKey(request.Commit)] != nil }) {
-		return true, a.sync(ctx)
+		return true, a.Sync(ctx)
 	}
 	return true, nil
+}
+
+// renewDistrustedCredential follows a refusal of the credential as stale. The account may have lost its record of it.
+func (a *Account) renewDistrustedCredential() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.trust.IsDistrusted(a.stored.Credential) {
+		a.stored.LacksCredential = true
+	}
 }

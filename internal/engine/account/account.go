@@ -1,9 +1,13 @@
-package engine
+package account
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,12 +16,15 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/refresh"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/engine/trust"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -25,11 +32,58 @@ import (
 // maxPushedUpdates bounds the queue of pushed account updates. The rest is synced.
 const maxPushedUpdates = 256
 
-// account follows the account's log and membership index.
-type account struct {
-	device          *Device
+// Config has the options of engine.Config and engine.Hooks that concern the account.
+type Config struct {
+	RootKey            ed25519.PublicKey
+	IssuerKeys         []ed25519.PublicKey
+	KeyPackageCount    int
+	SelfUpdateInterval time.Duration
+	DisableRefresh     bool
+	// Publish is that of the inbox.
+	Publish func([]store.Change, []inbox.Event)
+	Observe func(api.Observation)
+	Logger  *slog.Logger
+}
+
+// Groups is what the account needs of the outer groups. Only ScheduleEscrowKeyUpdates may block, and the others may be
+// called under the account's mutex.
+type Groups interface {
+	// ApplyMembership takes an entry of the membership index. isJoined reports that the group needs a subscription.
+	ApplyMembership(id api.GroupID, entry *korvelv1.Membership) (isJoined bool)
+	// ScheduleGroups starts the work that follows ApplyMembership.
+	ScheduleGroups(changed, joined []api.GroupID)
+	// GetView returns the zero State for an unknown group.
+	GetView(api.GroupID) groupstate.State
+	ListViews() iter.Seq2[api.GroupID, groupstate.State]
+	// ScheduleEscrowKeyUpdates makes the update of each leaf due for which NeedsEscrowKeyUpdate holds.
+	ScheduleEscrowKeyUpdates(context.Context) error
+}
+
+// Refresher is what the account needs of the refresh of stale leaves. Its methods do not block, and may be called under
+// the account's mutex. Those without a comment are the methods of refresh.Scheduler.
+type Refresher interface {
+	// ReportAccount takes an event without Groups.
+	ReportAccount(event refresh.AccountChanged, changedGroups []api.GroupID)
+	// ReportReplacement follows the upload of a Replacement.
+	ReportReplacement(revocationCount uint64)
+	IsResponsible() bool
+	NeedsReplacement() bool
+	CountRemainingAttempts() int
+}
+
+// Account follows the account's log and membership index.
+type Account struct {
+	session   *session.Session
+	writer    *persist.Writer
+	keyring   *virtualclient.Keyring
+	trust     *trust.Domain
+	limiter   *cpulimit.Limiter
+	config    Config
+	groups    Groups
+	refresher Refresher
+
 	revocationCount atomic.Uint64
-	// retentionEndUnixMs is until when consumeOperation defers its deletions.
+	// retentionEndUnixMs is until when ConsumeOperation defers its deletions.
 	retentionEndUnixMs atomic.Int64
 	// changed is broadcast after each update.
 	changed concurrency.Signal
@@ -41,6 +95,7 @@ type account struct {
 	// missedEpochMutex and missedUploadMutex are held for one page of fetchMissedPage. Only mutex follows them.
 	missedEpochMutex, missedUploadMutex concurrency.ContextMutex
 	missedEpochTask                     session.Task
+	keyringTask                         session.Task
 	deviceEventTask                     session.Task
 	uploadTimeout                       uploadTimeout
 	// startedSyncs and completedSync number the syncs, so that concurrent callers share one.
@@ -66,7 +121,7 @@ type account struct {
 	// ranges is never stored (I7).
 	ranges           []*korvelv1.GenerationRange
 	reservationCount int
-	revocations      map[ID]*korvelv1.RevocationStatus
+	revocations      map[credential.DeviceID]*korvelv1.RevocationStatus
 	// lastResortSequence is the latest head at which the service had a current last-resort KeyPackage.
 	lastResortSequence uint64
 	// doneCount is the count of the latest revocation that was done at the membership cursor.
@@ -88,47 +143,100 @@ type account struct {
 	epochsWithoutEscrowKey atomic.Pointer[[]uint64]
 }
 
+// New returns the account of stored, which it then owns. writer is nil without a store. Attach must precede any other call.
+func New(
+	config Config, stored *storepb.Account, deviceSession *session.Session, writer *persist.Writer,
+	keyring *virtualclient.Keyring, domain *trust.Domain, limiter *cpulimit.Limiter,
+) *Account {
+	return &Account{
+		config: config, stored: stored, session: deviceSession, writer: writer, keyring: keyring, trust: domain, limiter: limiter,
+		pending: map[string]*virtualclient.Transition{},
+	}
+}
+
+// Attach supplies the parts that are built on the account.
+func (a *Account) Attach(groups Groups, refresher Refresher) {
+	a.groups, a.refresher = groups, refresher
+}
+
 // update runs change under the mutex, and stores the account afterwards.
-func (a *account) update(change func() error) error {
+func (a *Account) update(change func() error) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	defer a.save(nil)
 	return change()
 }
 
+// SaveState queues the account and its keyring for the store.
+func (a *Account) SaveState() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.save(nil)
+}
+
 // save queues the keyring's changes, and then changes together with the account's cursors.
-func (a *account) save(changes []store.Change) {
+func (a *Account) save(changes []store.Change) {
 	changes = append(changes, a.dropObsoletePending()...)
-	if d := a.device; d.writer != nil {
-		d.saveKeyring()
+	if a.writer != nil {
+		a.SaveKeyring()
 		row := persist.EncodeChange(persist.AccountKey, a.stored)
-		d.writer.Enqueue(append(changes, row, store.Change{Key: persist.AccountCopyKey, Value: row.Value}))
+		a.writer.Enqueue(append(changes, row, store.Change{Key: persist.AccountCopyKey, Value: row.Value}))
 	}
 }
 
-func (d *Device) saveKeyring() {
+// SaveKeyring queues the keyring's changes. The device must have a store.
+func (a *Account) SaveKeyring() {
 	// The callback cannot fail: the writer reports write errors.
-	_ = d.keyring.SaveChanges(func(records []virtualclient.Record) error {
+	_ = a.keyring.SaveChanges(func(records []virtualclient.Record) error {
 		changes := make([]store.Change, len(records))
 		for index, record := range records {
 			changes[index] = store.Change{Key: persist.KeyringPrefix + hex.EncodeToString(record.Key), Value: record.Value}
 		}
-		d.writer.Enqueue(changes)
+		a.writer.Enqueue(changes)
 		return nil
 	})
 }
 
-func (a *account) getExternalSenders() []byte {
+// GetExternalSenders returns the external_senders extension of a new group.
+func (a *Account) GetExternalSenders() []byte {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.stored.ExternalSenders
 }
 
-func (a *account) handlePush(update *korvelv1.AccountUpdate) {
-	if !a.device.session.IsEnrolled() {
+// GetRevocationCount returns the highest revocation count that the device knows. It takes no lock.
+func (a *Account) GetRevocationCount() uint64 { return a.revocationCount.Load() }
+
+// GetRecoveryCount returns the revocation count at which this device has founded the inner group.
+func (a *Account) GetRecoveryCount() uint64 {
+	return readLocked(a, func() uint64 { return a.stored.RecoveryCount })
+}
+
+// GetLinkCredentialEpoch returns the credential epoch at which this device was linked, or zero.
+func (a *Account) GetLinkCredentialEpoch() uint64 {
+	return readLocked(a, func() uint64 { return a.stored.LinkCredentialEpoch })
+}
+
+// GetIndexEntry returns the entry of the group id, or nil, and the version of the membership index that has it.
+func (a *Account) GetIndexEntry(id api.GroupID) (entry *korvelv1.Membership, version uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.groups.GetView(id).Membership, a.stored.MembershipVersion
+}
+
+// HandleConnect precedes each connection.
+func (a *Account) HandleConnect() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.restartEpochsDeadline()
+}
+
+// HandlePush applies update in the background. It does not block.
+func (a *Account) HandlePush(update *korvelv1.AccountUpdate) {
+	if !a.session.IsEnrolled() {
 		return
 	}
-	a.device.session.KeepReceipt(update.HistoryReceipt, false)
+	a.session.KeepReceipt(update.HistoryReceipt, false)
 	a.pushMutex.Lock()
 	if len(a.pushes) < maxPushedUpdates {
 		a.pushes = append(a.pushes, update)
@@ -136,17 +244,17 @@ func (a *account) handlePush(update *korvelv1.AccountUpdate) {
 		a.isSyncRequested.Store(true)
 	}
 	a.pushMutex.Unlock()
-	a.device.session.ScheduleTask(&a.followTask, a.followLog)
+	a.session.ScheduleTask(&a.followTask, a.followLog)
 }
 
-// requestSync starts a sync in the background.
-func (a *account) requestSync() {
+// RequestSync starts a sync in the background.
+func (a *Account) RequestSync() {
 	a.isSyncRequested.Store(true)
-	a.device.session.ScheduleTask(&a.followTask, a.followLog)
+	a.session.ScheduleTask(&a.followTask, a.followLog)
 }
 
 // followLog is the background work that applies pushes and fills the holes between them.
-func (a *account) followLog(ctx context.Context) error {
+func (a *Account) followLog(ctx context.Context) error {
 	a.pushMutex.Lock()
 	pushes := a.pushes
 	a.pushes = nil
@@ -159,23 +267,23 @@ func (a *account) followLog(ctx context.Context) error {
 	if !needsSync {
 		return nil
 	}
-	err := a.sync(ctx)
+	err := a.Sync(ctx)
 	if err != nil {
 		a.isSyncRequested.Store(true)
 	}
 	return err
 }
 
-func (a *account) buildSyncRequest() *korvelv1.SyncAccountRequest {
+func (a *Account) buildSyncRequest() *korvelv1.SyncAccountRequest {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return &korvelv1.SyncAccountRequest{AfterSequence: a.stored.Sequence, AfterMembershipVersion: a.stored.MembershipVersion}
 }
 
-// sync applies everything that the account recorded before this call.
-func (a *account) sync(ctx context.Context) error {
+// Sync applies everything that the account recorded before this call.
+func (a *Account) Sync(ctx context.Context) error {
 	earlierSyncs := a.startedSyncs.Load()
-	c, err := a.device.session.GetConnection()
+	c, err := a.session.GetConnection()
 	if err != nil {
 		return err
 	}
@@ -184,13 +292,13 @@ func (a *account) sync(ctx context.Context) error {
 	}
 	defer a.syncMutex.Unlock()
 	for a.completedSync <= earlierSyncs {
-		number, knownCount := a.startedSyncs.Add(1), a.revocationCount.Load()
-		response, err := a.device.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()}})
+		number, knownCount := a.startedSyncs.Add(1), a.GetRevocationCount()
+		response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()}})
 		if err != nil {
 			return err
 		}
 		if update := response.GetAccount(); korvelv1.GetIncarnation(update.GetHeadSequence()) > 0 && update.RevocationCount < knownCount {
-			a.device.session.Stop(errLostRevocation)
+			a.session.Stop(errLostRevocation)
 			return errLostRevocation
 		}
 		if isComplete, err := a.applySyncResponse(response); err != nil {
@@ -205,7 +313,7 @@ func (a *account) sync(ctx context.Context) error {
 
 // applySyncResponse is applyUpdate for a reply to the account's own cursors, in which a hole means
 // that records have expired.
-func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete bool, err error) {
+func (a *Account) applySyncResponse(response *korvelv1.Response) (isComplete bool, err error) {
 	update := response.GetAccount()
 	if update == nil {
 		return false, fmt.Errorf("%w: no AccountUpdate", failure.ErrInvalidResponse)
@@ -222,8 +330,8 @@ func (a *account) applySyncResponse(response *korvelv1.Response) (isComplete boo
 
 // applyUpdate applies the parts of update that continue the cursors, and starts the work that
 // follows. isComplete reports that nothing was missing.
-func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1.GenerationRange) (isComplete bool, err error) {
-	d, change := a.device, accountChange{account: a}
+func (a *Account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1.GenerationRange) (isComplete bool, err error) {
+	change := accountChange{Account: a}
 	a.mutex.Lock()
 	a.addRanges(ranges...)
 	err = change.apply(update)
@@ -241,37 +349,44 @@ func (a *account) applyUpdate(update *korvelv1.AccountUpdate, ranges []*korvelv1
 	hasDeviceChanges := isComplete && a.buildDeviceView().HasChanges(a.stored.ReportedDevices)
 	change.event.UrgentGroups = parseGroupIDs(update.UrgentGroupIds)
 	change.event.UnattendedGroups = parseGroupIDs(update.UnattendedGroupIds)
-	d.refresher.reportAccount(change.event, change.changedGroups)
+	a.reportChange(change.event, change.changedGroups)
 	a.mutex.Unlock()
 	a.changed.Broadcast()
 
-	for _, g := range change.changedGroups {
-		g.schedule()
-	}
-	if c := d.session.FindConnection(); c != nil && len(change.joinedGroups) > 0 {
-		c.Spawn(func() { d.subscribe(c.Context(), change.joinedGroups) })
-	}
+	a.groups.ScheduleGroups(change.changedGroups, change.joinedGroups)
 	if needsInnerWork {
-		d.session.ScheduleTask(&a.innerTask, a.maintainInnerGroup)
+		a.session.ScheduleTask(&a.innerTask, a.maintainInnerGroup)
 	}
 	if hasDeviceChanges {
-		d.session.ScheduleTask(&a.deviceEventTask, a.reportDeviceChanges)
+		a.session.ScheduleTask(&a.deviceEventTask, a.ReportDeviceChanges)
 	}
 	if needsEpochs {
-		d.session.ScheduleTask(&a.missedEpochTask, a.fetchMissedEpochs)
+		a.session.ScheduleTask(&a.missedEpochTask, a.fetchMissedEpochs)
 	}
 	if needsLeafUpdates {
-		d.session.ScheduleTask(&a.escrowKeyTask, a.updateLeavesWithoutEscrowKey)
+		a.session.ScheduleTask(&a.escrowKeyTask, a.updateLeavesWithoutEscrowKey)
 	}
 	hasLastResort := update.HasLastResort && !update.IsLastResortShortLived
-	isPoolLow := d.isPoolLow(update.KeyPackageCount, hasLastResort)
+	isPoolLow := a.isPoolLow(update.KeyPackageCount, hasLastResort)
 	if isPoolLow {
 		a.mayNeedUpload.Store(true)
 	}
-	if isPoolLow && queryScheduler(&d.refresher, (*refresh.Scheduler).IsResponsible) {
-		d.session.ScheduleTask(&a.keyPackageTask, d.replenishKeyPackages)
+	if isPoolLow && a.refresher.IsResponsible() {
+		a.ScheduleKeyPackageUpload()
 	}
 	return isComplete, err
+}
+
+// reportChange completes event with the state of the account, and passes it to the refresher. The caller holds the mutex.
+func (a *Account) reportChange(event refresh.AccountChanged, changedGroups []api.GroupID) {
+	event.RevocationCount, event.AwaitsCredential = a.stored.RevocationCount, !a.hasCurrentCredential()
+	for _, status := range a.revocations {
+		if !status.Done {
+			event.RevokedTags = append(event.RevokedTags, korvelv1.ComputeDeviceTag(status.DeviceKey))
+		}
+	}
+	slices.Sort(event.RevokedTags)
+	a.refresher.ReportAccount(event, changedGroups)
 }
 
 // parseGroupIDs omits those of a wrong length.
@@ -286,9 +401,9 @@ func parseGroupIDs(encoded [][]byte) (ids []refresh.GroupID) {
 
 // accountChange applies one AccountUpdate under the account's mutex.
 type accountChange struct {
-	*account
+	*Account
 	changes                     []store.Change
-	changedGroups, joinedGroups []*group
+	changedGroups, joinedGroups []api.GroupID
 	// event has OwnCount after an inner Remove by this device.
 	event refresh.AccountChanged
 }
@@ -341,15 +456,13 @@ func (c *accountChange) applyMembership(membership *korvelv1.Membership) {
 	if len(membership.GroupId) != len(api.GroupID{}) {
 		return
 	}
-	g := c.device.getOrAddGroup(api.GroupID(membership.GroupId))
-	previous := g.getView().Membership // The account's mutex serializes its changes.
-	g.handleEvent(groupstate.MembershipChanged{Membership: membership})
-	c.changedGroups = append(c.changedGroups, g)
-	// A Replacement starts no membership. If its record is not pushed, the download subscribes.
-	if membership.JoinSequence != previous.GetJoinSequence() && (!membership.Delegated || !g.getView().IsActive()) {
-		c.joinedGroups = append(c.joinedGroups, g)
+	id := api.GroupID(membership.GroupId)
+	c.changedGroups = append(c.changedGroups, id)
+	isJoined := c.groups.ApplyMembership(id, membership)
+	if isJoined {
+		c.joinedGroups = append(c.joinedGroups, id)
 	}
-	if c.device.writer != nil {
-		c.changes = append(c.changes, persist.EncodeChange(persist.MembershipPrefix+g.id.String(), membership))
+	if c.writer != nil {
+		c.changes = append(c.changes, persist.EncodeChange(persist.MembershipPrefix+id.String(), membership))
 	}
 }

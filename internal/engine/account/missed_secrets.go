@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"cmp"
@@ -59,9 +59,10 @@ func (u *uploadTimeout) reset() {
 	u.timer = nil
 }
 
-// runBounded runs a step of a refresh that may wait for missed uploads, or for a lock whose holder does. It returns
-// ErrLargeBacklog once the timeout has expired (P3).
-func (u *uploadTimeout) runBounded(ctx context.Context, step func(context.Context) error) error {
+// RunBoundedByUploads runs a step of a refresh that may wait for missed uploads, or for a lock whose holder does. It
+// returns failure.ErrLargeBacklog once refreshUploadTimeout has expired (P3).
+func (a *Account) RunBoundedByUploads(ctx context.Context, step func(context.Context) error) error {
+	u := &a.uploadTimeout
 	u.mutex.Lock()
 	expired := u.getContextLocked()
 	u.mutex.Unlock()
@@ -84,39 +85,41 @@ func lowerSequence(cursor *uint64, sequence uint64) {
 }
 
 // noteMissedEpoch records that the device has not followed an inner commit at or after sequence. The caller holds the
-// mutex, as for all methods in this file that take no context.
-func (a *account) noteMissedEpoch(sequence uint64) {
+// mutex, as for all unexported methods in this file that take no context.
+func (a *Account) noteMissedEpoch(sequence uint64) {
 	lowerSequence(&a.stored.MissedEpochSequence, sequence)
 	lowerSequence(&a.stored.LostSequence, sequence)
 	a.missCount++
 }
 
-func (a *account) noteMissedUpload(sequence uint64) {
+func (a *Account) noteMissedUpload(sequence uint64) {
 	lowerSequence(&a.stored.MissedUploadSequence, sequence)
 	a.missCount++
 }
 
 // skipUploads is noteMissedUpload for a record of the current inner epoch, or for expired records.
-func (a *account) skipUploads(sequence uint64) {
+func (a *Account) skipUploads(sequence uint64) {
 	a.noteMissedUpload(sequence)
 	a.hasAllUploadsOfEpoch = false
 }
 
-// hasMissedSecrets reports that syncSecrets may supply the true seed of a reference that a sibling has claimed falsely.
-func (a *account) hasMissedSecrets() bool {
+// HasMissedSecrets reports that SyncSecrets may supply the true seed of a reference that a sibling has claimed falsely.
+func (a *Account) HasMissedSecrets() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	return a.stored.MissedUploadSequence != 0 || a.stored.MissedEpochSequence != 0
 }
 
 // holdTransfer keeps the latest transfer of each sibling until the device has opened its sealed epochs. The keyring
 // keeps the first version of an epoch, and a transfer lacks the used operation secrets.
-func (a *account) holdTransfer(senderKey []byte, transfer *virtualclient.Transfer) {
+func (a *Account) holdTransfer(senderKey []byte, transfer *virtualclient.Transfer) {
 	if a.stored.HeldTransfers == nil {
 		a.stored.HeldTransfers = map[string][]byte{}
 	}
 	a.stored.HeldTransfers[hex.EncodeToString(senderKey)] = transfer.MarshalWithoutGroups()
 }
 
-func (a *account) applyHeldTransfers() {
+func (a *Account) applyHeldTransfers() {
 	held := a.stored.HeldTransfers
 	for _, sender := range slices.Sorted(maps.Keys(held)) {
 		if transfer, err := virtualclient.ParseTransferEpochs(held[sender], a.inner.Group().Epoch()); err == nil {
@@ -128,7 +131,7 @@ func (a *account) applyHeldTransfers() {
 
 // fetchMissedPage passes the page of kind at *cursor, a field of the stored account, to prepare. It runs the result
 // under the mutex, and advances the cursor. isDone reports that the device can fetch nothing more at present.
-func (a *account) fetchMissedPage(
+func (a *Account) fetchMissedPage(
 	ctx context.Context, kind korvelv1.GetMissedSecretsRequest_Kind, cursor *uint64,
 	prepare func(*korvelv1.GetMissedSecretsResponse) (apply func(), _ error),
 ) (isDone bool, err error) {
@@ -152,7 +155,7 @@ func (a *account) fetchMissedPage(
 	if isDone {
 		return true, nil
 	}
-	response, err := a.device.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetMissedSecrets{GetMissedSecrets: request}})
+	response, err := a.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetMissedSecrets{GetMissedSecrets: request}})
 	if err != nil {
 		return false, err
 	}
@@ -176,30 +179,30 @@ func (a *account) fetchMissedPage(
 }
 
 // fetchMissedEpochs opens the epochs that siblings, or later copies of this store, have sealed for the device.
-func (a *account) fetchMissedEpochs(ctx context.Context) (err error) {
+func (a *Account) fetchMissedEpochs(ctx context.Context) (err error) {
 	for isDone := false; !isDone && err == nil; {
 		isDone, err = a.fetchMissedPage(ctx, korvelv1.GetMissedSecretsRequest_SEALED_EPOCHS, &a.stored.MissedEpochSequence, a.openSealedEpochs)
 	}
 	return err
 }
 
-func (a *account) openSealedEpochs(page *korvelv1.GetMissedSecretsResponse) (apply func(), _ error) {
-	d, findKey := a.device, readLocked(a, a.buildCatchUpKeyLookup)
+func (a *Account) openSealedEpochs(page *korvelv1.GetMissedSecretsResponse) (apply func(), _ error) {
+	findKey := readLocked(a, a.buildCatchUpKeyLookup)
 	opened := &virtualclient.Transfer{}
 	for _, sealed := range page.SealedEpochs {
 		issued, err := credential.Parse(sealed.Credential)
 		key, hasKey := findKey(sealed.KeyIndex)
-		if err != nil || !hasKey || d.keyring.FindEpoch(issued.EpochID) != nil {
+		if err != nil || !hasKey || a.keyring.FindEpoch(issued.EpochID) != nil {
 			continue
 		}
 		epoch, err := virtualclient.OpenSealedEpoch(key, sealed.Ciphertext, sealed.Credential, sealed.InnerEpoch)
 		if err == nil {
-			_, err = d.verifyEpochCredential(epoch, sealed.Credential)
+			_, err = a.verifyEpochCredential(epoch, sealed.Credential)
 		}
 		if failure.IsTransient(err) {
 			return nil, err
 		} else if err != nil {
-			d.config.Logger.Warn("sealed epoch is unusable", "credential_epoch", issued.Epoch, "error", err)
+			a.config.Logger.Warn("sealed epoch is unusable", "credential_epoch", issued.Epoch, "error", err)
 			continue
 		}
 		opened.AddEpoch(epoch)
@@ -207,7 +210,7 @@ func (a *account) openSealedEpochs(page *korvelv1.GetMissedSecretsResponse) (app
 	return func() {
 		// A rollback has made the inner group use the later numbers again.
 		opened.DeleteEpochs(func(epoch *virtualclient.Epoch) bool { return epoch.Number() >= a.inner.Group().Epoch() })
-		d.keyring.ApplyTransfer(opened)
+		a.keyring.ApplyTransfer(opened)
 		a.hasCheckedEscrowKey = false
 		if a.stored.MissedEpochSequence == 0 {
 			a.applyHeldTransfers()
@@ -216,10 +219,10 @@ func (a *account) openSealedEpochs(page *korvelv1.GetMissedSecretsResponse) (app
 }
 
 // fetchMissedUploads follows waitForEpochs.
-func (a *account) fetchMissedUploads(ctx context.Context) (err error) {
+func (a *Account) fetchMissedUploads(ctx context.Context) (err error) {
 	processUploads := func(page *korvelv1.GetMissedSecretsResponse) (func(), error) {
 		for _, upload := range page.Uploads {
-			_ = a.device.keyring.ProcessKeyPackageUpload(upload) // A Welcome that needs an unusable one leads to a resync.
+			_ = a.keyring.ProcessKeyPackageUpload(upload) // A Welcome that needs an unusable one leads to a resync.
 		}
 		return func() {}, nil
 	}
@@ -234,16 +237,16 @@ func (a *account) fetchMissedUploads(ctx context.Context) (err error) {
 	return nil
 }
 
-// syncSecrets obtains every derivation epoch and KeyPackage that the device can still get.
-func (a *account) syncSecrets(ctx context.Context) error {
-	if err := a.syncEpochs(ctx); err != nil {
+// SyncSecrets obtains every derivation epoch and KeyPackage that the device can still get.
+func (a *Account) SyncSecrets(ctx context.Context) error {
+	if err := a.SyncEpochs(ctx); err != nil {
 		return err
 	}
 	return a.fetchMissedUploads(ctx)
 }
 
 // completeKeyring precedes a link's transfer.
-func (a *account) completeKeyring(ctx context.Context) error {
+func (a *Account) completeKeyring(ctx context.Context) error {
 	if err := a.waitForEpochs(ctx); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
-	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -26,16 +26,16 @@ const (
 	keyringSaveDelay = 200 * time.Millisecond
 )
 
-// generation is one operation generation, with the counters of its epoch's credential.
-type generation struct {
+// Generation is one operation generation, with the counters of its epoch's credential.
+type Generation struct {
 	virtualclient.Generation
-	credentialEpoch, revocationCount uint64
+	CredentialEpoch, RevocationCount uint64
 }
 
-// useGeneration calls use with a new generation, and again if that turns out to be outdated.
-func (a *account) useGeneration(ctx context.Context, operationType virtualclient.OperationType, use func(generation) error) error {
+// UseGeneration calls use with a new generation, and again if that turns out to be outdated.
+func (a *Account) UseGeneration(ctx context.Context, operationType virtualclient.OperationType, use func(Generation) error) error {
 	for attemptCount := 1; ; attemptCount++ {
-		next, err := a.takeGeneration(ctx, operationType)
+		next, err := a.TakeGeneration(ctx, operationType)
 		if err != nil {
 			return err
 		}
@@ -49,27 +49,26 @@ func (a *account) useGeneration(ctx context.Context, operationType virtualclient
 		if failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL) && attemptCount > 1 {
 			a.renewDistrustedCredential()
 		}
-		if err := errors.Join(a.sync(ctx), backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, maxConflictDelay))); err != nil {
+		if err := errors.Join(a.Sync(ctx), backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount, session.MaxConflictDelay))); err != nil {
 			return err
 		}
 	}
 }
 
-// takeGeneration returns a generation that no device with this key has used or will use (I7).
-func (a *account) takeGeneration(ctx context.Context, operationType virtualclient.OperationType) (generation, error) {
-	d := a.device
+// TakeGeneration returns a generation that no device with this key has used or will use (I7).
+func (a *Account) TakeGeneration(ctx context.Context, operationType virtualclient.OperationType) (Generation, error) {
 	for {
 		next, remainingCount := a.takeReservedGeneration(operationType)
 		if next.EpochID == nil {
 			if err := a.reserveGenerations(ctx, operationType, 1); err != nil {
-				return generation{}, err
+				return Generation{}, err
 			}
 			continue
 		}
 		if operationType == virtualclient.OperationLeafNode && remainingCount < max(1, a.estimateRetryCount()) {
-			d.session.ScheduleTask(&a.reserveTask, a.reserveForRetries)
+			a.session.ScheduleTask(&a.reserveTask, a.reserveForRetries)
 		}
-		d.observe(api.Observation{
+		a.config.Observe(api.Observation{
 			Kind: api.ObservedGeneration, EpochID: next.EpochID, OperationType: uint8(operationType), Generation: next.Number,
 		})
 		return next, nil
@@ -78,28 +77,28 @@ func (a *account) takeGeneration(ctx context.Context, operationType virtualclien
 
 // estimateRetryCount returns how many generations to keep for the retries of running refreshes, so
 // that none waits a round trip while it holds a group's commit lease.
-func (a *account) estimateRetryCount() uint32 {
+func (a *Account) estimateRetryCount() uint32 {
 	return a.countRemainingRefreshes() / 4
 }
 
-func (a *account) countRemainingRefreshes() uint32 {
-	return uint32(queryScheduler(&a.device.refresher, (*refresh.Scheduler).CountRemainingAttempts))
+func (a *Account) countRemainingRefreshes() uint32 {
+	return uint32(a.refresher.CountRemainingAttempts())
 }
 
 // reserveForRetries also keeps one generation for an ordinary commit, since a whole group waits for its turn.
-func (a *account) reserveForRetries(ctx context.Context) error {
+func (a *Account) reserveForRetries(ctx context.Context) error {
 	return a.reserveGenerations(ctx, virtualclient.OperationLeafNode, max(1, a.estimateRetryCount()))
 }
 
 // takeReservedGeneration returns the zero generation if none is usable.
-func (a *account) takeReservedGeneration(operationType virtualclient.OperationType) (next generation, remainingCount uint32) {
+func (a *Account) takeReservedGeneration(operationType virtualclient.OperationType) (next Generation, remainingCount uint32) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	first, count := a.findRanges(operationType)
 	if count == 0 {
-		return generation{}, 0
+		return Generation{}, 0
 	}
-	next = generation{
+	next = Generation{
 		virtualclient.Generation{EpochID: first.EpochId, Number: first.First}, a.credential.Epoch, a.credential.RevocationCount,
 	}
 	first.First, first.Count = first.First+1, first.Count-1
@@ -107,7 +106,7 @@ func (a *account) takeReservedGeneration(operationType virtualclient.OperationTy
 }
 
 // findRanges returns the first usable range of operationType, and the size of all such ranges.
-func (a *account) findRanges(operationType virtualclient.OperationType) (first *korvelv1.GenerationRange, count uint32) {
+func (a *Account) findRanges(operationType virtualclient.OperationType) (first *korvelv1.GenerationRange, count uint32) {
 	if !a.hasCurrentCredential() || a.stored.InnerIsLost {
 		return nil, 0
 	}
@@ -120,7 +119,7 @@ func (a *account) findRanges(operationType virtualclient.OperationType) (first *
 	return first, count
 }
 
-func (a *account) addRanges(ranges ...*korvelv1.GenerationRange) {
+func (a *Account) addRanges(ranges ...*korvelv1.GenerationRange) {
 	for _, added := range ranges {
 		a.ranges = append(slices.DeleteFunc(a.ranges, func(reserved *korvelv1.GenerationRange) bool {
 			return reserved.Count == 0 || !bytes.Equal(reserved.EpochId, added.EpochId)
@@ -129,7 +128,7 @@ func (a *account) addRanges(ranges ...*korvelv1.GenerationRange) {
 }
 
 // reserveGenerations makes one attempt to have minCount generations reserved.
-func (a *account) reserveGenerations(ctx context.Context, operationType virtualclient.OperationType, minCount uint32) error {
+func (a *Account) reserveGenerations(ctx context.Context, operationType virtualclient.OperationType, minCount uint32) error {
 	if err := a.operationMutex.Lock(ctx); err != nil {
 		return err
 	}
@@ -141,10 +140,10 @@ func (a *account) reserveGenerations(ctx context.Context, operationType virtualc
 	if request == nil {
 		return nil
 	}
-	response, err := a.device.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReserveGenerations{ReserveGenerations: request}})
+	response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReserveGenerations{ReserveGenerations: request}})
 	switch reserved := response.GetGenerationRange(); {
 	case failure.HasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL):
-		return a.sync(ctx)
+		return a.Sync(ctx)
 	case failure.HasCode(err, korvelv1.Error_GENERATIONS_EXHAUSTED):
 		_, err = a.attemptInnerCommit(ctx, virtualclient.InnerChange{})
 	case err == nil && reserved.GetCount() == 0:
@@ -158,7 +157,7 @@ func (a *account) reserveGenerations(ctx context.Context, operationType virtualc
 }
 
 // buildReservation returns nil if minCount generations are already reserved.
-func (a *account) buildReservation(operationType virtualclient.OperationType, minCount uint32) *korvelv1.ReserveGenerationsRequest {
+func (a *Account) buildReservation(operationType virtualclient.OperationType, minCount uint32) *korvelv1.ReserveGenerationsRequest {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	_, availableCount := a.findRanges(operationType)
@@ -172,48 +171,40 @@ func (a *account) buildReservation(operationType virtualclient.OperationType, mi
 	a.reservationCount++
 	return &korvelv1.ReserveGenerationsRequest{
 		EpochId: a.credential.EpochID, OperationType: uint32(operationType), Count: count, EscrowKey: a.credential.GetEscrowKey(),
-		EscrowKeyEndorsement: a.device.endorseEscrowKey(a.credential.GetEscrowKey()),
+		EscrowKeyEndorsement: a.endorseEscrowKey(a.credential.GetEscrowKey()),
 	}
 }
 
-// consumeIfRefused consumes operation if err says that its request was not and will not be applied.
-func (d *Device) consumeIfRefused(operation *virtualclient.Operation, err error) {
+// ConsumeIfRefused consumes operation if err says that its request was not and will not be applied.
+func (a *Account) ConsumeIfRefused(operation *virtualclient.Operation, err error) {
 	if failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL, korvelv1.Error_KEY_PACKAGE_REJECTED, korvelv1.Error_ALREADY_EXISTS,
 		korvelv1.Error_INVALID_ARGUMENT, korvelv1.Error_TOO_LARGE) {
-		d.consumeOperation(operation)
+		a.ConsumeOperation(operation)
 	}
 }
 
-// consumeOperation deletes the secret of operation from memory at once, and from the store soon.
+// ConsumeOperation deletes the secret of operation from memory at once, and from the store soon.
 // After a rollback of the inner group it first waits for the end of rollbackSecretRetention.
-func (d *Device) consumeOperation(operation *virtualclient.Operation) {
+func (a *Account) ConsumeOperation(operation *virtualclient.Operation) {
 	if operation == nil {
 		return
-	} else if delay := time.Until(time.UnixMilli(d.account.retentionEndUnixMs.Load())); delay > 0 {
-		time.AfterFunc(delay, func() { d.consumeOperation(operation) })
+	} else if delay := time.Until(time.UnixMilli(a.retentionEndUnixMs.Load())); delay > 0 {
+		time.AfterFunc(delay, func() { a.ConsumeOperation(operation) })
 		return
 	}
-	d.keyring.Consume(operation)
-	if d.writer != nil {
-		d.session.ScheduleTask(&d.keyringTask, func(ctx context.Context) error {
-			defer d.saveKeyring()
+	a.keyring.Consume(operation)
+	if a.writer != nil {
+		a.session.ScheduleTask(&a.keyringTask, func(ctx context.Context) error {
+			defer a.SaveKeyring()
 			return backoff.Sleep(ctx, keyringSaveDelay)
 		})
 	}
 }
 
-// computeDueTime returns the service's time after delay, in Unix milliseconds.
-func (t *transaction) computeDueTime(delay time.Duration) int64 {
-	return t.group.device.session.Clock().ReadTime().Add(delay).UnixMilli()
-}
-
-func (a *account) hasPendingRevocation() bool {
-	return readLocked(a, func() bool {
-		for _, status := range a.revocations {
-			if !status.Done {
-				return true
-			}
-		}
-		return false
-	})
+// HasReservedGeneration reports that TakeGeneration needs no request.
+func (a *Account) HasReservedGeneration(operationType virtualclient.OperationType) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_, count := a.findRanges(operationType)
+	return count > 0
 }

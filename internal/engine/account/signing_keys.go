@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -31,8 +31,8 @@ func (held keySet) holdsEscrowKey(issued *credential.Credential) bool {
 
 // dropEpochs deletes derivation epochs, but keeps each signing key that is an escrow key, or the fallback for one that
 // the device lacks. The caller holds a.mutex.
-func (a *account) dropEpochs(ids [][]byte) {
-	keyring, held, named := a.device.keyring, a.buildHeldKeySet(), a.buildNamedKeySet(nil)
+func (a *Account) dropEpochs(ids [][]byte) {
+	keyring, held, named := a.keyring, a.buildHeldKeySet(), a.buildNamedKeySet(nil)
 	seeds := slices.Clone(a.stored.RetiredSigningSeeds)
 	for _, id := range ids {
 		if epoch := keyring.FindEpoch(id); epoch != nil {
@@ -48,7 +48,7 @@ func (a *account) dropEpochs(ids [][]byte) {
 
 // adoptSigningSeeds takes the concatenated seeds that a sibling has sent with transfer. That sibling may be stolen, so
 // they count as older than the device's own. The caller holds a.mutex.
-func (a *account) adoptSigningSeeds(sent []byte, transfer *virtualclient.Transfer) {
+func (a *Account) adoptSigningSeeds(sent []byte, transfer *virtualclient.Transfer) {
 	sent = sent[:min(len(sent)/ed25519.SeedSize, maxTransferredSigningKeys)*ed25519.SeedSize]
 	if len(sent) > 0 {
 		a.setRetiredSigningSeeds(slices.Concat(sent, a.stored.RetiredSigningSeeds), transfer)
@@ -57,7 +57,7 @@ func (a *account) adoptSigningSeeds(sent []byte, transfer *virtualclient.Transfe
 
 // setRetiredSigningSeeds stores those of the concatenated seeds that buildNamedKeySet lists, and the last
 // maxRetiredSigningKeys others.
-func (a *account) setRetiredSigningSeeds(seeds []byte, transfer *virtualclient.Transfer) {
+func (a *Account) setRetiredSigningSeeds(seeds []byte, transfer *virtualclient.Transfer) {
 	named, seen, unnamedCount := a.buildNamedKeySet(transfer), keySet{}, 0
 	var kept [][]byte
 	for _, seed := range slices.Backward(slices.Collect(slices.Chunk(seeds, ed25519.SeedSize))) {
@@ -74,13 +74,13 @@ func (a *account) setRetiredSigningSeeds(seeds []byte, transfer *virtualclient.T
 }
 
 // buildNamedKeySet returns the escrow keys of the verified credentials of the device and of transfer, which may be nil.
-func (a *account) buildNamedKeySet(transfer *virtualclient.Transfer) keySet {
-	named, epochs := keySet{string(a.stored.EndorsedEscrowKey): true}, a.device.keyring.Epochs()
+func (a *Account) buildNamedKeySet(transfer *virtualclient.Transfer) keySet {
+	named, epochs := keySet{string(a.stored.EndorsedEscrowKey): true}, a.keyring.Epochs()
 	if a.credential != nil {
 		named[string(a.credential.GetEscrowKey())] = true
 	}
 	if transfer != nil {
-		isUncertified := func(epoch *virtualclient.Epoch) bool { return !a.device.isEpochCertified(epoch) }
+		isUncertified := func(epoch *virtualclient.Epoch) bool { return !a.isEpochCertified(epoch) }
 		epochs = append(epochs, slices.DeleteFunc(transfer.Epochs(), isUncertified)...)
 	}
 	for _, epoch := range epochs {
@@ -92,8 +92,8 @@ func (a *account) buildNamedKeySet(transfer *virtualclient.Transfer) keySet {
 }
 
 // listSigningKeys returns the escrow keys that a leaf of the user may have had. The caller holds a.mutex.
-func (a *account) listSigningKeys() (keys []mls.KeyPair) {
-	for _, epoch := range a.device.keyring.Epochs() {
+func (a *Account) listSigningKeys() (keys []mls.KeyPair) {
+	for _, epoch := range a.keyring.Epochs() {
 		keys = append(keys, epoch.ExportSigningKey())
 	}
 	for seed := range slices.Chunk(a.stored.RetiredSigningSeeds, ed25519.SeedSize) {
@@ -103,7 +103,7 @@ func (a *account) listSigningKeys() (keys []mls.KeyPair) {
 }
 
 // buildHeldKeySet returns the public keys of listSigningKeys.
-func (a *account) buildHeldKeySet() keySet {
+func (a *Account) buildHeldKeySet() keySet {
 	held := keySet{}
 	for _, key := range a.listSigningKeys() {
 		held[string(key.Public)] = true
@@ -113,11 +113,27 @@ func (a *account) buildHeldKeySet() keySet {
 
 // acceptsEscrowKey includes the key of the current credential, so that a lost private key costs at most deposits and
 // never the refresh (P3). The caller holds a.mutex.
-func (a *account) acceptsEscrowKey(issued *credential.Credential) bool {
+func (a *Account) acceptsEscrowKey(issued *credential.Credential) bool {
 	return a.credential != nil && bytes.Equal(issued.GetEscrowKey(), a.credential.GetEscrowKey()) ||
 		bytes.Equal(issued.GetEscrowKey(), a.stored.EndorsedEscrowKey) || a.buildHeldKeySet().holdsEscrowKey(issued)
 }
 
 func isOwnEscrowKey(issued *credential.Credential) bool {
 	return bytes.Equal(issued.GetEscrowKey(), issued.SigningKey)
+}
+
+// GetSigningKeys returns the escrow keys that a leaf of the user may have had.
+func (a *Account) GetSigningKeys() []mls.KeyPair { return readLocked(a, a.listSigningKeys) }
+
+// copyEscrowSeed puts the escrow key into the account's row too. No other party may hold it, and without it the device
+// could link no sibling after damage to the row of its derivation epoch. The caller holds the mutex.
+func (a *Account) copyEscrowSeed() {
+	for _, epoch := range a.keyring.Epochs() {
+		if !bytes.Equal(epoch.SigningPublicKey(), a.credential.GetEscrowKey()) {
+			continue
+		}
+		if seed := epoch.ExportSigningKey().Private[:ed25519.SeedSize]; !bytes.Contains(a.stored.RetiredSigningSeeds, seed) {
+			a.stored.RetiredSigningSeeds = slices.Concat(a.stored.RetiredSigningSeeds, seed)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -22,7 +22,7 @@ const maxCatchUpSteps = 1 << 16
 
 // findCatchUpKey returns nil if the device knows none of deviceKey. The caller holds the mutex, as for all methods in
 // this file that take no context.
-func (a *account) findCatchUpKey(deviceKey []byte) *storepb.CatchUpKey {
+func (a *Account) findCatchUpKey(deviceKey []byte) *storepb.CatchUpKey {
 	for _, key := range a.stored.CatchUpKeys {
 		if bytes.Equal(key.DeviceKey, deviceKey) {
 			return key
@@ -32,7 +32,7 @@ func (a *account) findCatchUpKey(deviceKey []byte) *storepb.CatchUpKey {
 }
 
 // adoptCatchUpKeys keeps the highest index that each device has signed, and reports a change.
-func (a *account) adoptCatchUpKeys(listed []*korvelv1.CatchUpKey) (isChanged bool) {
+func (a *Account) adoptCatchUpKeys(listed []*korvelv1.CatchUpKey) (isChanged bool) {
 	for _, key := range listed[:min(len(listed), korvelv1.MaxDevices)] {
 		known := a.findCatchUpKey(key.DeviceKey)
 		if known != nil && known.Index >= key.Index ||
@@ -48,7 +48,7 @@ func (a *account) adoptCatchUpKeys(listed []*korvelv1.CatchUpKey) (isChanged boo
 }
 
 // sealEpochForSiblings encrypts the unused epoch of transition, an own commit, to each unrevoked member of that epoch.
-func (a *account) sealEpochForSiblings(transition *virtualclient.Transition) (sealedEpochs []*korvelv1.SealedEpoch) {
+func (a *Account) sealEpochForSiblings(transition *virtualclient.Transition) (sealedEpochs []*korvelv1.SealedEpoch) {
 	members, _ := transition.Inner.Devices() // The inner tree is wholly in memory.
 	for _, member := range members {
 		key := a.findCatchUpKey(member)
@@ -63,7 +63,7 @@ func (a *account) sealEpochForSiblings(transition *virtualclient.Transition) (se
 }
 
 // deriveCatchUpSecret returns nil if the device cannot derive the secret at index.
-func (a *account) deriveCatchUpSecret(index uint32) virtualclient.CatchUpSecret {
+func (a *Account) deriveCatchUpSecret(index uint32) virtualclient.CatchUpSecret {
 	if len(a.stored.CatchUpSecret) == 0 || index < a.stored.CatchUpIndex || index-a.stored.CatchUpIndex > maxCatchUpSteps {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (a *account) deriveCatchUpSecret(index uint32) virtualclient.CatchUpSecret 
 }
 
 // buildCatchUpKeyLookup returns a function that yields the device's key at an index, and that needs no lock.
-func (a *account) buildCatchUpKeyLookup() func(index uint32) (mls.KeyPair, bool) {
+func (a *Account) buildCatchUpKeyLookup() func(index uint32) (mls.KeyPair, bool) {
 	firstIndex, secrets := a.stored.CatchUpIndex, []virtualclient.CatchUpSecret{a.stored.CatchUpSecret}
 	return func(index uint32) (mls.KeyPair, bool) {
 		if len(secrets[0]) == 0 || index < firstIndex || index-firstIndex > maxCatchUpSteps {
@@ -86,11 +86,11 @@ func (a *account) buildCatchUpKeyLookup() func(index uint32) (mls.KeyPair, bool)
 
 // deleteUsedCatchUpKeys runs when the device has applied the whole log. If it has missed nothing, it deletes its keys
 // before the announced one: the service accepts no further commit that is sealed to them. It reports a change.
-func (a *account) deleteUsedCatchUpKeys() (isChanged bool) {
+func (a *Account) deleteUsedCatchUpKeys() (isChanged bool) {
 	if a.stored.InnerIsLost || a.stored.MissedEpochSequence != 0 {
 		return false
 	}
-	announced := a.findCatchUpKey(a.device.session.PublicKey())
+	announced := a.findCatchUpKey(a.session.PublicKey())
 	if announced.GetIndex() <= a.stored.CatchUpIndex {
 		return false
 	}
@@ -103,21 +103,21 @@ func (a *account) deleteUsedCatchUpKeys() (isChanged bool) {
 }
 
 // deleteCatchUpKey follows the revocation of deviceKey.
-func (a *account) deleteCatchUpKey(deviceKey []byte) {
+func (a *Account) deleteCatchUpKey(deviceKey []byte) {
 	isRevoked := func(key *storepb.CatchUpKey) bool { return bytes.Equal(key.DeviceKey, deviceKey) }
 	a.stored.CatchUpKeys = slices.DeleteFunc(a.stored.CatchUpKeys, isRevoked)
 }
 
-// announceFirstCatchUpKey precedes the device's first sibling, or follows its link.
-func (a *account) announceFirstCatchUpKey(ctx context.Context) error {
-	if readLocked(a, func() bool { return a.findCatchUpKey(a.device.session.PublicKey()) != nil }) {
+// AnnounceFirstCatchUpKey precedes the device's first sibling, or follows its link.
+func (a *Account) AnnounceFirstCatchUpKey(ctx context.Context) error {
+	if readLocked(a, func() bool { return a.findCatchUpKey(a.session.PublicKey()) != nil }) {
 		return nil
 	}
 	return a.announceCatchUpKey(ctx)
 }
 
 // rotateCatchUpKey announces the next key if an inner commit has used the current one.
-func (a *account) rotateCatchUpKey(ctx context.Context) error {
+func (a *Account) rotateCatchUpKey(ctx context.Context) error {
 	isDue := func() bool {
 		return a.stored.CatchUpKeyEndEpoch != a.inner.Group().Epoch()+1 && !a.stored.InnerIsLost && a.stored.MissedEpochSequence == 0
 	}
@@ -127,11 +127,11 @@ func (a *account) rotateCatchUpKey(ctx context.Context) error {
 	return a.announceCatchUpKey(ctx)
 }
 
-func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
-	d, key := a.device, &korvelv1.CatchUpKey{}
+func (a *Account) announceCatchUpKey(ctx context.Context) (err error) {
+	key := &korvelv1.CatchUpKey{}
 	a.mutex.Lock()
 	endEpoch := a.inner.Group().Epoch() + 1
-	key.Index = max(a.findCatchUpKey(d.session.PublicKey()).GetIndex()+1, a.stored.CatchUpIndex)
+	key.Index = max(a.findCatchUpKey(a.session.PublicKey()).GetIndex()+1, a.stored.CatchUpIndex)
 	secret := a.deriveCatchUpSecret(key.Index)
 	isNewRatchet := secret == nil
 	if isNewRatchet {
@@ -141,15 +141,15 @@ func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
 	}
 	a.mutex.Unlock()
 	key.PublicKey = secret.DeriveKey().Public
-	key.Signature, err = virtualclient.SignCatchUpKey(d.session.Key(), key.Index, key.PublicKey)
+	key.Signature, err = virtualclient.SignCatchUpKey(a.session.Key(), key.Index, key.PublicKey)
 	if err == nil && isNewRatchet {
-		err = d.writer.Flush(ctx)
+		err = a.writer.Flush(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	request := &korvelv1.AnnounceCatchUpKeyRequest{Key: key}
-	response, err := d.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AnnounceCatchUpKey{AnnounceCatchUpKey: request}})
+	response, err := a.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AnnounceCatchUpKey{AnnounceCatchUpKey: request}})
 	if err != nil {
 		return err
 	}
@@ -159,11 +159,11 @@ func (a *account) announceCatchUpKey(ctx context.Context) (err error) {
 	}
 	isComplete, err := a.applyUpdate(update, nil)
 	if err == nil && !isComplete { // The earlier keys are deleted only at the head of the log.
-		err = a.sync(ctx)
+		err = a.Sync(ctx)
 	}
 	return cmp.Or(err, a.update(func() error {
 		// Otherwise the service has a later key, which the device has now learnt.
-		if bytes.Equal(a.findCatchUpKey(d.session.PublicKey()).GetPublicKey(), key.PublicKey) {
+		if bytes.Equal(a.findCatchUpKey(a.session.PublicKey()).GetPublicKey(), key.PublicKey) {
 			a.stored.CatchUpKeyEndEpoch = endEpoch
 		}
 		return nil

@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"crypto/ed25519"
@@ -7,10 +7,10 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// applyHello stores the service's keys. After an error the device keeps the keys that it has, so a node
+// ApplyHello stores the service's keys. After an error the device keeps the keys that it has, so a node
 // with a forged list cannot stop it from revoking.
-func (a *account) applyHello(hello *korvelv1.Hello) error {
-	config, trust := &a.device.config, a.device.trust
+func (a *Account) ApplyHello(hello *korvelv1.Hello) error {
+	config, trust := &a.config, a.trust
 	return a.update(func() error {
 		if config.IssuerKeys != nil {
 			a.stored.ExternalSenders = hello.ExternalSenders
@@ -29,8 +29,8 @@ func (a *account) applyHello(hello *korvelv1.Hello) error {
 }
 
 // trustIssuers loads the stored keys.
-func (a *account) trustIssuers() error {
-	config, trust := &a.device.config, a.device.trust
+func (a *Account) trustIssuers() error {
+	config, trust := &a.config, a.trust
 	if config.IssuerKeys != nil {
 		return trust.TrustIssuers(config.IssuerKeys)
 	}

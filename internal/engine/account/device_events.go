@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 )
 
 // buildDeviceView needs the mutex.
-func (a *account) buildDeviceView() devicelist.View {
+func (a *Account) buildDeviceView() devicelist.View {
 	view := devicelist.View{RevocationCount: a.stored.RevocationCount, LeafRevocationCount: a.credential.RevocationCount}
 	if !a.stored.InnerIsLost && !a.stored.LacksCredential {
 		view.LeafKeys, _ = a.inner.Devices() // The inner tree is wholly in memory, so reading it cannot fail.
@@ -20,7 +20,7 @@ func (a *account) buildDeviceView() devicelist.View {
 }
 
 // startDeviceEvents makes a new device, or a store of an earlier release, report only later changes.
-func (a *account) startDeviceEvents() {
+func (a *Account) startDeviceEvents() {
 	if a.stored.ReportedDevices == nil {
 		view := a.buildDeviceView()
 		view.LeafKeys, _ = a.inner.Devices()
@@ -28,8 +28,8 @@ func (a *account) startDeviceEvents() {
 	}
 }
 
-// reportDeviceChanges publishes an event for each link and revocation up to the account's last update.
-func (a *account) reportDeviceChanges(ctx context.Context) error {
+// ReportDeviceChanges publishes an event for each link and revocation up to the account's last update.
+func (a *Account) ReportDeviceChanges(ctx context.Context) error {
 	a.mutex.Lock()
 	view := a.buildDeviceView()
 	isNeeded := view.LeafKeys == nil || view.HasChanges(a.stored.ReportedDevices)
@@ -37,13 +37,13 @@ func (a *account) reportDeviceChanges(ctx context.Context) error {
 	if !isNeeded {
 		return nil
 	}
-	response, err := a.device.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}})
+	response, err := a.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}})
 	if err != nil {
 		return err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err := a.device.session.Err(); err != nil {
+	if err := a.session.Err(); err != nil {
 		return err
 	}
 	var changes []devicelist.Change
@@ -53,7 +53,7 @@ func (a *account) reportDeviceChanges(ctx context.Context) error {
 		events[index] = buildDeviceEvent(change)
 	}
 	// One transaction has the events and the row that says that they are reported.
-	a.device.inbox.Publish([]store.Change{persist.EncodeChange(persist.AccountKey, a.stored)}, events)
+	a.config.Publish([]store.Change{persist.EncodeChange(persist.AccountKey, a.stored)}, events)
 	a.save(nil)
 	return nil
 }

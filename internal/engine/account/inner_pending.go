@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -13,30 +14,30 @@ import (
 // ahead of the write queue, and its deletion goes through the queue, after the state that replaces it.
 
 func formatPendingKey(commit []byte) string {
-	return persist.PendingPrefix + hex.EncodeToString(computeMessageDigest(commit))
+	return persist.PendingPrefix + hex.EncodeToString(wrap.ComputeDigest(commit))
 }
 
 // addPending starts storing transition, an own inner commit. The caller holds the mutex.
-func (a *account) addPending(transition *virtualclient.Transition) error {
+func (a *Account) addPending(transition *virtualclient.Transition) error {
 	pending := &virtualclient.Transition{Inner: transition.Inner, Epoch: transition.Epoch}
 	key := formatPendingKey(transition.Commit.Marshal())
-	if a.pending[key] = pending; a.device.writer == nil {
+	if a.pending[key] = pending; a.writer == nil {
 		return nil
 	}
 	value, err := pending.Marshal()
 	if err == nil {
-		a.pendingWrite = a.device.writer.WriteAhead(store.Change{Key: key, Value: value})
+		a.pendingWrite = a.writer.WriteAhead(store.Change{Key: key, Value: value})
 	}
 	return err
 }
 
 // waitForPending waits until the latest result of addPending is durable.
-func (a *account) waitForPending(ctx context.Context) error {
+func (a *Account) waitForPending(ctx context.Context) error {
 	return readLocked(a, func() *persist.Batch { return a.pendingWrite }).Wait(ctx)
 }
 
 // dropObsoletePending returns the deletions of the commits whose epoch has ended.
-func (a *account) dropObsoletePending() (deletions []store.Change) {
+func (a *Account) dropObsoletePending() (deletions []store.Change) {
 	if a.mayRollBackInnerGroup() {
 		return nil // The resync that is pending has a lower epoch than the lost one.
 	}
@@ -49,7 +50,7 @@ func (a *account) dropObsoletePending() (deletions []store.Change) {
 	return deletions
 }
 
-func (a *account) loadPending(key string, value []byte) (err error) {
+func (a *Account) loadPending(key string, value []byte) (err error) {
 	a.pending[key], err = virtualclient.ParseTransition(value)
 	return err
 }

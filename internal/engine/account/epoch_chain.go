@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"bytes"
@@ -21,7 +21,7 @@ const (
 )
 
 // mayRemoveDevice reports whether transition, or an inner commit that the device has not followed, removes a device.
-func (a *account) mayRemoveDevice(transition *virtualclient.Transition) bool {
+func (a *Account) mayRemoveDevice(transition *virtualclient.Transition) bool {
 	next := transition.Inner.Group()
 	if a.inner == nil || a.stored.InnerIsLost || next.Epoch() != a.inner.Group().Epoch()+1 {
 		return true
@@ -38,7 +38,7 @@ func (a *account) mayRemoveDevice(transition *virtualclient.Transition) bool {
 // deleteUntrustedRecipients deletes every recipient key that a device outside tree may hold or have chosen: the chain's
 // key, that device's leaves, and adopted leaves that are unsigned. It also deletes adopted leaves that are current,
 // which a current store opens.
-func (a *account) deleteUntrustedRecipients(tree *mls.Tree) {
+func (a *Account) deleteUntrustedRecipients(tree *mls.Tree) {
 	isUntrusted := func(replaced *storepb.ReplacedLeaf) bool {
 		_, leaf, _ := tree.FindLeaf(replaced.DeviceKey) // The inner tree is wholly in memory.
 		return leaf == nil ||
@@ -56,10 +56,10 @@ func (a *account) deleteUntrustedRecipients(tree *mls.Tree) {
 }
 
 // extendEpochChain appends the epoch of transition, which has replaced the leaves in newlyReplaced.
-func (a *account) extendEpochChain(
+func (a *Account) extendEpochChain(
 	transition *virtualclient.Transition, newlyReplaced []*storepb.ReplacedLeaf, identity []byte, issued *credential.Credential,
 ) {
-	now, key := a.device.session.Clock().ReadRetentionTime(), virtualclient.GenerateChainKey()
+	now, key := a.session.Clock().ReadRetentionTime(), virtualclient.GenerateChainKey()
 	chain := slices.DeleteFunc(a.stored.EpochChain, func(element *storepb.ChainedEpoch) bool {
 		return now.Sub(time.UnixMilli(element.RetentionClockMs)) > maxEpochChainAge
 	})
@@ -122,7 +122,7 @@ func containsLeaf(leaves []*storepb.ReplacedLeaf, leaf *storepb.ReplacedLeaf) bo
 
 // listLeavesBeforeRollback returns the siblings' leaves if the device's resync of a rolled-back inner group has led to
 // nextTree. Siblings that are in the lost history cannot follow that commit, just like a backup.
-func (a *account) listLeavesBeforeRollback(nextTree *mls.Tree) (leaves []*storepb.ReplacedLeaf) {
+func (a *Account) listLeavesBeforeRollback(nextTree *mls.Tree) (leaves []*storepb.ReplacedLeaf) {
 	if !a.mayRollBackInnerGroup() || len(a.stored.ExpectedInnerGroupId) > 0 {
 		return nil
 	}
@@ -150,8 +150,8 @@ func trimEpochChain(chain []*storepb.ChainedEpoch) []*storepb.ChainedEpoch {
 
 // adoptEpochChain merges the chain of a sibling, which may be stolen. The device never encrypts to the key of an
 // adopted element, only to its signed leaves.
-func (a *account) adoptEpochChain(sent []*storepb.ChainedEpoch) {
-	chain, nowMs := a.stored.EpochChain, a.device.session.Clock().ReadRetentionTime().UnixMilli()
+func (a *Account) adoptEpochChain(sent []*storepb.ChainedEpoch) {
+	chain, nowMs := a.stored.EpochChain, a.session.Clock().ReadRetentionTime().UnixMilli()
 	for _, element := range trimEpochChain(sent) {
 		if !slices.ContainsFunc(chain, func(known *storepb.ChainedEpoch) bool { return bytes.Equal(known.PublicKey, element.PublicKey) }) {
 			element.RetentionClockMs = max(0, min(element.RetentionClockMs, nowMs))
@@ -167,7 +167,7 @@ func (a *account) adoptEpochChain(sent []*storepb.ChainedEpoch) {
 
 // holdsOmittedLeaf reports whether the device has sealed an epoch for a leaf of the resynced device, and transfer omits
 // that leaf or that epoch.
-func (a *account) holdsOmittedLeaf(transfer *virtualclient.Transfer) bool {
+func (a *Account) holdsOmittedLeaf(transfer *virtualclient.Transfer) bool {
 	sent := &storepb.EpochTransfer{}
 	_ = sent.UnmarshalVT(transfer.ApplicationData) // Invalid data has no leaves.
 	sentChain := trimEpochChain(sent.EpochChain)
@@ -197,11 +197,11 @@ func listServedEpochs(chain []*storepb.ChainedEpoch, leaf *storepb.ReplacedLeaf)
 
 // openEpochChain adds the epochs that follow the replacement of the leaf with leafKey to transfer, and reports whether
 // chain serves that leaf.
-func (a *account) openEpochChain(chain []*storepb.ChainedEpoch, leafKey mls.KeyPair, transfer *virtualclient.Transfer) bool {
+func (a *Account) openEpochChain(chain []*storepb.ChainedEpoch, leafKey mls.KeyPair, transfer *virtualclient.Transfer) bool {
 	openedKeys := map[string]mls.KeyPair{}
 	for _, element := range trimEpochChain(chain) {
 		for _, sealed := range element.SealedKeys {
-			key, hasKey := leafKey, bytes.Equal(sealed.DeviceKey, a.device.session.PublicKey())
+			key, hasKey := leafKey, bytes.Equal(sealed.DeviceKey, a.session.PublicKey())
 			if len(sealed.DeviceKey) == 0 {
 				key, hasKey = openedKeys[string(element.PreviousKey)]
 			}

@@ -1,4 +1,4 @@
-package engine
+package account
 
 import (
 	"context"
@@ -11,24 +11,24 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// revokeSelf succeeds only once no restore can reverse the revocation (P9), because the device cannot watch its status.
-func (d *Device) revokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, error) {
+// RevokeSelf succeeds only once no restore can reverse the revocation (P9), because the device cannot watch its status.
+func (a *Account) RevokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, error) {
 	revoke := &korvelv1.RevokeRequest{
-		DeviceKey: d.session.PublicKey(), Sync: d.account.buildSyncRequest(), Signature: korvelv1.SignSelfRevocation(d.session.Key()),
+		DeviceKey: a.session.PublicKey(), Sync: a.buildSyncRequest(), Signature: korvelv1.SignSelfRevocation(a.session.Key()),
 	}
 	request := &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: revoke}}
-	response, err := d.session.CallDespiteStorageFailure(ctx, request)
+	response, err := a.session.CallDespiteStorageFailure(ctx, request)
 	if err != nil && !errors.Is(err, failure.ErrRevoked) {
 		return nil, err
 	}
-	d.session.Stop(failure.ErrRevoked)
+	a.session.Stop(failure.ErrRevoked)
 	// The lockout can overtake the reply, which waits for the ledger. The refusal of a new session then has the status.
 	for failureCount := 0; err != nil; failureCount++ {
-		if backoff.Sleep(ctx, backoff.ComputeDelay(failureCount+1, statusPollInterval)) != nil || errors.Is(d.session.Err(), failure.ErrClosed) {
+		if backoff.Sleep(ctx, backoff.ComputeDelay(failureCount+1, statusPollInterval)) != nil || errors.Is(a.session.Err(), failure.ErrClosed) {
 			return nil, fmt.Errorf("%w, but a restore can still reverse that; call Revoke again: %w",
 				failure.ErrRevoked, errors.Join(failure.ErrOutcomeUnknown, context.Cause(ctx)))
 		}
-		response, err = d.session.CallInNewSession(ctx, request.CloneVT())
+		response, err = a.session.CallInNewSession(ctx, request.CloneVT())
 		if isAcknowledgedLockout(err) {
 			break
 		}
