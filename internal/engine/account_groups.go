@@ -7,6 +7,7 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/replica"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -25,10 +26,10 @@ type accountGroups struct{ device *Device }
 // ApplyMembership implements account.Groups.
 func (a accountGroups) ApplyMembership(id api.GroupID, entry *korvelv1.Membership) (isJoined bool) {
 	g := a.device.getOrAddGroup(id)
-	previous := g.getView().Membership // The account's mutex serializes its changes.
-	g.handleEvent(groupstate.MembershipChanged{Membership: entry})
+	previous := g.GetView().Membership // The account's mutex serializes its changes.
+	g.HandleEvent(groupstate.MembershipChanged{Membership: entry})
 	// A Replacement starts no membership. If its record is not pushed, the download subscribes.
-	return entry.JoinSequence != previous.GetJoinSequence() && (!entry.Delegated || !g.getView().IsActive())
+	return entry.JoinSequence != previous.GetJoinSequence() && (!entry.Delegated || !g.GetView().IsActive())
 }
 
 // ScheduleGroups implements account.Groups.
@@ -45,7 +46,7 @@ func (a accountGroups) ScheduleGroups(changed, joined []api.GroupID) {
 // GetView implements account.Groups.
 func (a accountGroups) GetView(id api.GroupID) groupstate.State {
 	if g := a.device.findGroup(id); g != nil {
-		return g.getView()
+		return g.GetView()
 	}
 	return groupstate.State{}
 }
@@ -54,7 +55,7 @@ func (a accountGroups) GetView(id api.GroupID) groupstate.State {
 func (a accountGroups) ListViews() iter.Seq2[api.GroupID, groupstate.State] {
 	return func(yield func(api.GroupID, groupstate.State) bool) {
 		for _, g := range a.device.getGroups() {
-			if !yield(g.id, g.getView()) {
+			if !yield(g.ID, g.GetView()) {
 				return
 			}
 		}
@@ -72,9 +73,9 @@ func (a accountGroups) ScheduleEscrowKeyUpdates(ctx context.Context) error {
 		}
 		defer g.schedule()
 		defer g.logMutex.Unlock()
-		return g.update(func(t *transaction) error {
+		return g.Update(func(t *replica.Transaction) error {
 			if t.IsActive() {
-				t.scheduleEscrowKeyUpdate()
+				t.ScheduleEscrowKeyUpdate()
 			}
 			return nil
 		})

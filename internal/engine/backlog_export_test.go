@@ -10,7 +10,7 @@ import (
 // the head that it knows.
 func (d *Device) GetBacklogSequences(id api.GroupID) (received, head uint64) {
 	g := d.findGroup(id)
-	return g.getQueuedSequence(), g.getView().Head
+	return g.GetQueuedSequence(), g.GetView().Head
 }
 
 // MaintainConsumedSecrets is that step of a maintenance run.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -45,7 +45,7 @@ func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, pub
 		}
 		for _, commit := range page.Commits {
 			err := g.device.config.Shared.limiter.Run(ctx, func() error {
-				next, summary, err := processPublicCommit(public, commit, nil)
+				next, summary, err := replica.ProcessPublicCommit(public, commit, nil)
 				if err == nil {
 					visit(public.Context(), summary)
 				}
@@ -62,15 +62,4 @@ func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, pub
 			failure.ErrUnusableJoin, firstEpoch, h.end.Epoch)
 	}
 	return nil
-}
-
-// processPublicCommit applies the commit in record, which may also refer to proposals.
-func processPublicCommit(public *mls.PublicGroup, record *korvelv1.Record, proposals [][]byte) (
-	*mls.PublicGroup, *mls.CommitSummary, error,
-) {
-	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, proposals, record.Proposals))
-	if err != nil {
-		return nil, nil, err
-	}
-	return public.ProcessCommit(attachAbridgement(messages[0], record), messages[1:])
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/test/bubble"
 )
 
@@ -14,14 +16,14 @@ func TestObsoleteCommitStopsWaitingForItsTurn(t *testing.T) {
 	bubble.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		g := &group{}
+		g := newGroup(&Device{}, api.GroupID{})
 		commitTurn := g.openSendWindow().commitTurn
 		if err := commitTurn.Acquire(ctx, 1); err != nil {
 			t.Fatal(err)
 		}
-		time.AfterFunc(time.Second, func() { g.handleEvent(groupstate.ProgressStored{Progress: groupstate.Progress{Epoch: 1}}) })
-		_, err := g.commit(ctx, commitPlan{isObsolete: func(view groupstate.State) bool { return view.Epoch > 0 }})
-		if epoch := g.getView().Epoch; err != nil || epoch != 1 {
+		time.AfterFunc(time.Second, func() { g.HandleEvent(groupstate.ProgressStored{Progress: groupstate.Progress{Epoch: 1}}) })
+		_, err := g.commit(ctx, handshake.Plan{IsObsolete: func(view groupstate.State) bool { return view.Epoch > 0 }})
+		if epoch := g.GetView().Epoch; err != nil || epoch != 1 {
 			t.Errorf("commit returned error %v in epoch %d, expected nil in epoch 1", err, epoch)
 		}
 		if commitTurn.TryAcquire(1) {

@@ -1,16 +1,13 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +18,8 @@ import (
 	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
-	"korvel.example/korvel/mls"
 )
 
 const (
@@ -33,7 +30,6 @@ const (
 	defaultMaxLoadedGroups    = 256
 
 	downloadMutexCount = 1024
-	parsedCommitCount  = 4096
 )
 
 // SignInFunc makes the user authenticate again, and returns an OIDC ID token that contains nonce.
@@ -92,8 +88,8 @@ type Shared struct {
 	limiter         *cpulimit.Limiter
 	cacheEntries    int
 	downloadMutexes [downloadMutexCount]concurrency.ContextMutex
-	// parsedCommits is a direct-mapped cache. It is empty without an mls cache.
-	parsedCommits []atomic.Pointer[parsedCommit]
+	// parsedCommits is empty without an mls cache.
+	parsedCommits replica.CommitCache
 	commits       atomic.Pointer[sharedCommits]
 
 	trustDomains trust.Domains
@@ -108,7 +104,7 @@ func NewShared(cacheEntries int) *Shared {
 	if cacheEntries > 0 {
 		// Most receivers of a commit hold a slot only to wait for the one that verifies it.
 		s.limiter.SetSlotCount(4 * runtime.GOMAXPROCS(0))
-		s.parsedCommits = make([]atomic.Pointer[parsedCommit], parsedCommitCount)
+		s.parsedCommits = replica.NewCommitCache()
 	}
 	return s
 }
@@ -121,40 +117,3 @@ func (s *Shared) SetSlotCount(count int) (previous int) { return s.limiter.SetSl
 
 // CountQueuedJobs returns the number of computations that wait for a CPU slot.
 func (s *Shared) CountQueuedJobs() int { return s.limiter.CountQueuedJobs() }
-
-type parsedCommit struct {
-	body        []byte
-	message     *mls.Message
-	changesOnce sync.Once
-	changes     []authoredChanges
-}
-
-// getCommitSlot returns the cache slot of the commit body, or nil if it has none.
-func (s *Shared) getCommitSlot(body []byte) *atomic.Pointer[parsedCommit] {
-	if len(s.parsedCommits) == 0 || len(body) < 4 {
-		return nil
-	}
-	// A commit ends with a MAC, which is uniformly distributed.
-	return &s.parsedCommits[binary.LittleEndian.Uint32(body[len(body)-4:])%parsedCommitCount]
-}
-
-func (s *Shared) findParsedCommit(body []byte) *parsedCommit {
-	if slot := s.getCommitSlot(body); slot != nil {
-		if cached := slot.Load(); cached != nil && bytes.Equal(cached.body, body) {
-			return cached
-		}
-	}
-	return nil
-}
-
-// parseCommit parses body once for all the devices that receive it.
-func (s *Shared) parseCommit(body []byte) (*mls.Message, error) {
-	if cached := s.findParsedCommit(body); cached != nil {
-		return cached.message, nil
-	}
-	message, err := mls.ParseMessage(body)
-	if slot := s.getCommitSlot(body); slot != nil && err == nil {
-		slot.Store(&parsedCommit{body: body, message: message})
-	}
-	return message, err
-}

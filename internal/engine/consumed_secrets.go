@@ -34,7 +34,7 @@ type pendingBatch struct {
 }
 
 func (d *Device) hasGroupWith(predicate func(groupstate.State) bool) bool {
-	return slices.ContainsFunc(d.getGroups(), func(g *group) bool { return predicate(g.getView()) })
+	return slices.ContainsFunc(d.getGroups(), func(g *group) bool { return predicate(g.GetView()) })
 }
 
 // buildConsumedSecretBatch returns nil if no secret is consumed, or if a group needs a join and so has no head.
@@ -54,7 +54,7 @@ func (d *Device) buildConsumedSecretBatch(ctx context.Context) (*consumedSecretB
 	defer d.scheduleDownloads()
 	err = concurrency.RunParallel(ctx, len(unconfirmed), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		g := unconfirmed[index]
-		if !g.getView().IsActive() {
+		if !g.GetView().IsActive() {
 			return nil
 		}
 		defer g.schedule()
@@ -64,7 +64,7 @@ func (d *Device) buildConsumedSecretBatch(ctx context.Context) (*consumedSecretB
 		return nil, err
 	}
 	for _, g := range d.getGroups() {
-		batch.heads[g] = g.getView().Head
+		batch.heads[g] = g.GetView().Head
 	}
 	return batch, nil
 }
@@ -76,7 +76,7 @@ func (d *Device) dropBatchIfRead() {
 		return
 	}
 	for g, head := range batch.heads {
-		if view := g.getView(); !view.NeedsJoin() && (!view.NeedsRecords() || view.Sequence >= head) {
+		if view := g.GetView(); !view.NeedsJoin() && (!view.NeedsRecords() || view.Sequence >= head) {
 			delete(batch.heads, g)
 		}
 	}

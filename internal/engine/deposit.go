@@ -5,9 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
-	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
@@ -15,26 +14,15 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// errDepositPending asks for supplyPendingDeposit before the next record is applied.
-var errDepositPending = errors.New("device: a deposit must precede the decryption of the record")
-
 // escrowState is the part of a group's state that serves its evicted users.
 type escrowState struct {
 	// needsAttestation is set from an own commit, which started lastOwnEpoch, until attestationTask is scheduled.
 	needsAttestation atomic.Bool
 	attestationTask  session.Task
 	lastOwnEpoch     atomic.Uint64
-	// lastDepositCheck is the latest record for which supplyPendingDeposit has succeeded.
-	lastDepositCheck atomic.Pointer[api.Position]
-	// While hasReportedEvictions is set, endCheckTask runs for each epoch other than lastCheckedEpoch.
-	hasReportedEvictions atomic.Bool
-	endCheckTask         session.Task
-	lastCheckedEpoch     atomic.Uint64
-
-	// group.secrets.mutex guards the rest. lastChangeEpoch follows the latest commit that affected an eviction.
-	lastChangeEpoch uint64
-	// encodedEvictions replaces the row of updateEvictions on a device without a store.
-	encodedEvictions []byte
+	// While the replica has reported evictions, endCheckTask runs for each epoch other than lastCheckedEpoch.
+	endCheckTask     session.Task
+	lastCheckedEpoch atomic.Uint64
 }
 
 // submitDeposit lets the evicted users read the messages of epoch that the device has not decrypted (P7).
@@ -50,7 +38,7 @@ func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *kor
 	}
 	messageKeys, err := verifier.state.ExportMessageKeys(epoch)
 	if err == nil {
-		err = g.updateActive(func(t *transaction) error { return t.reportRecipients(verifier, evictions) })
+		err = g.UpdateActive(func(t *replica.Transaction) error { return t.ReportRecipients(evictions, epoch, verifier.state) })
 	}
 	if err == nil {
 		err = g.device.writer.Flush(ctx) // The event is durable before the keys leave.
@@ -64,9 +52,9 @@ func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *kor
 	}
 	body := &korvelv1.Request_DepositEscrow{}
 	err = g.device.config.Shared.limiter.Run(ctx, func() error {
-		innerLayer, userKeys, err := escrow.EncryptForEvictions(g.id[:], epoch, messageKeys, orderedEvictions)
+		innerLayer, userKeys, err := escrow.EncryptForEvictions(g.ID[:], epoch, messageKeys, orderedEvictions)
 		if err == nil {
-			body.DepositEscrow, err = escrow.EncryptDeposit(g.id[:], epoch, innerLayer, recipients)
+			body.DepositEscrow, err = escrow.EncryptDeposit(g.ID[:], epoch, innerLayer, recipients)
 			body.DepositEscrow.UserKeys = userKeys
 		}
 		return err
@@ -74,7 +62,7 @@ func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *kor
 	if err != nil {
 		return err
 	}
-	g.device.config.Logger.Info("depositing message keys for evicted users", "group", g.id, "epoch", epoch)
+	g.device.config.Logger.Info("depositing message keys for evicted users", "group", g.ID, "epoch", epoch)
 	_, err = g.call(ctx, &korvelv1.Request{Body: body})
 	return err
 }
@@ -82,8 +70,8 @@ func (g *group) submitDeposit(ctx context.Context, epoch uint64, recipients *kor
 // supplyPendingDeposit makes the deposit that the sender of the next record could not make. That must
 // precede the decryption, which deletes the message's key.
 func (g *group) supplyPendingDeposit(ctx context.Context) error {
-	records := g.getApplicableRecords()
-	if len(records) == 0 || !g.isDepositPending(records[0]) {
+	records := g.GetApplicableRecords()
+	if len(records) == 0 || !g.IsDepositPending(records[0]) {
 		return nil
 	}
 	record := records[0]
@@ -93,15 +81,9 @@ func (g *group) supplyPendingDeposit(ctx context.Context) error {
 		err = g.submitDeposit(ctx, record.Epoch, refusal.EscrowRecipients)
 	}
 	// With ErrQuotaExceeded, the deposit is left to the other members.
-	if err != nil && !failure.IsUnusable(err) && !failure.IsAny(err, errNotActive, mls.ErrWrongEpoch, failure.ErrQuotaExceeded) {
+	if err != nil && !failure.IsUnusable(err) && !failure.IsAny(err, replica.ErrNotActive, mls.ErrWrongEpoch, failure.ErrQuotaExceeded) {
 		return err
 	}
-	g.escrow.lastDepositCheck.Store(&api.Position{Sequence: record.Sequence, Epoch: record.Epoch})
+	g.MarkDepositChecked(record)
 	return nil
-}
-
-func (g *group) isDepositPending(record *korvelv1.Record) bool {
-	checked := g.escrow.lastDepositCheck.Load()
-	return record.NeedsDeposit &&
-		(checked == nil || checked.Epoch != record.Epoch || groupstate.IsLaterIncarnation(record.Sequence, checked.Sequence))
 }

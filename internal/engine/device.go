@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
@@ -19,8 +18,10 @@ import (
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/engine/trust"
@@ -49,15 +50,15 @@ type Device struct {
 	sendLog   sendLog
 
 	refresher  refresher
-	stateCache stateCache
+	replicas   *replica.Pool
+	handshakes handshake.Author
 	// repairChanged is broadcast when groupstate.State.AwaitsRepair of any group may have changed.
 	repairChanged concurrency.Signal
 
 	downloadTask session.Task
 	// downloadMutex serialises downloadBatch.
 	downloadMutex concurrency.ContextMutex
-	// queuedBytes is the size of all groups' queues.
-	queuedBytes atomic.Int64
+
 	// capacityChanged is broadcast when the queues gain capacity, and when the inbox gains or loses it.
 	capacityChanged concurrency.Signal
 
@@ -88,6 +89,14 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 		SelfUpdateInterval: config.SelfUpdateInterval, DisableRefresh: config.Hooks.DisableRefresh,
 		Publish: d.inbox.Publish, Observe: d.observe, Logger: config.Logger,
 	}, stored, d.session, d.writer, d.keyring, d.trust, config.Shared.limiter)
+	d.replicas = replica.NewPool(replica.Config{
+		Store: config.Store, SelfUpdateInterval: config.SelfUpdateInterval, MaxLoadedGroups: config.MaxLoadedGroups,
+		DeliverOwnMessages: config.DeliverOwnMessages, Observe: d.observe, Logger: config.Logger,
+	}, replica.Dependencies{
+		Session: d.session, Account: d.account, Writer: d.writer, Inbox: d.inbox, CapacityChanged: &d.capacityChanged,
+		Keyring: d.keyring, MLSConfig: d.mlsConfig, Trust: d.trust, Limiter: config.Shared.limiter, Commits: &config.Shared.parsedCommits,
+	})
+	d.handshakes = handshake.Author{Session: d.session, Keyring: d.keyring, MLSConfig: d.mlsConfig, Logger: config.Logger}
 	d.account.Attach(accountGroups{d}, &d.refresher)
 	return d
 }
@@ -132,7 +141,7 @@ func (d *Device) loadGroups(source store.Store) error {
 				return err
 			}
 			g := d.getOrAddGroup(id)
-			g.handleEvent(groupstate.Loaded{})
+			g.HandleEvent(groupstate.Loaded{})
 			return load(g, value)
 		})
 	}
@@ -140,13 +149,13 @@ func (d *Device) loadGroups(source store.Store) error {
 		scan(persist.ProgressPrefix, func(g *group, value []byte) error {
 			var stored storepb.Progress
 			err := stored.UnmarshalVT(value)
-			g.adoptStoredProgress(&stored)
+			g.AdoptStoredProgress(&stored)
 			return err
 		}),
 		scan(persist.MembershipPrefix, func(g *group, value []byte) error {
 			membership := &korvelv1.Membership{}
 			err := membership.UnmarshalVT(value)
-			g.handleEvent(groupstate.MembershipChanged{Membership: membership})
+			g.HandleEvent(groupstate.MembershipChanged{Membership: membership})
 			return err
 		}),
 	)

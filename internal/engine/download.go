@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -22,7 +23,7 @@ type download struct {
 func (d *Device) scheduleDownloads() {
 	d.session.ScheduleTask(&d.downloadTask, func(ctx context.Context) error {
 		waitForTurn := func(ctx context.Context) error {
-			if err := d.capacityChanged.WaitUntil(ctx, d.hasQueueCapacity); err != nil {
+			if err := d.replicas.WaitForCapacity(ctx, d.replicas.HasQueueCapacity); err != nil {
 				return err
 			}
 			return d.session.WaitForBackgroundTurn(ctx)
@@ -41,7 +42,7 @@ func (d *Device) scheduleDownloads() {
 func (d *Device) downloadMissedRecords(ctx context.Context, waitForTurn func(context.Context) error) (err error) {
 	var pending []download
 	for _, g := range d.getGroups() {
-		if view := g.getView(); view.NeedsRecords() {
+		if view := g.GetView(); view.NeedsRecords() {
 			pending = append(pending, download{group: g, target: view.Head})
 		}
 	}
@@ -65,12 +66,12 @@ func (d *Device) downloadBatch(ctx context.Context, pending []download) ([]downl
 	}
 	request := &korvelv1.SubscribeRequest{MaxRecordBytes: session.MaxBackgroundBytes}
 	for _, entry := range batch {
-		request.Groups = append(request.Groups, &korvelv1.GroupCursor{GroupId: entry.group.id[:], Sequence: entry.cursor})
+		request.Groups = append(request.Groups, &korvelv1.GroupCursor{GroupId: entry.group.ID[:], Sequence: entry.cursor})
 	}
 	if _, err := d.session.CallSubscribe(ctx, request); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(batch, func(entry download) bool { return entry.group.getReceivedSequence() > entry.cursor }) {
+	if slices.ContainsFunc(batch, func(entry download) bool { return entry.group.GetReceivedSequence() > entry.cursor }) {
 		return append(pending, batch...), nil
 	}
 	for _, entry := range batch {
@@ -86,11 +87,11 @@ func selectBatch(pending []download) (batch, remaining []download) {
 		if commits := g.device.config.Shared.commits.Load(); commits != nil && g.takeSharedCommits(commits) {
 			g.schedule()
 		}
-		switch cursor, view := g.getReceivedSequence(), g.getView(); {
+		switch cursor, view := g.GetReceivedSequence(), g.GetView(); {
 		case cursor >= target || view.NeedsFetch():
-		case view.Head-view.Sequence > maxPushedRecords:
+		case view.Head-view.Sequence > replica.MaxPushedRecords:
 			g.startFetching(view.Head)
-		case g.isQueueHalfFull(): // Applying the queue schedules the group again.
+		case g.IsQueueHalfFull(): // Applying the queue schedules the group again.
 		default:
 			batch = append(batch, download{g, cursor, target})
 			recordCount += view.Head - cursor
@@ -101,14 +102,6 @@ func selectBatch(pending []download) (batch, remaining []download) {
 
 // startFetching makes followLog fetch the records up to sequence.
 func (g *group) startFetching(sequence uint64) {
-	g.handleEvent(groupstate.PushMissed{Sequence: sequence})
+	g.HandleEvent(groupstate.PushMissed{Sequence: sequence})
 	g.schedule()
-}
-
-// getReceivedSequence returns the sequence up to which g needs nothing from the service.
-func (g *group) getReceivedSequence() uint64 {
-	if view := g.getView(); !view.IsActive() {
-		return view.Head
-	}
-	return g.getQueuedSequence()
 }

@@ -111,10 +111,10 @@ func (d *Device) rejoinEvictingGroups(ctx context.Context) error {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
-		return g.getView().Membership.GetState() != korvelv1.Membership_EVICTED
+		return g.GetView().Membership.GetState() != korvelv1.Membership_EVICTED
 	})
 	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
-		return groups[index].skipRefusal(d.SyncGroup(ctx, groups[index].id))
+		return groups[index].skipRefusal(d.SyncGroup(ctx, groups[index].ID))
 	})
 }
 
@@ -125,13 +125,13 @@ func (d *Device) replaceStaleLeaves(ctx context.Context) error {
 		return nil
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
-		return g.getView().Membership.GetState() == korvelv1.Membership_REMOVED
+		return g.GetView().Membership.GetState() == korvelv1.Membership_REMOVED
 	})
 	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
-		err := d.SyncGroup(ctx, groups[index].id)
+		err := d.SyncGroup(ctx, groups[index].ID)
 		if err != nil && (ctx.Err() != nil || failure.IsTransient(err) || failure.IsAny(err, failure.ErrRevoked, failure.ErrDeactivated, failure.ErrQuotaExceeded)) {
 			return fmt.Errorf("the account is recovered, but the device has not joined group %s; "+
-				"keep the store, and either repeat the recovery or open the device: %w", groups[index].id, err)
+				"keep the store, and either repeat the recovery or open the device: %w", groups[index].ID, err)
 		}
 		return nil
 	})

@@ -11,7 +11,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
-	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/platform/backoff"
@@ -38,7 +38,7 @@ type exportedKeyReader struct {
 	history *commitHistory
 	// contexts holds the encoded GroupContext of each epoch that the device was in or that history has authenticated.
 	contexts  map[uint64]string
-	wrapTable *wrapTable
+	wrapTable *replica.WrapTable
 }
 
 func newExportedKeyReader(g *group) *exportedKeyReader {
@@ -55,7 +55,7 @@ type exportedEpoch struct {
 	messageKeys []byte
 	// messages stays nil if the epoch has no usable deposit.
 	messages    *mls.MessageReader
-	skipBudgets skipBudgets
+	skipBudgets replica.SkipBudgets
 	// hasDeposit means that the service has released one, usable or not.
 	hasDeposit bool
 	// senderDeposits holds, by user, the results of downloadSenderDeposits.
@@ -65,8 +65,8 @@ type exportedEpoch struct {
 
 // readEvictedPeriod advances the cursor from the commit that evicted the user to just before joined.
 // The caller holds logMutex. After an error or a restart, the next call continues at the cursor.
-func (g *group) readEvictedPeriod(ctx context.Context, joined *joinedState) error {
-	if joined.evictionSequence == 0 {
+func (g *group) readEvictedPeriod(ctx context.Context, joined *replica.JoinedState) error {
+	if joined.EvictionSequence == 0 {
 		return nil
 	}
 	if err := g.device.account.SyncEscrowKeys(ctx); err != nil {
@@ -75,13 +75,13 @@ func (g *group) readEvictedPeriod(ctx context.Context, joined *joinedState) erro
 	history, contexts := &commitHistory{g, joined.Group.Context(), joined.Group.Epoch()}, map[uint64]string{}
 	readAfter := func(cursor uint64) error {
 		r := newExportedKeyReader(g)
-		r.history, r.contexts, r.isResumed = history, contexts, cursor > joined.evictionSequence
+		r.history, r.contexts, r.isResumed = history, contexts, cursor > joined.EvictionSequence
 		r.mayLackProposals = r.isResumed
-		return r.readWithDeposits(ctx, cursor, joined.sequence)
+		return r.readWithDeposits(ctx, cursor, joined.Sequence)
 	}
-	err := readAfter(max(g.getView().Sequence, joined.evictionSequence))
+	err := readAfter(max(g.GetView().Sequence, joined.EvictionSequence))
 	if errors.Is(err, mls.ErrGenerationLimit) { // The delivered messages must advance the ratchets again.
-		return readAfter(joined.evictionSequence)
+		return readAfter(joined.EvictionSequence)
 	}
 	return err
 }
@@ -160,28 +160,28 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 		} else if readErr != nil && epoch.lacksSenderDeposits(record) {
 			return errNoMessageKey
 		}
-		return g.update(func(t *transaction) error {
+		return g.Update(func(t *replica.Transaction) error {
 			if record.Sequence <= t.Sequence {
 				return nil
 			}
-			t.reportGap(record.Sequence - 1)
+			t.ReportGap(record.Sequence - 1)
 			switch record.Kind {
 			case korvelv1.Record_MESSAGE:
 				if readErr != nil {
-					t.reportGap(record.Sequence)
+					t.ReportGap(record.Sequence)
 				} else if !r.isSentMessage(record) {
-					t.addEvent(inbox.EventMessage, record, plaintext)
+					t.ReportMessage(record, plaintext)
 				}
 			case korvelv1.Record_COMMIT:
 				if epoch.public != nil {
-					r.getEpoch(record.Epoch + 1).public = t.followPublicCommit(epoch.public, record, epoch.proposals)
+					r.getEpoch(record.Epoch + 1).public = t.FollowPublicCommit(epoch.public, record, epoch.proposals)
 				}
 				if r.getEpoch(record.Epoch+1).public == nil {
-					t.reportGap(record.Sequence)
+					t.ReportGap(record.Sequence)
 				}
 				delete(r.epochs, record.Epoch-korvelv1.MessageEpochWindow)
 			case korvelv1.Record_RESTORE:
-				t.restore = parseRestore(record)
+				t.NoteRestore(record)
 			default:
 				epoch.proposals = append(epoch.proposals, record.Body)
 			}
@@ -230,12 +230,12 @@ func (r *exportedKeyReader) downloadMessageKeys(
 		return err
 	}
 	epoch.hasDeposit = err == nil
-	innerLayer, outerErr := escrow.DecryptDeposit(g.id[:], number, g.device.session.Key(), deposit)
+	innerLayer, outerErr := escrow.DecryptDeposit(g.ID[:], number, g.device.session.Key(), deposit)
 	if err = cmp.Or(err, outerErr); err == nil {
-		epoch.messageKeys, err = escrow.DecryptForUser(g.id[:], number, signingKeys, deposit.UserKey, innerLayer)
+		epoch.messageKeys, err = escrow.DecryptForUser(g.ID[:], number, signingKeys, deposit.UserKey, innerLayer)
 	}
 	if err != nil && (epoch.hasDeposit || request.Sender == "") {
-		g.device.config.Logger.Warn("deposit is unusable", "group", g.id, "epoch", number, "error", err)
+		g.device.config.Logger.Warn("deposit is unusable", "group", g.ID, "epoch", number, "error", err)
 	}
 	return nil
 }
@@ -333,8 +333,8 @@ func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) 
 		return nil, err
 	}
 	var decrypted *mls.Decrypted
-	e.skipBudgets.spendTokens(record, func(tokenCount *uint32) {
-		checkSender := func(sender *mls.LeafNode) error { return checkSubmitter(record, sender) }
+	e.skipBudgets.SpendTokens(record, func(tokenCount *uint32) {
+		checkSender := func(sender *mls.LeafNode) error { return replica.CheckSubmitter(record, sender) }
 		decrypted, err = e.messages.DecryptWithBudget(message, checkSender, tokenCount)
 	})
 	if err != nil {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,11 +9,9 @@ import (
 
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/internal/engine/inbox"
-	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/escrow"
-	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -24,17 +21,8 @@ import (
 // evictionCheckInterval is the minimum time between two checks of one group.
 const evictionCheckInterval = 5 * time.Second
 
-// loadReportedEvictions resumes the checks after a restart.
-func (g *group) loadReportedEvictions() error {
-	var stored escrowpb.VerifiedEvictions
-	encoded, err := g.device.writer.FindIntact(persist.FormerMembersPrefix + g.id.String())
-	err = cmp.Or(err, stored.UnmarshalVT(encoded))
-	g.escrow.hasReportedEvictions.Store(slices.ContainsFunc(stored.Evictions, (*escrowpb.Eviction).GetIsReported))
-	return err
-}
-
 func (g *group) needsEvictionCheck(view groupstate.State) bool {
-	return g.escrow.hasReportedEvictions.Load() && view.IsActive() && view.Epoch != g.escrow.lastCheckedEpoch.Load()
+	return g.HasReportedEvictions() && view.IsActive() && view.Epoch != g.escrow.lastCheckedEpoch.Load()
 }
 
 func (g *group) scheduleEvictionCheck(view groupstate.State) {
@@ -44,19 +32,20 @@ func (g *group) scheduleEvictionCheck(view groupstate.State) {
 }
 
 func (g *group) checkEvictions(ctx context.Context) error {
-	if !g.needsEvictionCheck(g.getView()) {
+	if !g.needsEvictionCheck(g.GetView()) {
 		return nil
 	}
 	var epoch uint64
 	var candidates escrow.Evictions
-	err := g.updateActive(func(t *transaction) error {
+	err := g.UpdateActive(func(t *replica.Transaction) (err error) {
 		epoch = t.Epoch
-		return t.updateEvictions(func(evictions escrow.Evictions) { candidates = t.selectEndableEvictions(evictions) })
+		candidates, err = t.ListEndableEvictions()
+		return err
 	})
 	if err == nil && len(candidates) > 0 {
-		err = g.reportEndedEvictions(ctx, epoch, candidates)
+		err = g.queryEndedEvictions(ctx, epoch, candidates)
 	}
-	if errors.Is(err, errNotActive) {
+	if errors.Is(err, replica.ErrNotActive) {
 		return nil
 	} else if err != nil && !failure.IsUnusable(err) && !errors.Is(err, failure.ErrNotMember) {
 		return err
@@ -68,27 +57,8 @@ func (g *group) checkEvictions(ctx context.Context) error {
 	return backoff.Sleep(ctx, evictionCheckInterval)
 }
 
-// selectEndableEvictions returns the reported evictions of users without a leaf, and updates hasReportedEvictions.
-// It omits the users who have a deposit of the current epoch, so that a false answer cannot hide a reader.
-func (t *transaction) selectEndableEvictions(evictions escrow.Evictions) escrow.Evictions {
-	selected, hasReportedEvictions := escrow.Evictions{}, false
-	for user, eviction := range evictions {
-		if !eviction.IsReported {
-			continue
-		}
-		_, leaf, err := t.mls.Tree().FindLeaf([]byte(user))
-		hasReportedEvictions = hasReportedEvictions || leaf == nil
-		if err == nil && leaf == nil && max(eviction.FirstEpoch, eviction.LastDepositEpoch) < t.Epoch {
-			selected[user] = eviction
-		}
-	}
-	t.group.escrow.hasReportedEvictions.Store(hasReportedEvictions)
-	return selected
-}
-
-// reportEndedEvictions emits MemberRemovedByService for those of candidates who may no longer rejoin. Their evictions
-// stay stored, so a later deposit would follow another MemberEvicted.
-func (g *group) reportEndedEvictions(ctx context.Context, epoch uint64, candidates escrow.Evictions) error {
+// queryEndedEvictions reports those of candidates who may no longer rejoin.
+func (g *group) queryEndedEvictions(ctx context.Context, epoch uint64, candidates escrow.Evictions) error {
 	for _, includeRejoiningUsers := range []bool{false, true} { // That option reads every member's row.
 		request := &korvelv1.GetEvictionsRequest{Epoch: epoch, IncludeRejoiningUsers: includeRejoiningUsers}
 		var response *korvelv1.Response
@@ -112,15 +82,5 @@ func (g *group) reportEndedEvictions(ctx context.Context, epoch uint64, candidat
 	if err != nil {
 		return err
 	}
-	return g.updateActive(func(t *transaction) error {
-		return t.reportEvictions(func(evictions escrow.Evictions) (changes []inbox.MemberChange) {
-			for _, eviction := range t.selectEndableEvictions(evictions).List() {
-				if earlier := candidates[eviction.User]; earlier != nil && earlier.LastDepositEpoch == eviction.LastDepositEpoch {
-					eviction.IsReported = false
-					changes = append(changes, inbox.MemberChange{User: eviction.User, Kind: inbox.MemberRemovedByService})
-				}
-			}
-			return changes
-		})
-	})
+	return g.UpdateActive(func(t *replica.Transaction) error { return t.ReportEndedEvictions(candidates) })
 }

@@ -7,6 +7,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/escrow/escrowpb"
 	"korvel.example/korvel/mls"
@@ -30,9 +31,9 @@ type evictionVerifier struct {
 func (v *evictionVerifier) verifyUsers(ctx context.Context, users []string) (selected escrow.Evictions, err error) {
 	var unverifiedUsers []string
 	var joinSequence uint64
-	err = v.group.updateActive(func(t *transaction) (err error) {
-		v.state, v.verified, joinSequence = t.mls, escrow.Evictions{}, t.JoinSequence
-		selected, unverifiedUsers, err = t.selectEvictions(v.epoch, users, nil)
+	err = v.group.UpdateActive(func(t *replica.Transaction) (err error) {
+		v.state, v.verified, joinSequence = t.MLS(), escrow.Evictions{}, t.JoinSequence
+		selected, unverifiedUsers, err = t.SelectEvictions(v.epoch, users, nil)
 		return err
 	})
 	if err != nil || len(unverifiedUsers) == 0 {
@@ -53,7 +54,7 @@ func (v *evictionVerifier) verifyUsers(ctx context.Context, users []string) (sel
 	}
 	if len(unverifiedUsers) > 0 {
 		v.group.device.config.Logger.Warn("the service lists users whose eviction cannot be verified",
-			"group", v.group.id, "epoch", v.epoch, "user_count", len(unverifiedUsers), "first_user", unverifiedUsers[0])
+			"group", v.group.ID, "epoch", v.epoch, "user_count", len(unverifiedUsers), "first_user", unverifiedUsers[0])
 	}
 	return selected, v.storeVerified(users, joinSequence)
 }
@@ -71,11 +72,11 @@ func (v *evictionVerifier) downloadEvidence(ctx context.Context) error {
 // verifyByAttestation trusts only a signer with a leaf in v.epoch, who could as well disclose its message keys.
 func (v *evictionVerifier) verifyByAttestation(ctx context.Context, users []string) error {
 	var statement *escrowpb.Statement
-	err := v.group.updateActive(func(t *transaction) (err error) {
-		statement, err = escrow.VerifyAttestation(v.evidence.GetAttestation(), v.group.id[:], func(user string) []byte {
+	err := v.group.UpdateActive(func(t *replica.Transaction) (err error) {
+		statement, err = escrow.VerifyAttestation(v.evidence.GetAttestation(), v.group.ID[:], func(user string) []byte {
 			// After a storage error, the history is used instead.
-			index, _, _ := t.mls.Tree().FindLeaf([]byte(user))
-			if leaf, _ := t.mls.FindLeafInEpoch(index, v.epoch); leaf != nil {
+			index, _, _ := t.MLS().Tree().FindLeaf([]byte(user))
+			if leaf, _ := t.MLS().FindLeafInEpoch(index, v.epoch); leaf != nil {
 				return leaf.SignatureKey
 			}
 			return nil
@@ -124,11 +125,11 @@ func (v *evictionVerifier) advanceEvictions(ctx context.Context, evictions escro
 
 // storeVerified saves the next deposit this work, unless a commit may have ended an eviction meanwhile.
 func (v *evictionVerifier) storeVerified(users []string, joinSequence uint64) error {
-	return v.group.updateActive(func(t *transaction) (err error) {
+	return v.group.UpdateActive(func(t *replica.Transaction) (err error) {
 		if t.JoinSequence != joinSequence { // After a restore, the signer's leaf may be that of another history.
-			return errNotActive
-		} else if t.group.escrow.lastChangeEpoch <= v.state.Epoch() {
-			_, _, err = t.selectEvictions(v.epoch, users, v.verified)
+			return replica.ErrNotActive
+		} else if !t.HasChangedEvictions(v.state.Epoch()) {
+			_, _, err = t.SelectEvictions(v.epoch, users, v.verified)
 		}
 		return err
 	})
@@ -138,13 +139,13 @@ func (v *evictionVerifier) storeVerified(users []string, joinSequence uint64) er
 // who join later the replay of commits, which may have expired by then.
 func (g *group) attestEvictions(ctx context.Context) error {
 	err := g.device.session.RunDeferred(ctx, func(ctx context.Context) error {
-		view := g.getView()
+		view := g.GetView()
 		if view.Epoch != g.escrow.lastOwnEpoch.Load() { // The later committer attests.
 			return nil
 		}
 		return g.submitAttestation(ctx, view.Epoch)
 	})
-	if failure.IsUnusable(err) || failure.IsAny(err, errNotActive, mls.ErrWrongEpoch, failure.ErrQuotaExceeded) {
+	if failure.IsUnusable(err) || failure.IsAny(err, replica.ErrNotActive, mls.ErrWrongEpoch, failure.ErrQuotaExceeded) {
 		return nil
 	}
 	return err
@@ -159,13 +160,13 @@ func (g *group) submitAttestation(ctx context.Context, epoch uint64) error {
 	if err != nil || len(evictions) == 0 {
 		return err
 	}
-	statement := &escrowpb.Statement{GroupId: g.id[:], Epoch: epoch, Signer: g.device.User(), Evictions: evictions.List()}
+	statement := &escrowpb.Statement{GroupId: g.ID[:], Epoch: epoch, Signer: g.device.User(), Evictions: evictions.List()}
 	for _, eviction := range statement.Evictions {
 		eviction.IsReported, eviction.LastDepositEpoch = false, 0
 	}
 	request := &korvelv1.DepositEscrowRequest{Epoch: epoch}
-	err = g.compute(ctx, func(t *transaction) (err error) {
-		request.Attestation, err = escrow.SignAttestation(statement, t.mls.ExportSecrets().SignatureKey)
+	err = g.Compute(ctx, func(t *replica.Transaction) (err error) {
+		request.Attestation, err = escrow.SignAttestation(statement, t.MLS().ExportSecrets().SignatureKey)
 		return err
 	})
 	if err == nil {
@@ -186,5 +187,5 @@ func (g *group) scheduleAttestation(view groupstate.State) {
 func (g *group) requestAttestation(epoch uint64) {
 	g.escrow.lastOwnEpoch.Store(epoch)
 	g.escrow.needsAttestation.Store(true)
-	g.scheduleAttestation(g.getView())
+	g.scheduleAttestation(g.GetView())
 }

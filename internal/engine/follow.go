@@ -5,28 +5,26 @@ import (
 	"errors"
 	"fmt"
 
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
-	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 const (
 	foregroundFetchBytes = 1 << 20
 	estimatedRecordBytes = 2 << 10
-	// maxTransactionRecords bounds the time for which a transaction holds a CPU slot.
-	maxTransactionRecords = 32
 )
 
 // followLog is the background work that joins the group and applies its log.
 func (g *group) followLog(ctx context.Context) (err error) {
 	for err == nil {
-		switch g.planBackgroundStep() {
+		switch g.PlanBackgroundStep() {
 		case groupstate.StepApply:
-			if err = g.device.waitForOutputCapacity(ctx); err == nil {
+			if err = g.device.replicas.WaitForOutputCapacity(ctx); err == nil {
 				err = g.applyQueue(cpulimit.WithPriority(ctx, cpulimit.PriorityMessages))
 			}
 		case groupstate.StepFetch:
@@ -43,99 +41,57 @@ func (g *group) followLog(ctx context.Context) (err error) {
 	return err
 }
 
-func (g *group) planBackgroundStep() groupstate.Step {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.view.PlanBackgroundStep(g.queue.describe(g.view.Sequence))
-}
-
 func (g *group) fetchInBackground(ctx context.Context) error {
 	d := g.device
 	// Only followLog applies the records that arrive meanwhile, which may be those that fill the queues.
-	canAdvance := func() bool { return d.hasQueueCapacity() || len(g.getApplicableRecords()) > 0 }
-	if err := d.capacityChanged.WaitUntil(ctx, canAdvance); err != nil {
+	canAdvance := func() bool { return d.replicas.HasQueueCapacity() || len(g.GetApplicableRecords()) > 0 }
+	if err := d.replicas.WaitForCapacity(ctx, canAdvance); err != nil {
 		return err
 	}
 	return d.session.RunDeferred(ctx, func(ctx context.Context) error {
-		if g.planBackgroundStep() != groupstate.StepFetch || !d.hasQueueCapacity() {
+		if g.PlanBackgroundStep() != groupstate.StepFetch || !d.replicas.HasQueueCapacity() {
 			return nil
 		}
 		return g.obtainRecords(ctx)
 	})
 }
 
-// waitForOutputCapacity waits until the store and the application have taken enough of the earlier results.
-func (d *Device) waitForOutputCapacity(ctx context.Context) error {
-	if err := d.capacityChanged.WaitUntil(ctx, d.inbox.HasCapacity); err != nil {
-		return err
-	}
-	return d.writer.WaitForCapacity(ctx)
-}
-
 // followRemoval applies the removal in the account's index. A former member's entry also advances with a restore, or
 // with the removal of a leftover leaf. Only the group can tell those from the end of an eviction, which is a gap.
 func (g *group) followRemoval(ctx context.Context) error {
-	if g.getView().IsLost() { // The index does not show a recovery entry that precedes the removal.
-		if err := g.join(ctx); err != nil || g.getView().IsActive() {
+	if g.GetView().IsLost() { // The index does not show a recovery entry that precedes the removal.
+		if err := g.join(ctx); err != nil || g.GetView().IsActive() {
 			return err
 		}
 	}
-	view := g.getView()
+	view := g.GetView()
 	err := g.readLateMessages(ctx, view.GetLatestRemoval())
 	if err != nil {
 		return err
 	} else if !view.IsRemoved() {
-		return g.update((*transaction).applyIndexedRemoval)
+		return g.Update((*replica.Transaction).ApplyIndexedRemoval)
 	}
 	request := &korvelv1.FetchRequest{AfterSequence: view.Sequence, MaxBytes: 1}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if err != nil && !errors.Is(err, failure.ErrNotMember) {
 		return err
 	}
-	fetched := response.GetFetch()
-	endSequence := max(fetched.GetHeadSequence(), fetched.GetEvictionEndSequence())
-	return g.update(func(t *transaction) error {
-		if !t.IsRemoved() || !fetched.GetIsRemoved() || endSequence > t.Sequence {
-			return t.applyIndexedRemoval()
-		}
-		// With endSequence below the cursor, a restore may have lost records that the device has applied.
-		t.isOutsideMembership = endSequence == t.Sequence
-		t.Sequence = max(t.Sequence, view.GetLatestRemoval())
-		return nil
+	return g.Update(func(t *replica.Transaction) error {
+		return t.ApplyFetchedRemoval(response.GetFetch(), view.GetLatestRemoval())
 	})
-}
-
-func (t *transaction) applyIndexedRemoval() error {
-	if view := t.group.getView(); view.NeedsRemoval() {
-		sequence := view.GetLatestRemoval()
-		if t.IsRemoved() {
-			t.reportGap(sequence)
-			return nil
-		}
-		if view.Membership.GetJoinSequence() == 0 {
-			t.reportGap(sequence - 1)
-		} else { // Without a commit, the record at sequence can be a message.
-			t.reportGap(sequence)
-		}
-		t.reportLostJoin(view.Membership)
-		t.endMembership()
-		t.Sequence = max(t.Sequence, sequence)
-		t.addEvent(inbox.EventRemoved, &korvelv1.Record{Sequence: t.Sequence}, nil)
-	}
-	return nil
 }
 
 // endMembershipAtCursor applies a removal without a commit that the account's index no longer shows, because the
 // user has been added or reinstated since. fetched is the response for cursor.
 func (g *group) endMembershipAtCursor(cursor uint64, fetched *korvelv1.FetchResponse) error {
 	if fetched.GetFollowsRemoval() {
-		g.handleEvent(groupstate.JoinReported{Sequence: fetched.FirstSequence})
+		g.HandleEvent(groupstate.JoinReported{Sequence: fetched.FirstSequence})
 	} else if !fetched.GetIsRemoved() || fetched.HeadSequence != cursor {
 		return nil
 	}
-	g.handleEvent(groupstate.RemovalReported{Sequence: cursor})
-	err := g.updateActive((*transaction).applyIndexedRemoval)
-	if errors.Is(err, errNotActive) {
+	g.HandleEvent(groupstate.RemovalReported{Sequence: cursor})
+	err := g.UpdateActive((*replica.Transaction).ApplyIndexedRemoval)
+	if errors.Is(err, replica.ErrNotActive) {
 		return nil
 	}
 	return err
@@ -144,14 +100,14 @@ func (g *group) endMembershipAtCursor(cursor uint64, fetched *korvelv1.FetchResp
 // applySubmittedQueue is the job of work, which runs in a CPU slot. It leaves any waiting to followLog.
 func (g *group) applySubmittedQueue(work groupstate.Actions) {
 	var err error
-	hasCapacity := g.device.inbox.HasCapacity() && g.device.writer.HasCapacity()
+	hasCapacity := g.device.replicas.HasOutputCapacity()
 	if c := g.device.session.FindConnection(); hasCapacity && c != nil && c.AddWork() {
-		err = g.updateActive(func(t *transaction) error { return t.applyQueuedRecords(0) })
+		err = g.UpdateActive(func(t *replica.Transaction) error { return t.ApplyQueuedRecords(0) })
 		c.EndWork()
 	}
-	g.handleEvent(groupstate.WorkEnded{Work: work})
+	g.HandleEvent(groupstate.WorkEnded{Work: work})
 	if err != nil || !hasCapacity {
-		g.handleEvent(groupstate.WorkRequested{Work: groupstate.Follow})
+		g.HandleEvent(groupstate.WorkRequested{Work: groupstate.Follow})
 	} else {
 		g.schedule()
 	}
@@ -162,20 +118,20 @@ func (g *group) applyQueue(ctx context.Context) error {
 	// The account was synced after the records up to checkedHead were written.
 	var checkedHead uint64
 	for {
-		err := g.compute(ctx, func(t *transaction) error { return t.applyQueuedRecords(checkedHead) })
-		if errors.Is(err, errNotActive) {
+		err := g.Compute(ctx, func(t *replica.Transaction) error { return t.ApplyQueuedRecords(checkedHead) })
+		if errors.Is(err, replica.ErrNotActive) {
 			return nil
-		} else if errors.Is(err, errDepositPending) {
+		} else if errors.Is(err, replica.ErrDepositPending) {
 			if err := g.supplyPendingDeposit(ctx); err != nil {
 				return err
 			}
 			continue
-		} else if errors.Is(err, errWrapTableMissing) {
+		} else if errors.Is(err, replica.ErrWrapTableMissing) {
 			if err := g.fetchMissingWrapTable(ctx); err != nil {
 				return err
 			}
 			continue
-		} else if errors.Is(err, errVoucherPending) {
+		} else if errors.Is(err, replica.ErrVoucherPending) {
 			if err := g.fetchPendingVoucher(ctx); err != nil {
 				return err
 			}
@@ -183,23 +139,11 @@ func (g *group) applyQueue(ctx context.Context) error {
 		} else if !errors.Is(err, failure.ErrAccountBehind) {
 			return err
 		}
-		checkedHead = g.getView().Head
+		checkedHead = g.GetView().Head
 		if err := g.device.account.SyncSecrets(ctx); err != nil {
 			return err
 		}
 	}
-}
-
-func (t *transaction) applyQueuedRecords(checkedHead uint64) error {
-	records := t.group.getApplicableRecords()
-	for _, record := range records[:min(len(records), maxTransactionRecords)] {
-		if err := t.applyRecord(record, record.Sequence <= checkedHead); errors.Is(err, errCommitAbridged) {
-			return nil
-		} else if err != nil || !t.IsActive() {
-			return err
-		}
-	}
-	return nil
 }
 
 // fetchRecords queues the next records of the log, and reports those that are gone as a gap.
@@ -210,7 +154,7 @@ func (g *group) fetchRecords(ctx context.Context, maxBytes uint32) error {
 // fetchKnownRecords is fetchRecords for a caller that needs no current head, so the gateway may answer.
 // Concurrent callers share one response. It may return without a request, so the caller checks the view again.
 func (g *group) fetchKnownRecords(ctx context.Context) error {
-	if view := g.getView(); !view.NeedsRecords() {
+	if view := g.GetView(); !view.NeedsRecords() {
 		return nil
 	} else if !view.IsRefreshing() { // A refresh waits for no other work.
 		if err := g.logMutex.Lock(ctx); err != nil {
@@ -218,14 +162,14 @@ func (g *group) fetchKnownRecords(ctx context.Context) error {
 		}
 		defer g.logMutex.Unlock()
 	}
-	if len(g.getApplicableRecords()) > 0 || !g.getView().NeedsRecords() {
+	if len(g.GetApplicableRecords()) > 0 || !g.GetView().NeedsRecords() {
 		return nil
 	}
 	return g.sendFetch(ctx, &korvelv1.FetchRequest{MaxBytes: foregroundFetchBytes, AllowCached: true})
 }
 
 func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) error {
-	view := g.getView()
+	view := g.GetView()
 	request.AfterSequence, request.MaxBytes = view.Sequence, session.LimitFetchBytes(ctx, request.MaxBytes)
 	request.AllowAbridged = view.AcceptsAbridgedFetch()
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
@@ -240,7 +184,7 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 			return fmt.Errorf("%w: fetch after sequence %d returned sequence %d",
 				failure.ErrInvalidResponse, view.Sequence, records[0].Sequence)
 		}
-		lastMissing = getPreviousSequence(records[0])
+		lastMissing = replica.GetPreviousSequence(records[0])
 	} else if entry := view.Membership; entry.GetState() != korvelv1.Membership_MEMBER &&
 		entry.GetSequence() > lastMissing && entry.GetSequence() >= view.Sequence {
 		isRefused = true // A restore has ended the membership, so no record does.
@@ -250,47 +194,41 @@ func (g *group) sendFetch(ctx context.Context, request *korvelv1.FetchRequest) e
 		return err
 	}
 	if isRefused || lastMissing > view.Sequence {
-		err := g.updateActive(func(t *transaction) error {
+		err := g.UpdateActive(func(t *replica.Transaction) error {
 			if t.Sequence != view.Sequence {
 				return nil
 			}
-			t.reportGap(lastMissing)
-			if isRefused || len(records) == 0 && fetched.Epoch > t.Epoch {
-				t.loseSecrets(0)
-			} else {
-				// Siblings may have used message keys in the gap, so a commit must start new ratchets (P7).
-				t.requireCommit(backoff.DrawJitter(t.scaleByMembers(resyncDelayPerMember)))
-			}
+			t.SkipMissingRecords(lastMissing, isRefused || len(records) == 0 && fetched.Epoch > t.Epoch)
 			return nil
 		})
-		if err != nil && !errors.Is(err, errNotActive) {
+		if err != nil && !errors.Is(err, replica.ErrNotActive) {
 			return err
 		}
 	}
 	if fetched.GetIsRemoved() {
-		g.handleEvent(groupstate.RemovalReported{Sequence: fetched.HeadSequence})
+		g.HandleEvent(groupstate.RemovalReported{Sequence: fetched.HeadSequence})
 	}
 	g.shareCommits(records)
-	g.enqueueRecords(fetched.GetHeadSequence(), records, false) // A restore makes the sequences jump.
+	g.EnqueueRecords(fetched.GetHeadSequence(), records, false) // A restore makes the sequences jump.
 	if len(records) == 0 && !isRefused && lastMissing < view.Head {
 		// Only the index shows that a restore has ended the membership, and view may precede that.
 		if err := g.device.account.Sync(ctx); err != nil {
 			return err
-		} else if g.getView().Membership.GetSequence() > view.Membership.GetSequence() {
+		} else if g.GetView().Membership.GetSequence() > view.Membership.GetSequence() {
 			return g.sendFetch(ctx, request.CloneVT())
 		}
-		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", failure.ErrInvalidResponse, g.id, lastMissing, view.Head)
+		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", failure.ErrInvalidResponse, g.ID, lastMissing, view.Head)
 	}
 	return nil
 }
 
 // catchUp applies the log up to the head that is known now, or until the state is dropped.
 func (g *group) catchUp(ctx context.Context) (err error) {
-	target := g.getView().Head
-	for view := g.getView(); err == nil && view.IsActive() && view.Sequence < target; view = g.getView() {
-		if len(g.getApplicableRecords()) > 0 {
+	target := g.GetView().Head
+	for view := g.GetView(); err == nil && view.IsActive() && view.Sequence < target; view = g.GetView() {
+		if len(g.GetApplicableRecords()) > 0 {
 			err = g.applyQueue(ctx)
-		} else if g.getView().Sequence == view.Sequence {
+		} else if g.GetView().Sequence == view.Sequence {
 			err = g.fetchKnownRecords(ctx)
 		}
 	}
@@ -311,13 +249,13 @@ func (g *group) ensureCurrentWithoutRepair(ctx context.Context) error {
 func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) (err error) {
 	var window *sendWindow
 	for activation := (groupstate.Activation{MayAwaitRepair: mayAwaitRepair}); err == nil; {
-		switch activation.PlanStep(g.getView()) {
+		switch activation.PlanStep(g.GetView()) {
 		case groupstate.StepJoin:
 			err = g.join(ctx)
 		case groupstate.StepCatchUp:
 			err = g.catchUp(ctx)
 		case groupstate.StepApplyRemoval:
-			err = g.update((*transaction).applyIndexedRemoval)
+			err = g.Update((*replica.Transaction).ApplyIndexedRemoval)
 		case groupstate.StepAwaitRepair:
 			err = g.awaitRepair(ctx)
 		case groupstate.StepSyncAccount:
@@ -329,7 +267,7 @@ func (g *group) activateState(ctx context.Context, mayAwaitRepair bool) (err err
 			}
 			err = g.attemptSharedResync(ctx, window, activation.RetryCount)
 		case groupstate.StepRefuse:
-			return &missingLeafError{g.device.User(), g.id}
+			return &api.MissingLeafError{User: g.device.User(), Group: g.ID}
 		default:
 			return nil
 		}
@@ -342,11 +280,11 @@ func (g *group) sync(ctx context.Context) error {
 	if err := g.join(ctx); err != nil {
 		return err
 	}
-	if g.getView().IsActive() {
+	if g.GetView().IsActive() {
 		if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
 			return err
 		}
 	}
-	g.handleEvent(groupstate.HeadVerified{})
+	g.HandleEvent(groupstate.HeadVerified{})
 	return g.ensureCurrent(ctx)
 }

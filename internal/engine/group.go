@@ -10,6 +10,8 @@ import (
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -27,8 +29,8 @@ import (
 //  6. secrets.mutex
 //  7. mutex
 type group struct {
+	replica.Replica
 	device *Device
-	id     api.GroupID
 	// callCount and isPermanent are guarded by Device.groupsMutex.
 	callCount   int32
 	isPermanent bool
@@ -41,45 +43,46 @@ type group struct {
 	// startedJoins numbers the attempts to join. completedJoin is guarded by logMutex.
 	startedJoins  atomic.Uint32
 	completedJoin uint32
-	// pushedSequence is that of the latest pushed record that may be another user's message.
-	pushedSequence atomic.Uint64
-	secrets        secretSlot
-	escrow         escrowState
-	vouchedTree    atomic.Pointer[vouchedTree]
+	escrow        escrowState
 	// isRejoinRefused reports that the group or the account was full at a rejoin since the latest link began.
 	isRejoinRefused atomic.Bool
 
-	// mutex guards the remaining fields.
-	mutex sync.Mutex
-	view  groupstate.State
-	queue recordQueue
-	// pushedCommits is nil unless the group is lost.
-	pushedCommits []*korvelv1.Record
+	windowMutex sync.Mutex
 	// sendWindow is nil while no send or commit is running.
 	sendWindow *sendWindow
-	// seenRemovals replaces the rows of rememberRemoval on a device without a store.
-	seenRemovals map[string]uint64
 }
 
-// getView returns a snapshot of the group's state machine.
-func (g *group) getView() groupstate.State {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.view
+func newGroup(d *Device, id api.GroupID) *group {
+	g := &group{device: d}
+	g.Initialize(id, d.replicas, replicaOwner{g})
+	return g
 }
 
-// handleEvent returns the state after event. It does not block.
-func (g *group) handleEvent(event groupstate.Event) (view groupstate.State) {
-	g.mutex.Lock()
-	actions := g.view.HandleEvent(event)
-	g.queue.trim(g.device, &g.view.Progress)
-	if !g.view.IsLost() {
-		g.pushedCommits = nil
-	}
-	view = g.view
-	g.mutex.Unlock()
-	g.performActions(actions, &view)
-	return view
+// replicaOwner implements replica.Owner.
+type replicaOwner struct{ group *group }
+
+func (o replicaOwner) PerformActions(actions groupstate.Actions, view groupstate.State) {
+	o.group.performActions(actions, view)
+}
+
+// HandleDiscardedState schedules the group from another goroutine, because that may need the secrets.
+func (o replicaOwner) HandleDiscardedState() {
+	o.group.device.session.ScheduleTask(&session.Task{}, func(context.Context) error {
+		o.group.schedule()
+		return nil
+	})
+}
+
+func (o replicaOwner) HandleRestore(sequence uint64) {
+	o.group.device.session.ScheduleTask(&session.Task{}, func(ctx context.Context) error { return o.group.repeatLostRemovals(ctx, sequence) })
+}
+
+func (o replicaOwner) HandleCarriedEdit(nonce []byte, record *korvelv1.Record) {
+	o.group.completeEdit(nonce, record)
+}
+
+func (o replicaOwner) ReportLeaf(request *korvelv1.ReportVerifiedEpochsRequest) {
+	o.group.reportLeaf(request)
 }
 
 // schedule starts the background work that the group needs. It does not block.
@@ -89,12 +92,7 @@ func (g *group) schedule() {
 		NowMs:    d.session.Clock().ReadTime().UnixMilli(),
 		IsOnline: c != nil && c.Context().Err() == nil, IsPassive: d.config.Hooks.DisableRefresh,
 	}
-	g.mutex.Lock()
-	event.Queue = g.queue.describe(g.view.Sequence)
-	actions := g.view.HandleEvent(event)
-	view := g.view
-	g.mutex.Unlock()
-	g.performActions(actions, &view)
+	view := g.Poll(event)
 	g.scheduleAttestation(view)
 	g.scheduleEvictionCheck(view)
 	g.scheduleRebuild(view)
@@ -103,7 +101,7 @@ func (g *group) schedule() {
 	}
 }
 
-func (g *group) performActions(actions groupstate.Actions, view *groupstate.State) {
+func (g *group) performActions(actions groupstate.Actions, view groupstate.State) {
 	d := g.device
 	for ; actions != 0; actions &= actions - 1 {
 		switch action := actions & -actions; action {
@@ -122,15 +120,13 @@ func (g *group) performActions(actions groupstate.Actions, view *groupstate.Stat
 		case groupstate.Download:
 			d.scheduleDownloads()
 		case groupstate.WakeFetch:
-			if !d.hasQueueCapacity() {
-				d.capacityChanged.Broadcast()
-			}
+			d.replicas.WakeCapacityWaiters()
 		case groupstate.WakeRepairWaiters:
 			d.repairChanged.Broadcast()
 		case groupstate.SetTimer:
 			dueTime, _ := view.GetMaintenanceTime()
 			time.AfterFunc(time.UnixMilli(dueTime).Sub(d.session.Clock().ReadTime())+time.Millisecond, func() {
-				g.handleEvent(groupstate.TimerFired{})
+				g.HandleEvent(groupstate.TimerFired{})
 				g.schedule()
 			})
 		}
@@ -142,18 +138,22 @@ func (g *group) spawnWork(work groupstate.Actions, step func(context.Context) er
 	d, c := g.device, g.device.session.FindConnection()
 	isStarted := c != nil && c.Spawn(func() {
 		d.session.Retry(c.Context(), step)
-		g.handleEvent(groupstate.WorkEnded{Work: work})
+		g.HandleEvent(groupstate.WorkEnded{Work: work})
 	})
 	if isStarted {
 		return
 	}
-	g.handleEvent(groupstate.WorkAborted{Work: work})
+	g.HandleEvent(groupstate.WorkAborted{Work: work})
 	if d.session.FindConnection() != c { // The abort may have dropped a request of the newer connection.
-		g.handleEvent(groupstate.WorkRequested{Work: work})
+		g.HandleEvent(groupstate.WorkRequested{Work: work})
 	}
 }
 
 // call sends request for this group.
 func (g *group) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
-	return g.device.session.CallGroup(ctx, g.id[:], request)
+	return g.device.session.CallGroup(ctx, g.ID[:], request)
+}
+
+func (g *group) newBuilder(t *replica.Transaction) handshake.Builder {
+	return g.device.handshakes.NewBuilder(&g.Replica, t)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/replica"
 )
 
 func (d *Device) findGroup(id api.GroupID) *group {
@@ -30,7 +32,7 @@ func (d *Device) getOrAddGroup(id api.GroupID) *group {
 
 func (d *Device) getOrAddGroupLocked(id api.GroupID) *group {
 	if d.groups[id] == nil {
-		d.groups[id] = &group{device: d, id: id}
+		d.groups[id] = newGroup(d, id)
 	}
 	return d.groups[id]
 }
@@ -53,7 +55,28 @@ func (g *group) release() {
 	if g.callCount > 0 || g.isPermanent {
 		return
 	}
-	if view := g.getView(); view.IsNew() && view.GetLatestJoin() == 0 {
-		delete(d.groups, g.id)
+	if view := g.GetView(); view.IsNew() && view.GetLatestJoin() == 0 {
+		delete(d.groups, g.ID)
 	}
 }
+
+// preloadStates starts loading what a commit needs in each group, if the cache can hold them all. It uses the
+// time in which a report is on its way.
+func (d *Device) preloadStates() {
+	groups, c := d.getGroups(), d.session.FindConnection()
+	if d.writer == nil || c == nil || len(groups) > d.config.MaxLoadedGroups {
+		return
+	}
+	c.Spawn(func() {
+		for _, g := range groups {
+			// The refresh reports a failure.
+			_ = g.Compute(cpulimit.WithPriority(c.Context(), cpulimit.PriorityHandshakes), func(t *replica.Transaction) error {
+				_, err := t.MLS().Tree().CountPathCiphertexts(t.MLS().OwnIndex(), maxPreloadedCiphertexts)
+				return err
+			})
+		}
+	})
+}
+
+// maxPreloadedCiphertexts keeps preloadStates from loading a large blank tree.
+const maxPreloadedCiphertexts = 128

@@ -7,5 +7,5 @@ func (d *Device) CountGroupEntries() int { return len(d.getGroups()) }
 
 // IsGroupIndexed reports whether the device has the group's entry of the account's membership index.
 func (d *Device) IsGroupIndexed(id api.GroupID) bool {
-	return d.getOrAddGroup(id).getView().Membership != nil
+	return d.getOrAddGroup(id).GetView().Membership != nil
 }

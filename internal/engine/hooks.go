@@ -2,11 +2,8 @@ package engine
 
 import (
 	"context"
-	"slices"
 
 	"korvel.example/korvel/internal/engine/api"
-	"korvel.example/korvel/internal/engine/trust"
-	"korvel.example/korvel/mls"
 )
 
 // Hooks holds every setting that exists only for tests and the simulator. The zero value is the
@@ -37,24 +34,4 @@ func (h *Hooks) delayInvitedRequest(ctx context.Context, byteCount int) {
 	if h.DelayInvitedRequest != nil {
 		h.DelayInvitedRequest(ctx, byteCount)
 	}
-}
-
-// servesOtherUser reports whether a commit has a proposal of the service, or raises the revocation count of
-// another user's leaf by an Update or by a Remove and an Add.
-func servesOtherUser(summary *mls.CommitSummary) bool {
-	previousCounts := map[string]uint64{}
-	for _, change := range slices.Concat(summary.Removed, summary.Updated) {
-		if change.New == nil || change.Index != summary.Committer {
-			previous := trust.ReadCredential(change.Old.Credential)
-			previousCounts[previous.User] = previous.RevocationCount
-		}
-	}
-	isRefresh := func(change mls.LeafChange) bool {
-		next := trust.ReadCredential(change.New.Credential)
-		previousCount, hadLeaf := previousCounts[next.User]
-		return hadLeaf && next.RevocationCount > previousCount
-	}
-	isByService := func(proposal mls.VerifiedProposal) bool { return proposal.Sender.Type == mls.SenderExternal }
-	return slices.ContainsFunc(summary.Proposals, isByService) ||
-		len(previousCounts) > 0 && slices.ContainsFunc(slices.Concat(summary.Added, summary.Updated), isRefresh)
 }

@@ -142,7 +142,7 @@ func (s *idempotentSend) saveRequest(request *korvelv1.SendRequest, epoch uint64
 func (m *outgoingMessage) sendOnce(ctx context.Context) (position api.Position, err error) {
 	d, s := m.group.device, m.idempotency
 	defer d.session.ScheduleTask(&d.sendLog.cleanupTask, d.cleanSendLog)
-	s.storeKey = fmt.Sprintf("%s%s/%x", persist.SentPrefix, m.group.id, sha256.Sum256([]byte("korvel idempotency key "+s.key)))
+	s.storeKey = fmt.Sprintf("%s%s/%x", persist.SentPrefix, m.group.ID, sha256.Sum256([]byte("korvel idempotency key "+s.key)))
 	mac := hmac.New(sha256.New, []byte(s.key))
 	mac.Write(m.plaintext)
 	err = s.useEntry(ctx, func() (err error) {
@@ -164,7 +164,7 @@ func (m *outgoingMessage) sendOnce(ctx context.Context) (position api.Position, 
 // message is encrypted again only after a refusal, so at most one of its requests can be accepted.
 func (m *outgoingMessage) resumeSend(ctx context.Context) (_ api.Position, err error) {
 	stored := &m.idempotency.stored
-	ctx, tracker := m.group.trackOutcome(ctx, m.group.getView().Sequence)
+	ctx, tracker := m.group.trackOutcome(ctx, m.group.GetView().Sequence)
 	m.idempotency.tracker = tracker
 	defer func() { err = tracker.qualifyError(ctx, err) }()
 	if stored.Sequence != 0 {

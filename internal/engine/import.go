@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -52,11 +53,7 @@ func (d *Device) ImportGroup(
 		return err
 	}
 	d.account.ImportMembership(membership)
-	err = d.findGroup(api.GroupID(membership.GroupId)).update(func(t *transaction) error {
-		t.Join(membership.Sequence, 0, 0) // With epoch 0, the state counts as verified since the creation.
-		t.enterEpoch(state, ownLeaf, nil)
-		return nil
-	})
+	err = d.findGroup(api.GroupID(membership.GroupId)).AdoptBuiltState(membership.Sequence, state, ownLeaf)
 	if err != nil {
 		return err
 	}
@@ -81,10 +78,10 @@ func (d *Device) VerifyImportedGroup(ctx context.Context, id api.GroupID) error 
 	if err != nil {
 		return err
 	}
-	return g.updateActive(func(t *transaction) error {
+	return g.UpdateActive(func(t *replica.Transaction) error {
 		if published.HeadSequence != t.Sequence {
 			return fmt.Errorf("%w: head_sequence is %d, expected %d", failure.ErrInvalidResponse, published.HeadSequence, t.Sequence)
 		}
-		return t.mls.Public().VerifyGroupInfo(info)
+		return t.MLS().Public().VerifyGroupInfo(info)
 	})
 }

@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
-	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -26,8 +27,8 @@ func (g *group) acceptInvitation(invitation *korvelv1.CommitInvitation) {
 	ctx := c.Context()
 	if len(invitation.Replacements) > 0 {
 		// The scheduler bounds the use of the link, and resyncs instead of replaying a long backlog.
-		if queryScheduler(&d.refresher, func(s *refresh.Scheduler) bool { return s.IsResponsibleFor(g.id) }) {
-			d.refresher.handleEvent(refresh.InvitationReceived{ID: g.id, Replacements: invitation.Replacements})
+		if queryScheduler(&d.refresher, func(s *refresh.Scheduler) bool { return s.IsResponsibleFor(g.ID) }) {
+			d.refresher.handleEvent(refresh.InvitationReceived{ID: g.ID, Replacements: invitation.Replacements})
 			return
 		}
 		ctx = session.WithUrgency(ctx)
@@ -41,8 +42,8 @@ func (g *group) acceptInvitation(invitation *korvelv1.CommitInvitation) {
 func (g *group) answerInvitation(ctx context.Context, invitation *korvelv1.CommitInvitation) {
 	ctx, cancel := context.WithTimeout(ctx, invitationTimeout)
 	defer cancel()
-	if err := g.commitInvited(ctx, invitation); err != nil && !failure.IsAny(err, errStateChanged, errNotActive) {
-		g.device.config.Logger.Info("invited commit failed", "group", g.id, "epoch", invitation.Epoch, "error", err)
+	if err := g.commitInvited(ctx, invitation); err != nil && !failure.IsAny(err, handshake.ErrStateChanged, replica.ErrNotActive) {
+		g.device.config.Logger.Info("invited commit failed", "group", g.ID, "epoch", invitation.Epoch, "error", err)
 	}
 }
 
@@ -64,48 +65,34 @@ func (g *group) commitInvited(ctx context.Context, invitation *korvelv1.CommitIn
 	if err != nil {
 		return err
 	}
-	var prepared *submission
-	err = g.compute(ctx, func(t *transaction) (err error) {
-		if err := t.applyQueuedRecords(0); err != nil || !t.IsActive() || t.Epoch != invitation.Epoch {
-			return errStateChanged
+	var prepared *handshake.Submission
+	err = g.Compute(ctx, func(t *replica.Transaction) (err error) {
+		if err := t.ApplyQueuedRecords(0); err != nil || !t.IsActive() || t.Epoch != invitation.Epoch {
+			return handshake.ErrStateChanged
 		}
 		if len(invitation.Replacements) > 0 {
-			prepared, err = t.prepareReplacements(invitation.Replacements, generation)
+			prepared, err = g.newBuilder(t).PrepareReplacements(invitation.Replacements, generation)
 		} else {
-			prepared, err = t.prepareHandshake(commitPlan{}, nil, generation)
+			prepared, err = g.newBuilder(t).Prepare(handshake.Plan{}, nil, generation)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	prepared.request.GetCommit().Invited = true
-	d.config.Hooks.delayInvitedRequest(ctx, invitation.SizeVT()+prepared.request.SizeVT())
+	prepared.Request.GetCommit().Invited = true
+	d.config.Hooks.delayInvitedRequest(ctx, invitation.SizeVT()+prepared.Request.SizeVT())
 	_, err = g.submit(ctx, prepared)
 	return err
 }
 
 // catchUpForInvitation applies the log up to epoch. An invitation can overtake the push of a commit.
 func (g *group) catchUpForInvitation(ctx context.Context, epoch uint64) error {
-	if g.getView().Epoch >= epoch {
+	if g.GetView().Epoch >= epoch {
 		return nil
-	} else if err := g.catchUp(ctx); err != nil || g.getView().Epoch >= epoch {
+	} else if err := g.catchUp(ctx); err != nil || g.GetView().Epoch >= epoch {
 		return err
 	}
 	g.device.config.Hooks.delayInvitedRequest(ctx, 0)
 	return g.sync(ctx)
-}
-
-// verifyHeldProposals returns the valid Updates among records. The service cannot check a membership tag.
-func (t *transaction) verifyHeldProposals(records []*korvelv1.Record) (held [][]byte) {
-	for _, record := range records {
-		message, err := parseProposal(record.Body, mls.SenderMember, mls.ProposalUpdate)
-		if err == nil {
-			_, err = t.mls.VerifyProposal(message)
-		}
-		if err == nil {
-			held = append(held, record.Body)
-		}
-	}
-	return held
 }

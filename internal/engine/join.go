@@ -6,14 +6,12 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"time"
 
 	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/internal/engine/inbox"
-	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
@@ -21,38 +19,16 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// firstUpdateDelay is the minimum time from a leaf that has a KeyPackage's key to its update.
-const firstUpdateDelay = time.Minute
-
 // maxJoinAttempts bounds the trees that a stolen sibling's unusable joins make the device download.
 const maxJoinAttempts = 64
 
 // errLostJoin reports a restore while the device was reading the records before a join.
 var errLostJoin = fmt.Errorf("%w: a restore has lost it", failure.ErrUnusableJoin)
 
-// joinedState is the device's first state of a membership.
-type joinedState struct {
-	virtualclient.Joined
-	sequence uint64
-	// previousMemberSequence is the user's last record before sequence, which the device may have missed.
-	previousMemberSequence uint64
-	externalKey            []byte
-	// earlierRecoveryKey, which may be nil, stays the recovery key if externalKey is wrong.
-	earlierRecoveryKey *storepb.RecoveryKey
-	// author made the join at unixMs. Neither is known for a state that a sibling transferred.
-	author string
-	unixMs int64
-	// evictionSequence is not zero if the join ends an eviction.
-	evictionSequence uint64
-	// unconfirmedEpoch is as in GetJoinResponse.
-	unconfirmedEpoch uint64
-	isWelcome        bool
-}
-
 // join follows the user's next recovery entry, Welcome, creation or external commit, if the group is not active.
 // If that is impossible it returns nil and leaves the group inactive. Calls share an attempt that starts after them.
 func (g *group) join(ctx context.Context) error {
-	if g.getView().IsActive() {
+	if g.GetView().IsActive() {
 		return nil
 	}
 	earlierJoins := g.startedJoins.Load()
@@ -75,7 +51,7 @@ func (g *group) attemptJoin(ctx context.Context) error {
 	if err := g.resumeImport(ctx); err != nil {
 		return err
 	}
-	view := g.getView()
+	view := g.GetView()
 	if view.IsActive() {
 		return nil
 	}
@@ -88,33 +64,28 @@ func (g *group) attemptJoin(ctx context.Context) error {
 		err = g.verifyJoinedTree(ctx, joined.Group)
 	}
 	if err == nil {
-		err = g.readLateMessages(ctx, cmp.Or(joined.evictionSequence, joined.sequence))
+		err = g.readLateMessages(ctx, cmp.Or(joined.EvictionSequence, joined.Sequence))
 	}
 	if err == nil {
 		err = g.readEvictedPeriod(ctx, joined)
 	}
 	if err == nil {
-		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
+		return g.Update(func(t *replica.Transaction) error { return t.AdoptJoin(joined) })
 	} else if !failure.IsUnusable(err) {
 		return err
 	}
-	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.id, "error", err)
-	err = g.update(func(t *transaction) error {
-		if latest := view.GetLatestJoin(); t.IsLost() {
-			t.recordMalformedWelcome(err)
-		} else if latest > t.Sequence {
-			// The cursor stays, so the next gap also covers the memberships before this join (P7).
-			t.loseSecrets(0)
-		}
+	g.device.config.Logger.Info("join is unusable", "user", g.device.User(), "group", g.ID, "error", err)
+	err = g.Update(func(t *replica.Transaction) error {
+		t.RecordUnusableJoin(view.GetLatestJoin(), err)
 		return nil
 	})
-	g.handleEvent(groupstate.JoinFailed{Sequence: view.GetLatestJoin()})
+	g.HandleEvent(groupstate.JoinFailed{Sequence: view.GetLatestJoin()})
 	return err
 }
 
 // findUsableJoin tries the joins that the device has missed in order, since it can read the most messages from the
 // earliest (P7). After maxJoinAttempts it tries the latest.
-func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
+func (g *group) findUsableJoin(ctx context.Context, view groupstate.State) (*replica.JoinedState, error) {
 	a, membership := g.device.account, view.Membership
 	if membership != nil && view.NeedsJoin() && membership.JoinSequence == view.GetLatestJoin() &&
 		membership.RevocationCount < a.GetRecoveryCount() {
@@ -148,11 +119,11 @@ func (g *group) downloadJoin(ctx context.Context, view groupstate.State, minSequ
 	needsTree := g.device.mlsConfig.Cache == nil && view.NeedsJoin() && !view.IsStale(g.device.account.GetRevocationCount())
 	request := &korvelv1.GetJoinRequest{OmitTree: !needsTree, MinSequence: minSequence}
 	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetJoin{GetJoin: request}})
-	g.handleEvent(groupstate.JoinReported{Sequence: response.GetJoin().GetLatestSequence()})
+	g.HandleEvent(groupstate.JoinReported{Sequence: response.GetJoin().GetLatestSequence()})
 	return response.GetJoin(), err
 }
 
-func (g *group) followJoin(ctx context.Context, view groupstate.State, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+func (g *group) followJoin(ctx context.Context, view groupstate.State, join *korvelv1.GetJoinResponse) (*replica.JoinedState, error) {
 	epoch := join.GetTreeEpoch()
 	if join.GetKind() == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		epoch++
@@ -171,16 +142,16 @@ func (g *group) followJoin(ctx context.Context, view groupstate.State, join *kor
 	}
 	joined, err := follow(ctx, join)
 	if err == nil {
-		joined.sequence, joined.previousMemberSequence, joined.externalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
-		joined.author, joined.unixMs = cmp.Or(joined.author, g.device.User()), join.UnixMs
-		joined.evictionSequence, joined.unconfirmedEpoch = join.EvictionSequence, join.UnconfirmedEpoch
-	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && isSecretDefect(err) {
-		err = &malformedWelcomeError{err, epoch}
+		joined.Sequence, joined.PreviousMemberSequence, joined.ExternalKey = join.Sequence, join.PreviousMemberSequence, join.ExternalPub
+		joined.Author, joined.UnixMs = cmp.Or(joined.Author, g.device.User()), join.UnixMs
+		joined.EvictionSequence, joined.UnconfirmedEpoch = join.EvictionSequence, join.UnconfirmedEpoch
+	} else if join.GetKind() == korvelv1.GetJoinResponse_WELCOME && replica.IsSecretDefect(err) {
+		err = &replica.MalformedWelcomeError{Cause: err, Epoch: epoch}
 	}
 	return joined, err
 }
 
-func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinResponse) (*replica.JoinedState, error) {
 	message, err := parseWelcome(join.Message)
 	if err != nil {
 		return nil, failure.MarkUnusable(err)
@@ -208,7 +179,7 @@ func (g *group) followWelcome(ctx context.Context, join *korvelv1.GetJoinRespons
 	}
 	inviter := pendingchange.FindInviter(
 		joined.Group.Public(), korvelv1.GetIncarnation(join.Sequence), welcome.GroupInfo.Extensions, welcome.KeyPackageRef())
-	return &joinedState{Joined: *joined, author: cmp.Or(inviter, trust.ReadCredential(signer.Credential).User), isWelcome: true}, nil
+	return &replica.JoinedState{Joined: *joined, Author: cmp.Or(inviter, trust.ReadCredential(signer.Credential).User), IsWelcome: true}, nil
 }
 
 func parseWelcome(data []byte) (*mls.Welcome, error) {
@@ -236,7 +207,7 @@ func (g *group) buildPublicGroup(ctx context.Context, groupInfo, encodedTree []b
 }
 
 // followSibling derives the state after a creation or external commit by any device of the user.
-func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinResponse) (*joinedState, error) {
+func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinResponse) (*replica.JoinedState, error) {
 	public, err := g.buildPublicGroup(ctx, join.GetGroupInfo(), join.GetTree())
 	if err != nil {
 		return nil, err
@@ -246,7 +217,7 @@ func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinRespons
 		if err != nil {
 			return nil, failure.MarkUnusable(err)
 		}
-		return &joinedState{Joined: *joined}, nil
+		return &replica.JoinedState{Joined: *joined}, nil
 	}
 	commit, err := mls.ParseMessage(join.Message)
 	if err != nil {
@@ -256,21 +227,13 @@ func (g *group) followSibling(ctx context.Context, join *korvelv1.GetJoinRespons
 	if err != nil {
 		return nil, failure.MarkUnusable(err)
 	}
-	return &joinedState{Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}}, nil
-}
-
-// checkContext refuses the context of another group.
-func (g *group) checkContext(groupContext *mls.GroupContext) error {
-	if !bytes.Equal(groupContext.GroupID, g.id[:]) {
-		return fmt.Errorf("%w: group_id is %x, expected %s", mls.ErrWrongGroup, groupContext.GroupID, g.id)
-	}
-	return nil
+	return &replica.JoinedState{Joined: virtualclient.Joined{Group: processed.Group, Operation: processed.Operation}}, nil
 }
 
 // obtainTree returns the validated tree of groupContext from the cache, encoded or the service.
 func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, encoded []byte) (tree *mls.Tree, err error) {
 	d := g.device
-	if err := g.checkContext(groupContext); err != nil {
+	if err := api.CheckContext(g.ID, groupContext); err != nil {
 		return nil, failure.MarkUnusable(err)
 	}
 	if cache := d.mlsConfig.Cache; cache != nil {
@@ -278,7 +241,7 @@ func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, 
 			return tree, nil
 		}
 		// Thousands of devices that one commit added would otherwise all download the same tree.
-		mutex := &d.config.Shared.downloadMutexes[crc32.ChecksumIEEE(g.id[:])%downloadMutexCount]
+		mutex := &d.config.Shared.downloadMutexes[crc32.ChecksumIEEE(g.ID[:])%downloadMutexCount]
 		if err := mutex.Lock(ctx); err != nil {
 			return nil, err
 		}
@@ -302,38 +265,6 @@ func (g *group) obtainTree(ctx context.Context, groupContext *mls.GroupContext, 
 	return tree, err
 }
 
-func (t *transaction) adoptJoin(joined *joinedState) error {
-	ownLeaf, err := joined.Group.OwnLeaf()
-	if err != nil {
-		return err
-	}
-	mayBeReplacement := joined.previousMemberSequence+1 == joined.sequence
-	if t.IsLost() {
-		t.reportGap(joined.sequence - 1)
-	} else {
-		t.reportGap(min(joined.previousMemberSequence, joined.sequence-1))
-	}
-	t.Join(joined.sequence, joined.Group.Epoch(), joined.unconfirmedEpoch)
-	t.enterEpoch(joined.Group, ownLeaf, joined.Operation)
-	if isWrongExternalKey(t.mls, joined.externalKey) {
-		t.recordWrongExternalKey(cmp.Or(joined.earlierRecoveryKey, newMissingRecoveryKey(t.Epoch)))
-	}
-	if joined.isWelcome { // Only another user can have made that commit (I3).
-		t.AddVerifiedEpoch(t.Epoch)
-	}
-	if joined.isWelcome && !mayBeReplacement {
-		t.startLeafReport()
-	}
-	if joined.LastResort {
-		t.scheduleSelfUpdate(0, lastResortDelayPerMember)
-	}
-	t.addEvent(inbox.EventJoined, &korvelv1.Record{Sequence: t.Sequence, Epoch: t.Epoch, User: joined.author, UnixMs: joined.unixMs}, nil)
-	t.group.device.observe(api.Observation{
-		Kind: api.ObservedJoin, Group: t.group.id, Sequence: t.Sequence, Epoch: t.Epoch, EpochAuthenticator: t.mls.EpochAuthenticator(),
-	})
-	return nil
-}
-
 // CreateGroup creates a group whose only member is the user.
 func (d *Device) CreateGroup(ctx context.Context) (api.GroupID, error) {
 	id := api.NewGroupID()
@@ -349,7 +280,7 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id api.GroupID) error {
 		return fmt.Errorf("%w: %w", failure.ErrGroupExists, err)
 	} else if err != nil {
 		return err
-	} else if view := g.getView(); groupstate.IsLaterIncarnation(view.Sequence, view.CredentialEpoch) {
+	} else if view := g.GetView(); groupstate.IsLaterIncarnation(view.Sequence, view.CredentialEpoch) {
 		// A restore may have lost an earlier copy of the request, whose secrets a sibling has used and deleted.
 		return d.ResyncGroup(ctx, id)
 	}
@@ -357,12 +288,12 @@ func (d *Device) CreateGroupWithID(ctx context.Context, id api.GroupID) error {
 }
 
 func (g *group) submitCreation(ctx context.Context) error {
-	d, id := g.device, g.id
+	d, id := g.device, g.ID
 	if err := g.logMutex.Lock(ctx); err != nil {
 		return err
 	}
 	defer g.logMutex.Unlock()
-	if view := g.getView(); !view.IsNew() && !view.IsRemoved() { // A restore may have lost the group.
+	if view := g.GetView(); !view.IsNew() && !view.IsRemoved() { // A restore may have lost the group.
 		return fmt.Errorf("%w: %w: group %s", failure.ErrGroupExists, failure.ErrAlreadyMember, id)
 	}
 	defer g.schedule()
@@ -385,9 +316,9 @@ func (g *group) submitCreation(ctx context.Context) error {
 			d.account.ConsumeIfRefused(created.Operation, err)
 			return err
 		}
-		joined := &joinedState{
-			Joined: *created, sequence: response.GetCommit().GetSequence(), author: d.User(), unixMs: d.session.Clock().ReadTime().UnixMilli(),
+		joined := &replica.JoinedState{
+			Joined: *created, Sequence: response.GetCommit().GetSequence(), Author: d.User(), UnixMs: d.session.Clock().ReadTime().UnixMilli(),
 		}
-		return g.update(func(t *transaction) error { return t.adoptJoin(joined) })
+		return g.Update(func(t *replica.Transaction) error { return t.AdoptJoin(joined) })
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/protocol/wrap"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -17,25 +16,13 @@ import (
 // A commit that desynchronizes the device does not close the epochs before it, and a member who has not seen it
 // still sends in those. The device keeps their unused message keys until its next join (P7).
 
-func (t *transaction) encodeLastEpochs() string {
-	last := &storepb.LastEpochs{
-		MessageKeys: map[uint64][]byte{}, GroupContexts: map[uint64][]byte{}, SentMessages: t.sentMessages,
-	}
-	for epoch := t.Epoch - min(t.Epoch, korvelv1.MessageEpochWindow); epoch <= t.Epoch; epoch++ {
-		if keys, err := t.mls.ExportMessageKeys(epoch); err == nil {
-			last.MessageKeys[epoch], last.GroupContexts[epoch] = keys, t.mls.FindContext(epoch).Marshal()
-		}
-	}
-	return string(persist.EncodeChange("", last).Value)
-}
-
 // readLateMessages delivers the messages of Progress.LastEpochs between the cursor and endSequence.
 func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error {
-	view, last := g.getView(), &storepb.LastEpochs{}
+	view, last := g.GetView(), &storepb.LastEpochs{}
 	if view.LastEpochs == "" {
 		return nil
 	} else if err := last.UnmarshalVT([]byte(view.LastEpochs)); err != nil {
-		return fmt.Errorf("%w: decoding last_epochs of group %s: %w", failure.ErrStorage, g.id, err)
+		return fmt.Errorf("%w: decoding last_epochs of group %s: %w", failure.ErrStorage, g.ID, err)
 	}
 	r := newExportedKeyReader(g)
 	r.sentMessages = last.SentMessages

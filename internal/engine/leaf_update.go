@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
 )
 
 // leafUpdates is what the concurrent calls of updateLeaf share. A nil *leafUpdates records nothing.
@@ -45,7 +46,7 @@ func (g *group) updateLeaf(ctx context.Context) (api.Position, error) {
 	updates.addWaiter(callNumber, cancel)
 	var position api.Position
 	var err error
-	done, acquired := make(chan struct{}), g.device.acquireGroup(g.id)
+	done, acquired := make(chan struct{}), g.device.acquireGroup(g.ID)
 	g.openSendWindow()
 	go func() {
 		defer close(done)
@@ -100,7 +101,7 @@ func (u *leafUpdates) removeCommit(callNumber uint64) {
 }
 
 func (g *group) commitLeafUpdate(ctx context.Context, updates *leafUpdates, callNumber uint64) (api.Position, error) {
-	position, err := g.commit(ctx, commitPlan{leafUpdates: updates, isObsolete: func(groupstate.State) bool {
+	position, err := g.commit(ctx, handshake.Plan{IsLeafUpdate: true, IsObsolete: func(groupstate.State) bool {
 		update := updates.latest.Load()
 		return update != nil && update.callCount >= callNumber
 	}})
@@ -108,6 +109,15 @@ func (g *group) commitLeafUpdate(ctx context.Context, updates *leafUpdates, call
 		position = updates.latest.Load().position
 	}
 	return position, err
+}
+
+// findLeafUpdates returns nil unless plan is that of updateLeaf, which keeps the window open.
+func (g *group) findLeafUpdates(plan handshake.Plan) *leafUpdates {
+	if !plan.IsLeafUpdate {
+		return nil
+	}
+	defer g.closeSendWindow()
+	return &g.openSendWindow().leafUpdates
 }
 
 func (u *leafUpdates) getCallCount() uint64 {

@@ -6,7 +6,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/mls"
+	"korvel.example/korvel/internal/engine/handshake"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -23,7 +23,7 @@ func (d *Device) prepareLink(ctx context.Context, key []byte) error {
 }
 
 func (g *group) isEvictable() bool {
-	view, count := g.getView(), g.device.account.GetRevocationCount()
+	view, count := g.GetView(), g.device.account.GetRevocationCount()
 	// The records before the refresh may be wrapped for the present devices only.
 	precedesRefresh := view.IsActive() && view.HasLeaf() && view.RevocationCount < count
 	return view.IsStale(count) || precedesRefresh || view.MayBeSkippedByRebuild() ||
@@ -39,7 +39,7 @@ func (d *Device) endEvictions(ctx context.Context) error {
 		return err
 	}
 	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
-		view := g.getView()
+		view := g.GetView()
 		precedesRejoin := !view.IsNew() && view.GetLatestJoin() > view.Sequence
 		return !g.isEvictable() && !precedesRejoin && !view.NeedsJoin()
 	})
@@ -51,14 +51,14 @@ func (d *Device) endEvictions(ctx context.Context) error {
 func (g *group) preventEviction(ctx context.Context) error {
 	d := g.device
 	isCurrent := func(view groupstate.State) bool { return !view.IsStale(d.account.GetRevocationCount()) }
-	err := d.SyncGroup(ctx, g.id)
-	switch view := g.getView(); {
+	err := d.SyncGroup(ctx, g.ID)
+	switch view := g.GetView(); {
 	case err != nil:
 		return err
 	case view.MayBeSkippedByRebuild():
-		return d.ResyncGroup(ctx, g.id)
+		return d.ResyncGroup(ctx, g.ID)
 	case !isCurrent(view):
-		_, err = g.commit(ctx, commitPlan{isObsolete: isCurrent})
+		_, err = g.commit(ctx, handshake.Plan{IsObsolete: isCurrent})
 	}
 	return err
 }
@@ -73,26 +73,13 @@ func (d *Device) endUnreportedEvictions(ctx context.Context) error {
 	}
 	groups := d.getGroups()
 	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
-		isUnreported, err := groups[index].hasUnreportedRemoval()
+		isUnreported, err := groups[index].HasUnreportedRemoval()
 		if isUnreported {
-			err = d.ResyncGroup(ctx, groups[index].id)
+			err = d.ResyncGroup(ctx, groups[index].ID)
 		}
 		if err == nil { // The new device cannot tell a removal that a restore has lost from an invented one.
-			err = groups[index].repeatLostRemovals(ctx, groups[index].getView().Sequence)
+			err = groups[index].repeatLostRemovals(ctx, groups[index].GetView().Sequence)
 		}
 		return groups[index].skipRefusal(err) // With ErrNotMember, the removal is no eviction.
 	})
-}
-
-func (g *group) hasUnreportedRemoval() (isUnreported bool, err error) {
-	err = g.update(func(t *transaction) error {
-		indexed := g.getView().Membership
-		isUnreported = t.IsRemoved() && indexed.GetState() != korvelv1.Membership_REMOVED && indexed.GetJoinSequence() < t.Sequence ||
-			t.IsActive() && slices.ContainsFunc(t.proposals, func(body []byte) bool {
-				message, err := parseProposal(body, mls.SenderExternal, mls.ProposalRemove)
-				return err == nil && message.Public.Proposal.Removed == t.mls.OwnIndex()
-			})
-		return nil
-	})
-	return isUnreported, err
 }

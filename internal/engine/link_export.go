@@ -11,7 +11,7 @@ import (
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/persist"
-	"korvel.example/korvel/internal/engine/storepb"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -24,7 +24,7 @@ const maxTransferBytes = 22 << 20
 func (d *Device) exportGroups(
 	ctx context.Context, transfer *virtualclient.Transfer, minEpochs map[api.GroupID]uint64,
 ) (map[api.GroupID]int, error) {
-	seenRemovals, err := d.scanSeenRemovals(persist.RemovalPrefix)
+	seenRemovals, err := d.replicas.ScanSeenRemovals(persist.RemovalPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -33,22 +33,16 @@ func (d *Device) exportGroups(
 		if err := context.Cause(ctx); err != nil {
 			return nil, err
 		}
-		err = g.update(func(t *transaction) error {
-			cursor := &storepb.TransferredGroup{Sequence: t.Sequence, Proposals: t.proposals, IsRemoved: t.IsRemoved()}
-			if t.IsActive() {
-				cursor.PastEpochs = t.mls.MarshalPastEpochs(minEpochs[g.id])
-			}
+		err = g.Update(func(t *replica.Transaction) error {
+			cursor := t.ExportTransferredState(minEpochs[g.ID], g.SelectSeenRemovals(seenRemovals))
 			if len(cursor.PastEpochs) > 0 {
-				pastEpochBytes[g.id] = len(cursor.PastEpochs)
+				pastEpochBytes[g.ID] = len(cursor.PastEpochs)
 			}
-			cursor.SeenRemovals = g.selectSeenRemovals(seenRemovals)
-			cursor.RecoveryKey = t.earlierRecoveryKey
-			cursor.UnrepairedEpoch, cursor.UnconfirmedEpoch = t.Repair.UnrepairedEpoch, t.Repair.UnconfirmedEpoch
 			encoded, err := cursor.MarshalVT()
 			if t.IsActive() {
-				transfer.AddGroup(t.mls, encoded)
+				transfer.AddGroup(t.MLS(), encoded)
 			} else if !t.IsNew() {
-				transfer.AddGroupID(g.id[:], encoded)
+				transfer.AddGroupID(g.ID[:], encoded)
 			}
 			return err
 		})
@@ -74,7 +68,7 @@ func (d *Device) shrinkTransfer(ctx context.Context) (minEpochs map[api.GroupID]
 		if excessBytes <= 0 {
 			break
 		}
-		minEpochs[id], excessBytes = d.findGroup(id).getView().Epoch+1, excessBytes-byteCount
+		minEpochs[id], excessBytes = d.findGroup(id).GetView().Epoch+1, excessBytes-byteCount
 	}
 	ids := slices.Collect(maps.Keys(minEpochs))
 	return minEpochs, concurrency.RunParallel(ctx, len(ids), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {

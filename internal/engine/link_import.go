@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -21,22 +22,22 @@ import (
 
 func (g *group) saveTransferredState(transferred *virtualclient.TransferredGroup) {
 	if writer := g.device.writer; writer != nil {
-		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.id.String(), Value: transferred.Marshal()}})
+		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.ID.String(), Value: transferred.Marshal()}})
 	}
 }
 
 // resumeImport imports the state that an interrupted link left, if any. The caller holds logMutex.
 func (g *group) resumeImport(ctx context.Context) error {
-	if g.device.writer == nil || !g.getView().IsNew() {
+	if g.device.writer == nil || !g.GetView().IsNew() {
 		return nil
 	}
-	encoded, err := g.device.writer.FindIntact(persist.TransferPrefix + g.id.String())
+	encoded, err := g.device.writer.FindIntact(persist.TransferPrefix + g.ID.String())
 	if encoded == nil {
 		return err
 	}
 	transferred, err := virtualclient.ParseTransferredGroup(encoded)
 	if err != nil {
-		return fmt.Errorf("%w: group %s: %w", failure.ErrStorage, g.id, err)
+		return fmt.Errorf("%w: group %s: %w", failure.ErrStorage, g.ID, err)
 	}
 	defer g.schedule()
 	return g.importState(ctx, transferred)
@@ -49,9 +50,9 @@ func (g *group) importState(ctx context.Context, transferred *virtualclient.Tran
 	if !failure.IsUnusable(err) {
 		return err
 	}
-	g.device.config.Logger.Warn("transferred state is unusable", "group", g.id, "error", err)
+	g.device.config.Logger.Warn("transferred state is unusable", "group", g.ID, "error", err)
 	if writer := g.device.writer; writer != nil {
-		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.id.String()}})
+		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.ID.String()}})
 	}
 	return nil
 }
@@ -69,24 +70,7 @@ func (g *group) adoptTransferredState(ctx context.Context, transferred *virtualc
 	if err != nil && !failure.IsUnusable(err) {
 		return err
 	}
-	return g.update(func(t *transaction) error {
-		for user, sequence := range cursor.SeenRemovals {
-			t.rememberRemoval(user, sequence)
-		}
-		t.Repair.UnrepairedEpoch = cursor.UnrepairedEpoch
-		if imported == nil {
-			t.ImportCursor(cursor.Sequence, cursor.IsRemoved)
-			return nil
-		}
-		err := t.adoptJoin(&joinedState{
-			Joined: virtualclient.Joined{Group: imported}, sequence: cursor.Sequence, unconfirmedEpoch: cursor.UnconfirmedEpoch,
-		})
-		if err == nil {
-			t.earlierRecoveryKey = cursor.RecoveryKey
-			err = t.addProposals(cursor.Proposals...)
-		}
-		return err
-	})
+	return g.Update(func(t *replica.Transaction) error { return t.ImportTransferredState(cursor, imported) })
 }
 
 // importSecrets returns nil if transferred has none.
@@ -133,7 +117,7 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 		if err := g.device.account.Sync(ctx); err != nil {
 			return err
 		}
-		isValid = cursor.Sequence <= g.getView().Membership.GetSequence()
+		isValid = cursor.Sequence <= g.GetView().Membership.GetSequence()
 	}
 	if !isValid {
 		return fmt.Errorf("%w: the state at sequence %d (removed: %t) contradicts the log, whose head is %d",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
 )
 
 const (
@@ -21,16 +22,16 @@ func (g *group) runMaintenance(ctx context.Context) error {
 		return !view.IsMaintenanceDue(g.device.session.Clock().ReadTime().UnixMilli(), g.device.account.GetRevocationCount())
 	}
 	// A group that lacks records is scheduled again after their download. The commit would fetch them instead.
-	mayStart := func() bool { return !isObsolete(g.getView()) && g.getReceivedSequence() >= g.getView().Head }
+	mayStart := func() bool { return !isObsolete(g.GetView()) && g.GetReceivedSequence() >= g.GetView().Head }
 	if err := g.device.session.WaitUntilResumed(ctx); err != nil || !mayStart() {
 		return err
 	}
 	return g.device.session.RunDeferred(ctx, func(ctx context.Context) (err error) {
-		plan := commitPlan{isObsolete: isObsolete}
+		plan := handshake.Plan{IsObsolete: isObsolete}
 		// Many members commit the service's proposals. The losers would each get a turn, and leave it unused.
-		if view := g.getView(); view.IsActive() && view.RepairTime != 0 {
-			plan.onlyEndsEpoch, plan.isMaintenance = true, true
-			plan.isObsolete = func(later groupstate.State) bool { return later.Epoch > view.Epoch || isObsolete(later) }
+		if view := g.GetView(); view.IsActive() && view.RepairTime != 0 {
+			plan.OnlyEndsEpoch, plan.IsMaintenance = true, true
+			plan.IsObsolete = func(later groupstate.State) bool { return later.Epoch > view.Epoch || isObsolete(later) }
 		}
 		if mayStart() {
 			_, err = g.commit(ctx, plan)
@@ -43,7 +44,7 @@ func (g *group) runMaintenance(ctx context.Context) error {
 func (d *Device) runMaintenance(ctx context.Context) error {
 	defer d.startMaintenanceTimer(maintenanceInterval)
 	for _, g := range d.getGroups() {
-		g.handleEvent(groupstate.IntervalElapsed{})
+		g.HandleEvent(groupstate.IntervalElapsed{})
 		g.schedule()
 	}
 	if err := d.session.WaitUntilResumed(ctx); err != nil {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine/api"
-	"korvel.example/korvel/internal/protocol/escrow"
+	"korvel.example/korvel/internal/engine/replica"
 )
 
 // evictionQueryTimeout bounds the time for which an unavailable shard delays ListReaders.
@@ -38,7 +38,7 @@ func (d *Device) listReadersBefore(id api.GroupID, deadline time.Time, mayCatchU
 		case err != nil:
 		case evidence.GetEpoch() <= verifier.epoch:
 			evictedUsers = evidence.GetFirstEpochs()
-		case mayCatchUp && g.fetchRecords(ctx, foregroundFetchBytes) == nil && g.catchUp(ctx) == nil && g.getView().IsActive():
+		case mayCatchUp && g.fetchRecords(ctx, foregroundFetchBytes) == nil && g.catchUp(ctx) == nil && g.GetView().IsActive():
 			return d.listReadersBefore(id, deadline, false)
 		default:
 			maps.Copy(evictedUsers, evidence.FirstEpochs)
@@ -52,17 +52,11 @@ func (d *Device) listReadersBefore(id api.GroupID, deadline time.Time, mayCatchU
 
 // readReportedEvictions returns a verifier for the current epoch, and the first epoch of each eviction that the device
 // has reported as MemberEvicted.
-func (d *Device) readReportedEvictions(id api.GroupID) (*evictionVerifier, map[string]uint64, error) {
-	verifier, firstEpochs := &evictionVerifier{}, map[string]uint64{}
-	err := d.readGroup(id, func(t *transaction) error {
-		verifier.group, verifier.epoch = t.group, t.Epoch
-		return t.updateEvictions(func(evictions escrow.Evictions) {
-			for user, eviction := range evictions {
-				if eviction.IsReported {
-					firstEpochs[user] = eviction.FirstEpoch
-				}
-			}
-		})
+func (d *Device) readReportedEvictions(id api.GroupID) (verifier *evictionVerifier, firstEpochs map[string]uint64, err error) {
+	err = d.readGroup(id, func(t *replica.Transaction) (err error) {
+		verifier = &evictionVerifier{group: d.findGroup(id), epoch: t.Epoch}
+		firstEpochs, err = t.ListReportedEvictions()
+		return err
 	})
 	return verifier, firstEpochs, err
 }

@@ -14,6 +14,8 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/handshake"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -32,18 +34,6 @@ type Change struct {
 	UpdateLeaf bool
 }
 
-// missingLeafError reports that user has no leaf in group.
-type missingLeafError struct {
-	user  string
-	group api.GroupID
-}
-
-func (e *missingLeafError) Error() string {
-	return fmt.Sprintf("%v: user %q, group %s", failure.ErrNotMember, e.user, e.group)
-}
-
-func (e *missingLeafError) Unwrap() error { return failure.ErrNotMember }
-
 // Commit applies change in one commit, which it builds again after each lost epoch race. In a busy group
 // another member's commit may carry it, and the Position is then that commit's.
 //
@@ -61,7 +51,7 @@ func (d *Device) submitChange(ctx context.Context, id api.GroupID, change Change
 	}
 	g := d.acquireGroup(id)
 	defer g.release()
-	plan := commitPlan{needsPath: change.UpdateLeaf, remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
+	plan := handshake.Plan{NeedsPath: change.UpdateLeaf, Remove: slices.Compact(slices.Sorted(slices.Values(change.Remove)))}
 	isAdded := map[string]bool{}
 	for index, claimed := range change.Add {
 		if claimed == nil {
@@ -75,12 +65,12 @@ func (d *Device) submitChange(ctx context.Context, id api.GroupID, change Change
 		if isAdded[user] {
 			return api.Position{}, fmt.Errorf("%w: Change.Add[%d] is a second KeyPackage of user %q", failure.ErrInvalidArgument, index, user)
 		}
-		plan.add, isAdded[user] = append(plan.add, keyPackage), true
+		plan.Add, isAdded[user] = append(plan.Add, keyPackage), true
 	}
-	if plan.canPropose() {
+	if plan.CanPropose() {
 		return g.updateLeaf(ctx)
 	}
-	if len(plan.add) > 0 && !d.session.Clock().IsSet() { // The commit checks the KeyPackages' lifetimes.
+	if len(plan.Add) > 0 && !d.session.Clock().IsSet() { // The commit checks the KeyPackages' lifetimes.
 		if err := d.session.WaitUntilResumed(ctx); err != nil {
 			return api.Position{}, err
 		}
@@ -100,14 +90,14 @@ func (d *Device) checkRemovedUsers(users []string) error {
 }
 
 // commitChange is commitEdit, but plan.remove may have evicted users and any spelling of an ID.
-func (g *group) commitChange(ctx context.Context, plan commitPlan) (api.Position, error) {
+func (g *group) commitChange(ctx context.Context, plan handshake.Plan) (api.Position, error) {
 	position, err := g.commitEdit(ctx, plan)
-	missing, isMissing := errors.AsType[*missingLeafError](err)
-	if !isMissing || missing.user == g.device.User() || plan.addsUser(missing.user) {
+	missing, isMissing := errors.AsType[*api.MissingLeafError](err)
+	if !isMissing || missing.User == g.device.User() || plan.AddsUser(missing.User) {
 		return position, err
 	}
-	plan.remove, err = g.resolveRemovedUsers(ctx, plan.remove)
-	if err := cmp.Or(err, g.device.checkRemovedUsers(plan.remove)); err != nil {
+	plan.Remove, err = g.resolveRemovedUsers(ctx, plan.Remove)
+	if err := cmp.Or(err, g.device.checkRemovedUsers(plan.Remove)); err != nil {
 		return api.Position{}, err
 	}
 	return g.commitCancellations(ctx, plan)
@@ -150,11 +140,11 @@ func (d *Device) syncCredentialEpochs(ctx context.Context, id api.GroupID, users
 		return nil, err
 	}
 	credentialEpochs := map[string]uint64{}
-	err := d.findGroup(id).updateActive(func(t *transaction) error {
+	err := d.findGroup(id).UpdateActive(func(t *replica.Transaction) error {
 		for _, user := range users {
-			_, leaf, err := t.mls.Tree().FindLeaf([]byte(user))
+			_, leaf, err := t.MLS().Tree().FindLeaf([]byte(user))
 			if leaf == nil {
-				return cmp.Or[error](err, &missingLeafError{user, id})
+				return cmp.Or[error](err, &api.MissingLeafError{User: user, Group: id})
 			}
 			credentialEpochs[user] = trust.ReadCredential(leaf.Credential).Epoch
 		}
@@ -252,7 +242,7 @@ func (d *Device) SyncAccount(ctx context.Context) error {
 // skipRefusal returns nil if err is a refusal that concerns only g, which must not fail a call for the whole account.
 func (g *group) skipRefusal(err error) error {
 	if failure.HasCode(err, korvelv1.Error_TOO_LARGE) {
-		g.device.config.Logger.Warn("the group refuses the user's leaf", "group", g.id, "error", err)
+		g.device.config.Logger.Warn("the group refuses the user's leaf", "group", g.ID, "error", err)
 		g.isRejoinRefused.Store(true)
 		return nil
 	} else if errors.Is(err, failure.ErrNotMember) {
@@ -270,14 +260,14 @@ func (d *Device) Sync(ctx context.Context) error {
 	} else if err := d.account.ReportDeviceChanges(ctx); err != nil {
 		return err
 	}
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() && !g.getView().NeedsJoin() })
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.GetView().IsMember() && !g.GetView().NeedsJoin() })
 	isConfirmed, err := d.confirmHeads(ctx)
 	if err != nil {
 		return err
 	}
 	// Most groups are current, and need no goroutine.
 	groups = slices.DeleteFunc(groups, func(g *group) bool {
-		isCurrent := isConfirmed[g] && g.getView().IsCurrent()
+		isCurrent := isConfirmed[g] && g.GetView().IsCurrent()
 		if isCurrent {
 			g.schedule()
 		}

@@ -16,5 +16,5 @@ func (d *Device) DropUsedReplacements() bool {
 
 // GetUpdateTime returns when the device updates its leaf in a group.
 func (d *Device) GetUpdateTime(id api.GroupID) time.Time {
-	return time.UnixMilli(d.findGroup(id).getView().UpdateTime)
+	return time.UnixMilli(d.findGroup(id).GetView().UpdateTime)
 }

@@ -17,7 +17,7 @@ func (d *Device) AreGroupsUsable(revocationCount uint64) bool {
 // areLeavesUsable reports that each of the user's groups is active, with a leaf of at least revocationCount.
 func (d *Device) areLeavesUsable(revocationCount uint64) bool {
 	isUnusable := func(g *group) bool {
-		view := g.getView()
+		view := g.GetView()
 		return view.IsMember() && (!view.IsActive() || view.RevocationCount < revocationCount)
 	}
 	return !slices.ContainsFunc(d.getGroups(), isUnusable)

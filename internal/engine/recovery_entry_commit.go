@@ -5,31 +5,20 @@ import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/trust"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // The commit with recovery entries is the last of a repair. See journal/recovery-entries.md.
 
-// addRecoveryEntries completes request with the entries for keys, which may be nil.
-func addRecoveryEntries(request *korvelv1.CommitRequest, keys *korvelv1.RecoveryKeys, entries [][]byte) {
-	if keys == nil {
-		return
-	}
-	request.KeyTable = &korvelv1.KeyTable{Entries: entries}
-	for _, epoch := range keys.Epochs {
-		request.KeyTable.Recipients = append(request.KeyTable.Recipients, korvelv1.EncodeRecoveryRecipient(epoch))
-	}
-	request.ConfirmsEpoch = request.ConfirmsEpoch || keys.ConfirmsEpoch
-}
-
 // commitWholeRepair does in one commit all that reply asks for, if that includes recovery entries and claimed has every
 // user. Otherwise, or after a failure that concerns a replacement, it returns false.
-func (g *group) commitWholeRepair(ctx context.Context, reply *korvelv1.LeaseRepairResponse, claimed []replacement) (isDone bool, _ error) {
+func (g *group) commitWholeRepair(ctx context.Context, reply *korvelv1.LeaseRepairResponse, claimed []handshake.Replacement) (isDone bool, _ error) {
 	if reply.GetRecoveryKeys() == nil || len(claimed) < len(reply.UnjoinedUsers) {
 		return false, nil
 	}
-	_, err := g.submitUntilAccepted(ctx, commitPlan{replace: claimed, recoveryKeys: reply.RecoveryKeys}, g.ensureCurrentWithoutRepair)
+	_, err := g.submitUntilAccepted(ctx, handshake.Plan{Replace: claimed, RecoveryKeys: reply.RecoveryKeys}, g.ensureCurrentWithoutRepair)
 	if err != nil && len(claimed) > 0 {
 		return false, nil //nolint:nilerr // commitReplacements isolates the user, or meets the same error.
 	}
@@ -52,8 +41,8 @@ func (g *group) repairMalformedCommit(ctx context.Context, epoch uint64) error {
 	} else if err := g.replaceUnchangedLeaves(ctx, unanswered); err != nil || reply.GetRecoveryKeys() == nil {
 		return err
 	}
-	offenders, err := g.selectUnchangedLeaves(ctx, slices.DeleteFunc(leaves, func(entry replacement) bool {
-		return !slices.Contains(reply.RecoveryKeys.Offenders, trust.ReadCredential(entry.leaf.Credential).User)
+	offenders, err := g.selectUnchangedLeaves(ctx, slices.DeleteFunc(leaves, func(entry handshake.Replacement) bool {
+		return !slices.Contains(reply.RecoveryKeys.Offenders, trust.ReadCredential(entry.Leaf.Credential).User)
 	}))
 	if err == nil && len(offenders) > 0 {
 		err = g.evictSkippedUsers(ctx, repair, offenders)
@@ -65,6 +54,6 @@ func (g *group) repairMalformedCommit(ctx context.Context, epoch uint64) error {
 		return err
 	}
 	reply.RecoveryKeys.ConfirmsEpoch = reply.RecoveryKeys.ConfirmsEpoch && len(reply.UnjoinedUsers) == 0
-	_, err = g.submitUntilAccepted(ctx, commitPlan{recoveryKeys: reply.RecoveryKeys}, g.ensureCurrentWithoutRepair)
+	_, err = g.submitUntilAccepted(ctx, handshake.Plan{RecoveryKeys: reply.RecoveryKeys}, g.ensureCurrentWithoutRepair)
 	return err
 }

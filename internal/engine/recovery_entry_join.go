@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -17,59 +18,30 @@ import (
 // A desynchronized device treats a recovery entry like a Welcome. It applies the commits up to the entry's to its tree,
 // and joins there with the leaf that it has. See journal/recovery-entries.md.
 
-const (
-	// A lost group keeps up to maxPushedCommits of up to maxPushedCommitBytes each. They usually cover the repair of a
-	// malformed commit, for which every connected device would otherwise download the same commits again.
-	maxPushedCommits     = 8
-	maxPushedCommitBytes = 16 << 10
-)
-
-// observeLostRecord takes a record after the cursor of a lost group. The caller holds the mutex.
-func (g *group) observeLostRecord(record *korvelv1.Record) {
-	if record.HasKeyTable {
-		g.view.HandleEvent(groupstate.KeyTableReported{Sequence: record.Sequence})
-	}
-	if record.Kind == korvelv1.Record_COMMIT && len(g.pushedCommits) < maxPushedCommits && record.SizeVT() <= maxPushedCommitBytes {
-		g.pushedCommits = append(g.pushedCommits, record)
-	}
-}
-
-// listPushedCommits returns the consecutive ones from firstEpoch on.
-func (g *group) listPushedCommits(firstEpoch uint64) (commits []*korvelv1.Record) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for _, record := range g.pushedCommits {
-		if record.Epoch == firstEpoch+uint64(len(commits)) {
-			commits = append(commits, record)
-		}
-	}
-	return commits
-}
-
 // findRecovery returns the state at the first recovery entry that works, or nil. An entry that follows a new leaf of the
 // user does not, so the result precedes the user's next join.
-func (g *group) findRecovery(ctx context.Context, view groupstate.State) (*joinedState, error) {
+func (g *group) findRecovery(ctx context.Context, view groupstate.State) (*replica.JoinedState, error) {
 	if !view.IsLost() {
 		return nil, nil
 	}
 	search := &recoverySearch{group: g, afterSequence: max(view.Sequence, view.TriedKeyTable)}
-	var joined *joinedState
-	state, err := g.loadRecoveryState()
+	var joined *replica.JoinedState
+	state, err := g.LoadRecoveryState()
 	if state != nil {
 		joined, err = search.findEntry(ctx, state, true)
-		if errors.Is(err, errCommitAbridged) {
+		if errors.Is(err, replica.ErrCommitAbridged) {
 			joined, err = search.findEntry(ctx, state, false)
 		}
 	}
 	if joined != nil {
-		joined.unconfirmedEpoch = view.Repair.UnconfirmedEpoch
+		joined.UnconfirmedEpoch = view.Repair.UnconfirmedEpoch
 		return joined, nil
 	} else if err != nil && !failure.IsUnusable(err) {
 		return nil, err
 	} else if err != nil {
-		g.device.config.Logger.Info("recovery is impossible", "user", g.device.User(), "group", g.id, "error", err)
+		g.device.config.Logger.Info("recovery is impossible", "user", g.device.User(), "group", g.ID, "error", err)
 	}
-	g.handleEvent(groupstate.KeyTablesTried{Sequence: max(search.afterSequence, view.GetLatestKeyTable())})
+	g.HandleEvent(groupstate.KeyTablesTried{Sequence: max(search.afterSequence, view.GetLatestKeyTable())})
 	return nil, nil
 }
 
@@ -85,17 +57,17 @@ type recoverySearch struct {
 }
 
 // findEntry returns nil if no entry works. With allowsAbridged it also uses pushed commits, which lack the service's
-// proposals, and returns errCommitAbridged if one does not apply.
-func (s *recoverySearch) findEntry(ctx context.Context, state *recoveryState, allowsAbridged bool) (*joinedState, error) {
+// proposals, and returns ErrCommitAbridged if one does not apply.
+func (s *recoverySearch) findEntry(ctx context.Context, state *replica.RecoveryState, allowsAbridged bool) (*replica.JoinedState, error) {
 	g := s.group
-	for s.follower = state.follower; ; {
+	for s.follower = state.Follower; ; {
 		epoch := s.follower.Public().Epoch()
 		var pushed []*korvelv1.Record
 		if allowsAbridged {
-			pushed = g.listPushedCommits(epoch)
+			pushed = g.ListPushedCommits(epoch)
 		}
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetRecovery{GetRecovery: &korvelv1.GetRecoveryRequest{
-			KeyEpoch: state.key.GetEpoch(), AfterSequence: s.afterSequence, FirstEpoch: epoch + uint64(len(pushed)), AllowAbridged: allowsAbridged,
+			KeyEpoch: state.Key.GetEpoch(), AfterSequence: s.afterSequence, FirstEpoch: epoch + uint64(len(pushed)), AllowAbridged: allowsAbridged,
 		}}})
 		reply := response.GetRecovery()
 		if err != nil {
@@ -106,7 +78,7 @@ func (s *recoverySearch) findEntry(ctx context.Context, state *recoveryState, al
 		if len(reply.Entry) > 0 {
 			err := s.applyCommits(ctx, slices.Concat(pushed, reply.Commits), reply.Epoch)
 			if failure.IsUnusable(err) && allowsAbridged && !isOwnLeafReplaced(err) {
-				return nil, errCommitAbridged
+				return nil, replica.ErrCommitAbridged
 			} else if err != nil {
 				return nil, err
 			} else if s.follower.Public().Epoch() < reply.Epoch {
@@ -136,7 +108,7 @@ func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.R
 			break
 		}
 		err := shared.limiter.Run(ctx, func() error {
-			commit, proposals, err := shared.parseCommitRecord(record, nil)
+			commit, proposals, err := shared.parsedCommits.ParseCommitRecord(record, nil)
 			if err != nil {
 				return failure.MarkUnusable(err)
 			}
@@ -154,18 +126,18 @@ func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.R
 }
 
 // openEntry returns nil if the entry is forged, or if the device lacks a key of another thief's path.
-func (s *recoverySearch) openEntry(state *recoveryState, reply *korvelv1.GetRecoveryResponse) (*joinedState, error) {
+func (s *recoverySearch) openEntry(state *replica.RecoveryState, reply *korvelv1.GetRecoveryResponse) (*replica.JoinedState, error) {
 	g, commit := s.group, s.lastCommit
 	if commit.Sequence != reply.Sequence {
 		return nil, fmt.Errorf("%w: the entry is at sequence %d, but its commit at %d", failure.ErrUnusableJoin, reply.Sequence, commit.Sequence)
 	}
-	recovered, err := s.follower.RecoverGroup(mls.KeyPair{Private: state.key.GetPrivateKey(), Public: state.key.GetPublicKey()}, reply.Entry)
+	recovered, err := s.follower.RecoverGroup(mls.KeyPair{Private: state.Key.GetPrivateKey(), Public: state.Key.GetPublicKey()}, reply.Entry)
 	if err != nil {
-		g.device.config.Logger.Warn("recovery entry is unusable", "group", g.id, "sequence", reply.Sequence, "error", err)
+		g.device.config.Logger.Warn("recovery entry is unusable", "group", g.ID, "sequence", reply.Sequence, "error", err)
 		return nil, nil
 	}
-	return &joinedState{
-		Joined: virtualclient.Joined{Group: recovered}, sequence: commit.Sequence, author: s.committer, unixMs: commit.UnixMs,
-		externalKey: commit.ExternalPub, earlierRecoveryKey: state.key,
+	return &replica.JoinedState{
+		Joined: virtualclient.Joined{Group: recovered}, Sequence: commit.Sequence, Author: s.committer, UnixMs: commit.UnixMs,
+		ExternalKey: commit.ExternalPub, EarlierRecoveryKey: state.Key,
 	}, nil
 }

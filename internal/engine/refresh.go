@@ -84,10 +84,10 @@ func queryScheduler[T any](r *refresher, query func(*refresh.Scheduler) T) T {
 
 // describeGroup returns the state of g for an event.
 func (r *refresher) describeGroup(g *group) refresh.Group {
-	view := g.handleEvent(groupstate.RefreshNotified{RevocationCount: r.revocationCount})
+	view := g.HandleEvent(groupstate.RefreshNotified{RevocationCount: r.revocationCount})
 	described := refresh.Group{
-		ID: g.id, HasLeaf: view.HasLeaf(), LeafCount: view.GetLeafCount(), MemberCount: view.MemberCount,
-		CreatorTag: view.Membership.GetCreatorTag(), ReceivedSequence: g.getQueuedSequence(), HeadSequence: view.Head,
+		ID: g.ID, HasLeaf: view.HasLeaf(), LeafCount: view.GetLeafCount(), MemberCount: view.MemberCount,
+		CreatorTag: view.Membership.GetCreatorTag(), ReceivedSequence: g.GetQueuedSequence(), HeadSequence: view.Head,
 	}
 	// Any later join may end an eviction, whose messages are read first.
 	if view.IsNew() && view.NeedsJoin() {

@@ -9,7 +9,9 @@ import (
 	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/refresh"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -34,7 +36,7 @@ type refreshAttempt struct {
 func (r *refresher) startAttempt(action refresh.StartAttempt) {
 	c, g := r.connection, r.device.findGroup(action.ID)
 	ctx := cpulimit.WithPriority(c.Context(), cpulimit.PriorityRefresh)
-	ctx = transport.WithDequeueCallback(ctx, func() { r.handleEvent(refresh.RequestSent{ID: g.id}) })
+	ctx = transport.WithDequeueCallback(ctx, func() { r.handleEvent(refresh.RequestSent{ID: g.ID}) })
 	if action.IsUrgent {
 		ctx = session.WithRetryPriority(ctx)
 	}
@@ -46,13 +48,13 @@ func (r *refresher) startAttempt(action refresh.StartAttempt) {
 }
 
 func (r *refresher) endAttempt(c *session.Connection, g *group, conflict *korvelv1.Conflict, err error) {
-	g.handleEvent(groupstate.RefreshEnded{})
+	g.HandleEvent(groupstate.RefreshEnded{})
 	if c.Context().Err() != nil {
 		return
 	}
 	outcome := classifyOutcome(conflict, err)
 	if outcome == refresh.OutcomeError {
-		r.device.config.Logger.Warn("refresh failed", "user", r.device.User(), "group", g.id, "error", err)
+		r.device.config.Logger.Warn("refresh failed", "user", r.device.User(), "group", g.ID, "error", err)
 	}
 	if errors.Is(err, failure.ErrNotMember) {
 		r.device.account.RequestSync()
@@ -66,7 +68,7 @@ func classifyOutcome(conflict *korvelv1.Conflict, err error) refresh.Outcome {
 	switch {
 	case errors.Is(err, failure.ErrLargeBacklog):
 		return refresh.OutcomeLargeBacklog
-	case err != nil && !failure.IsAny(err, errNotActive, errStateChanged):
+	case err != nil && !failure.IsAny(err, replica.ErrNotActive, handshake.ErrStateChanged):
 		return refresh.OutcomeError
 	case conflict != nil:
 		return refresh.OutcomeConflict
@@ -78,17 +80,17 @@ func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err err
 	g := a.group
 	if err := backoff.Sleep(ctx, backoff.ComputeDelay(a.FailureCount, session.MaxRetryDelay)); err != nil {
 		return result, err
-	} else if !g.getView().IsStale(a.RevocationCount) {
-		return result, errStateChanged
+	} else if !g.GetView().IsStale(a.RevocationCount) {
+		return result, handshake.ErrStateChanged
 	}
 	if a.FailureCount == 0 {
 		defer func() { g.device.session.ReconnectIfIssuerUnknown(err) }()
 	}
-	g.handleEvent(groupstate.RefreshStarted{})
+	g.HandleEvent(groupstate.RefreshStarted{})
 	switch a.Method {
 	case refresh.MethodJoin:
 		return result, g.device.account.RunBoundedByUploads(ctx, func(ctx context.Context) error {
-			return g.device.session.RunDownload(ctx, g.id, g.join)
+			return g.device.session.RunDownload(ctx, g.ID, g.join)
 		})
 	case refresh.MethodResync:
 		return g.attemptResync(ctx)
@@ -107,54 +109,56 @@ func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err err
 
 func (a *refreshAttempt) submitHandshake(ctx context.Context, generation account.Generation) (attemptResult, error) {
 	g := a.group
-	var prepared *submission
+	var prepared *handshake.Submission
 	// A state that is loaded only for the refresh is freed at once. The device then applies its commit like
 	// a sibling's, when no other refresh needs the CPU. See journal/sibling-cpu.md.
-	wasUnloaded := g.device.writer != nil && g.secrets.isEmpty()
-	err := g.compute(ctx, func(t *transaction) (err error) {
+	wasUnloaded := g.IsUnloaded()
+	err := g.Compute(ctx, func(t *replica.Transaction) (err error) {
 		prepared, err = a.prepareHandshake(t, generation)
 		if wasUnloaded {
-			t.pendingCommit = nil
+			t.DiscardPendingCommit()
 		}
 		return err
 	})
 	if wasUnloaded {
-		g.secrets.tryUnload(true)
+		g.UnloadSecrets()
 	}
 	if err != nil {
 		return attemptResult{}, err
 	}
 	if a.IsHedge {
-		prepared.request.GetCommit().Invited = true
+		prepared.Request.GetCommit().Invited = true
 	}
 	return g.submit(ctx, prepared)
 }
 
-func (a *refreshAttempt) prepareHandshake(t *transaction, generation account.Generation) (*submission, error) {
-	plan := commitPlan{isObsolete: func(view groupstate.State) bool { return !view.IsStale(a.RevocationCount) }}
-	if err := t.revalidatePlan(plan); err != nil {
+func (a *refreshAttempt) prepareHandshake(t *replica.Transaction, generation account.Generation) (*handshake.Submission, error) {
+	g := a.group
+
+	plan := handshake.Plan{IsObsolete: func(view groupstate.State) bool { return !view.IsStale(a.RevocationCount) }}
+	if err := g.newBuilder(t).Revalidate(plan); err != nil {
 		return nil, err
 	}
 	if len(a.Replacements) > 0 {
-		if prepared, err := t.prepareReplacements(a.Replacements, generation); !errors.Is(err, errStateChanged) {
+		if prepared, err := g.newBuilder(t).PrepareReplacements(a.Replacements, generation); !errors.Is(err, handshake.ErrStateChanged) {
 			return prepared, err
 		}
 	}
-	return t.prepareHandshake(plan, a.Conflict, generation)
+	return g.newBuilder(t).Prepare(plan, a.Conflict, generation)
 }
 
 // replayBacklog applies the log up to TargetSequence, with at most one fetch.
 func (a *refreshAttempt) replayBacklog(ctx context.Context) (err error) {
 	g := a.group
-	if queuedSequence := g.getQueuedSequence(); queuedSequence < a.TargetSequence {
+	if queuedSequence := g.GetQueuedSequence(); queuedSequence < a.TargetSequence {
 		fetchBacklog := func(ctx context.Context) error { return a.fetchBacklog(ctx, queuedSequence) }
-		if err := g.device.session.RunDownload(ctx, g.id, fetchBacklog); err != nil {
+		if err := g.device.session.RunDownload(ctx, g.ID, fetchBacklog); err != nil {
 			return err
-		} else if g.getQueuedSequence() < a.TargetSequence {
+		} else if g.GetQueuedSequence() < a.TargetSequence {
 			return failure.ErrLargeBacklog
 		}
 	}
-	for err == nil && len(g.getApplicableRecords()) > 0 && g.getView().Sequence < a.TargetSequence {
+	for err == nil && len(g.GetApplicableRecords()) > 0 && g.GetView().Sequence < a.TargetSequence {
 		err = g.device.account.RunBoundedByUploads(ctx, g.applyQueue)
 	}
 	return err
@@ -170,15 +174,15 @@ func (a *refreshAttempt) fetchBacklog(ctx context.Context, afterSequence uint64)
 	}
 	response, err := a.group.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if err == nil {
-		a.group.enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords()...)
+		a.group.Enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords()...)
 	}
 	return err
 }
 
 // estimateResyncBytes returns the cost of a resync as a download size, from the last known tree.
 func (g *group) estimateResyncBytes(ctx context.Context) (byteCount uint32, err error) {
-	err = g.compute(ctx, func(t *transaction) error {
-		pruned, err := t.mls.Tree().MarshalPruned(t.mls.OwnIndex(), t.mls.OwnIndex())
+	err = g.Compute(ctx, func(t *replica.Transaction) error {
+		pruned, err := t.MLS().Tree().MarshalPruned(t.MLS().OwnIndex(), t.MLS().OwnIndex())
 		byteCount = uint32(len(pruned))/treePatchDivisor + resyncOverheadBytes
 		return err
 	})

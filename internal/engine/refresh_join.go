@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -20,7 +21,7 @@ import (
 // See journal/refresh-join.md.
 
 // findEarliestJoin is findUsableJoin, but prefers a refresh that precedes its result.
-func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*joinedState, error) {
+func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*replica.JoinedState, error) {
 	joined, joinErr := g.findUsableJoin(ctx, view)
 	a, membership := g.device.account, view.Membership
 	// No refresh up to a recovery of the account is from a derivation epoch that the device has.
@@ -30,7 +31,7 @@ func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*j
 	}
 	endSequence := membership.Sequence + 1
 	if joinErr == nil {
-		endSequence = min(endSequence, cmp.Or(joined.evictionSequence, joined.sequence))
+		endSequence = min(endSequence, cmp.Or(joined.EvictionSequence, joined.Sequence))
 	}
 	refreshed, err := g.findRefresh(ctx, view, endSequence, knownCount)
 	if refreshed != nil || err != nil && !failure.IsUnusable(err) {
@@ -41,7 +42,7 @@ func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*j
 
 // findRefresh returns the state at the first usable refresh above knownCount before endSequence, or nil. It tries one
 // for each revocation count, so a stolen sibling cannot make it download many trees.
-func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSequence, knownCount uint64) (*joinedState, error) {
+func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSequence, knownCount uint64) (*replica.JoinedState, error) {
 	var serviceProposals [][]byte
 	for records, err := range g.fetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: view.Sequence}, endSequence) {
 		if err != nil {
@@ -64,12 +65,12 @@ func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSeque
 					}
 				}
 				if err == nil {
-					joined.unconfirmedEpoch = view.Repair.UnconfirmedEpoch
+					joined.UnconfirmedEpoch = view.Repair.UnconfirmedEpoch
 				}
 				if !failure.IsUnusable(err) {
 					return joined, err
 				}
-				g.device.config.Logger.Info("refresh is unusable", "group", g.id, "sequence", record.Sequence, "error", err)
+				g.device.config.Logger.Info("refresh is unusable", "group", g.ID, "sequence", record.Sequence, "error", err)
 				knownCount = count
 			}
 			serviceProposals = nil
@@ -85,7 +86,7 @@ func (g *group) readRefreshCount(record *korvelv1.Record) uint64 {
 	if record.User == g.device.User() {
 		encoded = [][]byte{record.Body}
 	}
-	messages, _ := parseMessages(encoded) // An invalid record has no refresh.
+	messages, _ := replica.ParseMessages(encoded) // An invalid record has no refresh.
 	for _, message := range messages {
 		var leaf *mls.LeafNode
 		if public := message.Public; public != nil && public.Commit != nil && public.Commit.Path != nil {
@@ -100,7 +101,7 @@ func (g *group) readRefreshCount(record *korvelv1.Record) uint64 {
 	return 0
 }
 
-func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serviceProposals [][]byte) (*joinedState, error) {
+func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serviceProposals [][]byte) (*replica.JoinedState, error) {
 	d := g.device
 	before, err := g.downloadEpoch(ctx, record.Epoch)
 	if err != nil {
@@ -110,7 +111,7 @@ func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serv
 	if err != nil {
 		return nil, err
 	}
-	messages, err := parseMessages(slices.Concat([][]byte{record.Body}, serviceProposals, record.Proposals))
+	messages, err := replica.ParseMessages(slices.Concat([][]byte{record.Body}, serviceProposals, record.Proposals))
 	if err != nil {
 		return nil, failure.MarkUnusable(err)
 	}
@@ -122,8 +123,8 @@ func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serv
 	if err != nil {
 		return nil, fmt.Errorf("joining at sequence %d: %w", record.Sequence, err)
 	}
-	return &joinedState{
+	return &replica.JoinedState{
 		Joined:   virtualclient.Joined{Group: processed.Group, Operation: processed.Operation},
-		sequence: record.Sequence, externalKey: record.ExternalPub, author: d.User(), unixMs: record.UnixMs,
+		Sequence: record.Sequence, ExternalKey: record.ExternalPub, Author: d.User(), UnixMs: record.UnixMs,
 	}, nil
 }

@@ -9,6 +9,8 @@ import (
 
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -63,7 +65,7 @@ func (g *group) repairAfterRevokedCommit(ctx context.Context) error {
 }
 
 func (g *group) requireRepairAfterRevokedCommit() error {
-	return g.update(func(t *transaction) error {
+	return g.Update(func(t *replica.Transaction) error {
 		t.Repair.AfterRevokedCommit = true
 		return nil
 	})
@@ -76,10 +78,10 @@ func (g *group) runRepairRounds(ctx context.Context) error {
 	}
 	defer g.rebuildMutex.Unlock()
 	// A desynchronized member can confirm nothing, so the confirmation comes last.
-	repair := g.getView().Repair
+	repair := g.GetView().Repair
 	unconfirmed := groupstate.PendingRepair{UnconfirmedEpoch: repair.UnconfirmedEpoch}
 	repair.UnconfirmedEpoch = 0
-	if err := g.runRoundsFor(ctx, repair); err != nil || g.getView().Repair != unconfirmed {
+	if err := g.runRoundsFor(ctx, repair); err != nil || g.GetView().Repair != unconfirmed {
 		return err
 	} else if err := g.awaitConfirmation(ctx, unconfirmed, repair.UnrepairedEpoch != 0); err != nil {
 		return err
@@ -89,8 +91,8 @@ func (g *group) runRepairRounds(ctx context.Context) error {
 
 // runRoundsFor returns once Progress.Repair lacks a reason of repair.
 func (g *group) runRoundsFor(ctx context.Context, repair groupstate.PendingRepair) error {
-	for roundIndex, start := 0, time.Now(); repair.IsPending() && g.getView().Repair.Contains(repair); {
-		epoch := g.getView().Epoch
+	for roundIndex, start := 0, time.Now(); repair.IsPending() && g.GetView().Repair.Contains(repair); {
+		epoch := g.GetView().Epoch
 		leaves, reply, err := g.listUnjoinedLeaves(ctx, buildLeaseRequest(repair))
 		if failure.HasCode(err, korvelv1.Error_GROUP_SEALED) {
 			return &sealedRepairError{err, epoch}
@@ -118,7 +120,7 @@ func (g *group) queryUnjoinedUsers(
 	if err != nil || !reply.IsRepairComplete() {
 		return reply, err
 	}
-	return reply, g.update(func(t *transaction) error {
+	return reply, g.Update(func(t *replica.Transaction) error {
 		t.ConfirmRepair(groupstate.PendingRepair{
 			UnrepairedEpoch: request.UnrepairedEpoch, UnconfirmedEpoch: request.UnconfirmedEpoch,
 			AfterRevokedCommit: request.AfterRevokedCommit,
@@ -129,11 +131,11 @@ func (g *group) queryUnjoinedUsers(
 
 // restoreUnjoinedUsers is one round of replacements. It evicts the users whose KeyPackage is missing or refused.
 func (g *group) restoreUnjoinedUsers(
-	ctx context.Context, repair groupstate.PendingRepair, leaves []replacement, reply *korvelv1.LeaseRepairResponse, roundIndex int,
+	ctx context.Context, repair groupstate.PendingRepair, leaves []handshake.Replacement, reply *korvelv1.LeaseRepairResponse, roundIndex int,
 ) error {
 	if err := backoff.Sleep(ctx, backoff.ComputeDelay(roundIndex, minRepairPollInterval)); err != nil {
 		return err
-	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || !g.getView().Repair.Contains(repair) {
+	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || !g.GetView().Repair.Contains(repair) {
 		return err
 	}
 	claimed, unanswered := g.device.claimReplacements(ctx, leaves, claimRoundTimeout<<min(roundIndex, maxClaimDoublings))
@@ -152,26 +154,26 @@ func (g *group) restoreUnjoinedUsers(
 // listUnjoinedLeaves reads the tree before it asks the service, so it returns no leaf that a concurrent repair added.
 func (g *group) listUnjoinedLeaves(
 	ctx context.Context, request *korvelv1.LeaseRepairRequest,
-) ([]replacement, *korvelv1.LeaseRepairResponse, error) {
+) ([]handshake.Replacement, *korvelv1.LeaseRepairResponse, error) {
 	leaves, err := g.listLeaves(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	reply, err := g.queryUnjoinedUsers(ctx, request)
-	return slices.DeleteFunc(leaves, func(entry replacement) bool {
-		_, isUnjoined := slices.BinarySearch(reply.GetUnjoinedUsers(), trust.ReadCredential(entry.leaf.Credential).User)
+	return slices.DeleteFunc(leaves, func(entry handshake.Replacement) bool {
+		_, isUnjoined := slices.BinarySearch(reply.GetUnjoinedUsers(), trust.ReadCredential(entry.Leaf.Credential).User)
 		return !isUnjoined
 	}), reply, err
 }
 
 // evictSkippedUsers lets the users of skipped read the next messages from escrow. The service ignores a user who has
 // joined again, as one has whose leaf was replaced by the same last-resort KeyPackage.
-func (g *group) evictSkippedUsers(ctx context.Context, repair groupstate.PendingRepair, skipped []replacement) error {
-	epoch := g.getView().Epoch
+func (g *group) evictSkippedUsers(ctx context.Context, repair groupstate.PendingRepair, skipped []handshake.Replacement) error {
+	epoch := g.GetView().Epoch
 	for chunk := range slices.Chunk(skipped, korvelv1.MaxSkippedUsers) {
 		request := buildLeaseRequest(repair)
 		for _, entry := range chunk {
-			request.SkippedUsers = append(request.SkippedUsers, trust.ReadCredential(entry.leaf.Credential).User)
+			request.SkippedUsers = append(request.SkippedUsers, trust.ReadCredential(entry.Leaf.Credential).User)
 		}
 		reply, err := g.queryUnjoinedUsers(ctx, request)
 		if failure.HasCode(err, korvelv1.Error_GROUP_SEALED) {
@@ -182,9 +184,9 @@ func (g *group) evictSkippedUsers(ctx context.Context, repair groupstate.Pending
 	}
 	if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
 		return err
-	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || g.getView().RepairTime == 0 {
+	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || g.GetView().RepairTime == 0 {
 		return err // Another member has committed the proposals.
 	}
-	_, err := g.submitUntilAccepted(ctx, planEpochEnd(g.getView().Epoch), g.ensureCurrentWithoutRepair)
+	_, err := g.submitUntilAccepted(ctx, handshake.PlanEpochEnd(g.GetView().Epoch), g.ensureCurrentWithoutRepair)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/platform/backoff"
 )
 
@@ -47,15 +48,15 @@ func (g *group) commitConfirmation(ctx context.Context, epoch uint64) error {
 	if err := g.catchUpForInvitation(ctx, epoch); err != nil {
 		return err
 	}
-	if repair := g.getView().Repair; repair.IsPending() {
+	if repair := g.GetView().Repair; repair.IsPending() {
 		if _, err := g.queryUnjoinedUsers(ctx, buildRepairRequest(repair)); err != nil {
 			return err
 		}
 	}
 	cannotConfirm := func(view groupstate.State) bool { return !view.IsActive() || view.Repair.IsPending() }
-	if cannotConfirm(g.getView()) {
+	if cannotConfirm(g.GetView()) {
 		return nil
 	}
-	_, err := g.commit(ctx, commitPlan{needsPath: true, isObsolete: cannotConfirm})
+	_, err := g.commit(ctx, handshake.Plan{NeedsPath: true, IsObsolete: cannotConfirm})
 	return err
 }

@@ -14,5 +14,5 @@ func (d *Device) FetchRecords(ctx context.Context, id api.GroupID) error {
 
 // ReportRestore leaves the group as a restore does that another member has rebuilt.
 func (d *Device) ReportRestore(id api.GroupID) {
-	d.findGroup(id).handleEvent(groupstate.RestoreSurvived{})
+	d.findGroup(id).HandleEvent(groupstate.RestoreSurvived{})
 }

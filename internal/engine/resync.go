@@ -3,17 +3,15 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
-	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/handshake"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
-	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
-	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -22,30 +20,30 @@ import (
 // eviction. It needs only a pruned tree, and does not adopt the result: the device reaches the new
 // epoch by replaying the log or by joining, and both validate the whole tree first.
 func (g *group) attemptResync(ctx context.Context) (attemptResult, error) {
-	result, err := g.attemptResyncFrom(ctx, g.findResyncBase(ctx))
-	if errors.Is(err, errUnusableBase) {
-		return g.attemptResyncFrom(ctx, resyncBase{})
+	result, err := g.attemptResyncFrom(ctx, g.FindResyncBase(ctx))
+	if errors.Is(err, replica.ErrUnusableBase) {
+		return g.attemptResyncFrom(ctx, replica.ResyncBase{})
 	}
 	return result, err
 }
 
-func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result attemptResult, err error) {
+func (g *group) attemptResyncFrom(ctx context.Context, base replica.ResyncBase) (result attemptResult, err error) {
 	d := g.device
 	err = d.account.UseGeneration(ctx, virtualclient.OperationLeafNode, func(generation account.Generation) error {
-		view := g.getView()
+		view := g.GetView()
 		request := &korvelv1.GetGroupInfoRequest{
 			Pruned: true, CompressTree: true, Reserve: view.IsStale(generation.RevocationCount),
 		}
-		request.BaseEpoch, request.BaseTreeHash = base.epoch, base.treeHash
+		request.BaseEpoch, request.BaseTreeHash = base.Epoch, base.TreeHash
 		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
 		// A sibling may have refreshed the leaf meanwhile.
-		if err != nil || request.Reserve && !g.getView().IsStale(generation.RevocationCount) {
+		if err != nil || request.Reserve && !g.GetView().IsStale(generation.RevocationCount) {
 			return err
 		}
-		var prepared *submission
+		var prepared *handshake.Submission
 		reply := response.GetGroupInfo()
 		err = d.config.Shared.limiter.Run(ctx, func() (err error) {
-			prepared, err = g.prepareResync(reply, base, view.GetSeenEpoch(reply.GetHeadSequence()), generation)
+			prepared, err = d.handshakes.PrepareResync(g.ID, reply, base, view.GetSeenEpoch(reply.GetHeadSequence()), generation)
 			return err
 		})
 		if err == nil {
@@ -57,64 +55,6 @@ func (g *group) attemptResyncFrom(ctx context.Context, base resyncBase) (result 
 		return result, err
 	}
 	return result, backoff.Sleep(ctx, time.Duration(result.conflict.GetRetryAfterMs())*time.Millisecond)
-}
-
-func (g *group) prepareResync(
-	response *korvelv1.GetGroupInfoResponse, base resyncBase, seenEpoch uint64, generation account.Generation,
-) (*submission, error) {
-	d := g.device
-	info, err := mls.ParseGroupInfo(response.GetGroupInfo())
-	if err != nil {
-		return nil, err
-	} else if err := g.checkContext(&info.Context); err != nil {
-		return nil, err
-	} else if info.Context.Epoch < seenEpoch {
-		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, but epoch %d exists", failure.ErrInvalidResponse, info.Context.Epoch, seenEpoch)
-	}
-	parseTree := mls.ParseTree
-	if response.Pruned {
-		parseTree = mls.ParsePrunedTree
-	}
-	encodedTree, err := base.decodeTree(response)
-	if err != nil {
-		return nil, fmt.Errorf("%w: tree: %w", failure.ErrInvalidResponse, err)
-	}
-	// The signatures would cost as much as the commit, and the service can prune the leaves anyway.
-	config := *d.mlsConfig
-	config.SkipsTreeSignatures, config.Cache = true, nil
-	tree, err := parseTree(&config, &info.Context, encodedTree)
-	if err != nil {
-		return nil, err
-	}
-	public, err := mls.NewPublicGroup(&config, info, tree)
-	if err != nil {
-		return nil, err
-	}
-	committed, err := d.keyring.Resync(generation.Generation, public, findLeafInPrunedTree(tree, d.User()))
-	if err != nil {
-		return nil, err
-	}
-	// This cursor asks for no records, and lets the service refuse a copy that arrives after a restore.
-	cursor := korvelv1.ComputeIncarnationStart(korvelv1.GetIncarnation(response.HeadSequence)+1) - 1
-	prepared := newCommitSubmission(committed, cursor, generation)
-	if committed.Summary.IsAbridgeable {
-		if prepared.request.GetCommit().AbridgedSignature, err = public.SignAbridgedCommit(committed.CommitResult); err != nil {
-			return nil, err
-		}
-	}
-	prepared.baseSequence = response.HeadSequence
-	prepared.request.GetCommit().RoundTripMs = 2 * d.session.GetRoundTripMs() // The next attempt reads the GroupInfo first.
-	return prepared, nil
-}
-
-// findLeafInPrunedTree returns the leaf of user, or mls.NoLeaf. It skips pruned subtrees.
-func findLeafInPrunedTree(tree *mls.Tree, user string) mls.LeafIndex {
-	for index := range mls.LeafIndex(tree.LeafCount()) {
-		if leaf, _ := tree.Leaf(index); leaf != nil && trust.ReadCredential(leaf.Credential).User == user {
-			return index
-		}
-	}
-	return mls.NoLeaf
 }
 
 // ResyncGroup replaces the user's leaf by external commit. The device does this by itself when it
@@ -144,7 +84,7 @@ func (g *group) attemptSharedResync(ctx context.Context, window *sendWindow, ret
 		return err
 	}
 	defer window.resyncMutex.Unlock()
-	isNeeded := func() bool { view := g.getView(); return !view.IsActive() && !view.NeedsJoin() }
+	isNeeded := func() bool { view := g.GetView(); return !view.IsActive() && !view.NeedsJoin() }
 	if !isNeeded() {
 		return nil
 	} else if err := waitBeforeResync(ctx, window.resyncConflict, retryCount); err != nil || !isNeeded() {

@@ -9,7 +9,10 @@ import (
 	"testing"
 
 	"korvel.example/korvel/device/transport"
+	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -18,9 +21,12 @@ func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
 	for head, expected := range map[uint64]cpulimit.Priority{1: cpulimit.PriorityHandshakes, 2: cpulimit.PriorityMessages} {
 		limiter := cpulimit.New(0)
 		config := Config{Shared: &Shared{limiter: limiter}, Hooks: Hooks{DisableRefresh: true}}
-		g := newActiveGroup(&Device{session: connectSession(t), config: config}, 0)
+		g := newGroup(&Device{session: connectSession(t), config: config, replicas: &replica.Pool{}}, api.GroupID{})
+		var progress groupstate.Progress
+		progress.Join(0, 0, 0)
+		g.HandleEvent(groupstate.ProgressStored{Progress: progress})
 
-		g.enqueue(head, &korvelv1.Record{Sequence: 1, Kind: korvelv1.Record_COMMIT})
+		g.Enqueue(head, &korvelv1.Record{Sequence: 1, Kind: korvelv1.Record_COMMIT})
 		g.schedule()
 		if limiter.CountJobsAt(expected) != 1 {
 			t.Errorf("with head %d, no job was queued at priority %d", head, expected)

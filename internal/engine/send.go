@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,10 +13,10 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
+	"korvel.example/korvel/internal/engine/handshake"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
-	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/platform/backoff"
-	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -38,8 +37,6 @@ var (
 	errCommitFirst = errors.New("device: a commit must precede the message")
 	// errRemovalFirst is errCommitFirst for a reason that the device's older messages do not have.
 	errRemovalFirst = fmt.Errorf("%w: a removal was proposed before the call", errCommitFirst)
-	// errKeyLimit reports that too many of the leaf's message keys have no message in the applied log.
-	errKeyLimit = errors.New("device: too many unused message keys")
 )
 
 // outgoingMessage is one call of Send.
@@ -94,7 +91,7 @@ func isOutdatedMessage(err error) bool {
 
 func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (api.Position, error) {
 	// A restored store would repeat the generations of the messages sent since its backup.
-	needsSync := m.group.getView().NeedsHeadCheck()
+	needsSync := m.group.GetView().NeedsHeadCheck()
 	for attemptCount := 1; ; attemptCount++ {
 		prepare := m.group.ensureCurrent
 		if needsSync {
@@ -103,9 +100,9 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (api.Position, 
 		if err := prepare(ctx); err != nil {
 			return api.Position{}, err
 		}
-		view := m.group.getView()
+		view := m.group.GetView()
 		if view.Repair.IsPending() {
-			if err := m.group.finishRepair(ctx); err != nil && !errors.Is(err, errNotActive) {
+			if err := m.group.finishRepair(ctx); err != nil && !errors.Is(err, replica.ErrNotActive) {
 				return api.Position{}, err
 			}
 			continue
@@ -119,7 +116,7 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (api.Position, 
 				return api.Position{}, err
 			}
 		}
-		if errors.Is(err, failure.ErrOutcomeUnknown) || !isOutdatedMessage(err) && !failure.IsAny(err, errNotActive, errStateChanged) {
+		if errors.Is(err, failure.ErrOutcomeUnknown) || !isOutdatedMessage(err) && !failure.IsAny(err, replica.ErrNotActive, handshake.ErrStateChanged) {
 			return position, err
 		}
 		if attemptCount == 1 {
@@ -142,7 +139,7 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (api.Position, 
 			continue
 		}
 		maxDelay := session.MaxConflictDelay
-		if m.group.getView().Head > view.Sequence {
+		if m.group.GetView().Head > view.Sequence {
 			maxDelay = maxLostRaceDelay
 		}
 		if err := backoff.Sleep(ctx, backoff.ComputeDelay(attemptCount-1, maxDelay)); err != nil {
@@ -177,16 +174,16 @@ func (m *outgoingMessage) attemptSend(ctx context.Context) (api.Position, error)
 }
 
 // prepareRequest encrypts the message. If a commit must come first, it makes that instead and
-// returns errStateChanged.
+// returns ErrStateChanged.
 func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendRequest, epoch uint64, _ error) {
 	if m.window.turn.Acquire(ctx, 1) != nil {
 		return nil, 0, context.Cause(ctx)
 	}
 	releaseTurn := sync.OnceFunc(func() { m.window.turn.Release(1) })
 	defer releaseTurn()
-	previous := m.group.getView()
+	previous := m.group.GetView()
 	request, epoch, err := m.encryptRequest(maxUnusedKeys)
-	if errors.Is(err, errKeyLimit) {
+	if errors.Is(err, replica.ErrKeyLimit) {
 		// Some of those keys may belong to messages that are in the log but not applied.
 		if err := m.group.sync(ctx); err != nil {
 			return nil, 0, err
@@ -198,26 +195,26 @@ func (m *outgoingMessage) prepareRequest(ctx context.Context) (_ *korvelv1.SendR
 	}
 	// Another member's commit cannot give this device a leaf from which it may send.
 	needsLeaf := failure.IsAny(err, virtualclient.ErrNotEpochMember, virtualclient.ErrUnknownEpoch)
-	if needsLeaf || failure.IsAny(err, errCommitFirst, errKeyLimit, mls.ErrGenerationLimit) {
-		plan := planEpochEnd(epoch)
+	if needsLeaf || failure.IsAny(err, errCommitFirst, replica.ErrKeyLimit, mls.ErrGenerationLimit) {
+		plan := handshake.PlanEpochEnd(epoch)
 		if needsLeaf || previous.RevocationCount < m.group.device.account.GetRevocationCount() {
-			plan = commitPlan{
-				isObsolete: func(view groupstate.State) bool { return view.CredentialEpoch > previous.CredentialEpoch },
+			plan = handshake.Plan{
+				IsObsolete: func(view groupstate.State) bool { return view.CredentialEpoch > previous.CredentialEpoch },
 			}
 		}
 		_, err = m.group.commit(ctx, plan)
-		return nil, 0, cmp.Or(err, errStateChanged)
+		return nil, 0, cmp.Or(err, handshake.ErrStateChanged)
 	}
 	return request, epoch, err
 }
 
-// encryptRequest returns errKeyLimit unless the own ratchet retains fewer than keyLimit keys.
+// encryptRequest returns ErrKeyLimit unless the own ratchet retains fewer than keyLimit keys.
 func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRequest, epoch uint64, err error) {
 	d := m.group.device
-	err = m.group.updateActive(func(t *transaction) error {
+	err = m.group.UpdateActive(func(t *replica.Transaction) error {
 		epoch = t.Epoch
 		if t.Repair.IsPending() {
-			return errStateChanged
+			return handshake.ErrStateChanged
 		}
 		// An own Update proposal blocks no message: the group gets it only with its commit. See docs/deviations.md.
 		if t.RevocationCount < d.account.GetRevocationCount() || t.MayReuseGenerations {
@@ -225,27 +222,15 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 		} else if err := m.checkProposals(t); err != nil {
 			return err
 		}
-		// The sending key is retained: if a sibling's message takes this generation, it decrypts that.
-		next, encrypted, err := d.keyring.Encrypt(t.mls, m.plaintext, nil)
+		message, generationID, err := t.EncryptMessage(m.plaintext, keyLimit)
 		if err != nil {
 			return err
-		} else if encrypted.RetainedKeyCount > keyLimit {
-			return errKeyLimit
 		}
-		t.mls = next
-		if m.wrapEpoch == 0 && time.Since(t.lastWrapTime) < wrapPeriod {
+		if m.wrapEpoch == 0 && t.FollowsWrappedMessage() {
 			m.wrapEpoch = max(epoch, 1)
 			m.lengthenCommitPause()
 		}
-		request = &korvelv1.SendRequest{
-			Message: encrypted.Message.Marshal(), GenerationId: encrypted.GenerationID, AfterSequence: t.Sequence,
-			SenderTag: d.senderTag,
-		}
-		if !d.config.DeliverOwnMessages {
-			t.sentMessages = append(slices.Clip(t.sentMessages), &storepb.SentMessage{
-				Digest: wrap.ComputeDigest(request.Message), Epoch: epoch, Generation: encrypted.Generation,
-			})
-		}
+		request = &korvelv1.SendRequest{Message: message, GenerationId: generationID, AfterSequence: t.Sequence, SenderTag: d.senderTag}
 		return nil
 	})
 	return request, epoch, err
@@ -253,15 +238,15 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 
 // checkProposals returns errRemovalFirst while the group has a leaf whose removal was proposed before the call. Later
 // proposals are concurrent with it, and a stream of them would otherwise block it for good.
-func (m *outgoingMessage) checkProposals(t *transaction) error {
-	users, err := t.listProposedRemovals()
+func (m *outgoingMessage) checkProposals(t *replica.Transaction) error {
+	users, err := t.ListProposedRemovals()
 	if err != nil {
 		return err
 	} else if m.earlierRemovals == nil {
 		m.earlierRemovals = append([]string{}, users...)
 	}
 	isEarlier := func(user string) bool { return slices.Contains(m.earlierRemovals, user) }
-	if t.RepairTime != 0 && !t.isCommitOptional {
+	if t.RepairTime != 0 && !t.IsCommitOptional() {
 		return errCommitFirst
 	} else if t.RepairTime != 0 && slices.ContainsFunc(users, isEarlier) {
 		return errRemovalFirst
@@ -269,38 +254,17 @@ func (m *outgoingMessage) checkProposals(t *transaction) error {
 	return nil
 }
 
-// releaseSendingKey deletes the key of an accepted message, whose record may not arrive before the device closes.
-// During a link it does not: the transferred cursor may precede that record.
-func (g *group) releaseSendingKey(message []byte) {
-	if g.device.account.IsApproving() {
-		return
-	}
-	digest := wrap.ComputeDigest(message)
-	// After an error the record's application deletes it.
-	_ = g.updateActive(func(t *transaction) error {
-		for _, sent := range t.sentMessages {
-			if bytes.Equal(sent.Digest, digest) {
-				t.mls = t.mls.ReleaseSendingKey(sent.Epoch, sent.Generation)
-			}
-		}
-		return nil
-	})
-}
-
 // submitMessage sends request, which was encrypted in epoch.
 func (g *group) submitMessage(ctx context.Context, request *korvelv1.SendRequest, epoch uint64) (api.Position, error) {
 	response, err := g.callSend(ctx, request, epoch)
 	if failure.HasCode(err, korvelv1.Error_DUPLICATE_GENERATION) {
-		digest := wrap.ComputeDigest(request.Message)
-		// The next attempt meets any error of this update again.
-		_ = g.updateActive(func(t *transaction) error {
-			t.removeSentMessages(func(sent *storepb.SentMessage) bool { return bytes.Equal(sent.Digest, digest) })
-			return nil
-		})
+		g.ForgetSentMessage(request.Message)
 	}
 	if err != nil {
 		return api.Position{}, err
 	}
-	g.releaseSendingKey(request.Message)
+	if !g.device.account.IsApproving() { // During a link, the transferred cursor may precede the message's record.
+		g.ReleaseSendingKey(request.Message)
+	}
 	return api.Position{Sequence: response.GetSend().GetSequence(), Epoch: epoch}, nil
 }

@@ -9,6 +9,8 @@ import (
 
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/handshake"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
@@ -50,7 +52,7 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 		window.lastSendDuration.Store(int64(time.Since(start)))
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		if missed := refusal.GetMissed(); missed != nil {
-			g.enqueue(missed.HeadSequence, missed.Records...)
+			g.Enqueue(missed.HeadSequence, missed.Records...)
 		}
 		depositErr := awaitDeposit()
 		recipients, previous = nil, latest
@@ -71,7 +73,7 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 			}
 			return response, err
 		}
-		if failure.IsAny(err, errNotActive, errStateChanged, mls.ErrWrongEpoch) || isOutdatedMessage(err) {
+		if failure.IsAny(err, replica.ErrNotActive, handshake.ErrStateChanged, mls.ErrWrongEpoch) || isOutdatedMessage(err) {
 			// The keys are gone, but only the same request can tell whether a copy of it was accepted.
 			// Its answer is final once the epoch has ended, which at the latest the device's resync ensures.
 			err = cmp.Or(backoff.Sleep(ctx, backoff.ComputeDelay(outdatedCount, session.MaxConflictDelay)), g.ensureCurrent(ctx))
@@ -123,12 +125,12 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 		return err
 	}
 	defer window.unsealMutex.Unlock()
-	if g.getView().Epoch > epoch || window.unsealCount.Load() != unsealCount { // That reply's records may not be applied yet.
+	if g.GetView().Epoch > epoch || window.unsealCount.Load() != unsealCount { // That reply's records may not be applied yet.
 		return nil
 	}
 	for {
 		request := &korvelv1.AwaitUnsealRequest{
-			AfterSequence: g.getQueuedSequence(), SealWaitMs: uint32(window.measureSealWait().Milliseconds()),
+			AfterSequence: g.GetQueuedSequence(), SealWaitMs: uint32(window.measureSealWait().Milliseconds()),
 			WrapEpoch: epoch + 1, CommitPauseMs: uint32(commitPause.Milliseconds()),
 		}
 		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AwaitUnseal{AwaitUnseal: request}})
@@ -139,11 +141,11 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 		case errors.Is(err, failure.ErrNotMember):
 			return g.sync(ctx)
 		case err != nil:
-			return fmt.Errorf("waiting in group %s, which a revocation has sealed: %w", g.id, err)
+			return fmt.Errorf("waiting in group %s, which a revocation has sealed: %w", g.ID, err)
 		case reply.GetMissed() == nil:
 			return fmt.Errorf("%w: no AwaitUnsealResponse", failure.ErrInvalidResponse)
 		}
-		g.enqueue(reply.Missed.HeadSequence, reply.Missed.Records...)
+		g.Enqueue(reply.Missed.HeadSequence, reply.Missed.Records...)
 		if !reply.Sealed {
 			window.deposits.announceRecipients(reply.EscrowRecipients)
 			window.unsealCount.Add(1)
@@ -154,7 +156,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 			g.answerInvitation(session.WithUrgency(ctx), reply.CommitInvitation)
 			return nil
 		} else if reply.CommitRequired {
-			_, err = g.commit(ctx, planEpochEnd(reply.Missed.Epoch))
+			_, err = g.commit(ctx, handshake.PlanEpochEnd(reply.Missed.Epoch))
 		}
 		if reply.CommitRequired || !reply.Sealed {
 			return err

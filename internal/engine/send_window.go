@@ -33,7 +33,7 @@ type sendWindow struct {
 	turn *semaphore.Weighted
 	// commitTurn serialises commits in the order of their calls. Refreshes, repairs and edits do not wait for it.
 	commitTurn *semaphore.Weighted
-	// edits maps a nonce to the *pendingEdit of each call that holds one of editSlots.
+	// edits maps a nonce to the *Edit of each call that holds one of editSlots.
 	edits     sync.Map
 	editSlots *semaphore.Weighted
 	// unsealMutex lets one sender at a time wait for a seal's end. unsealCount counts the replies that reported one.
@@ -51,13 +51,13 @@ type sendWindow struct {
 	// startedSyncs numbers the syncs. completedSync is guarded by turn.
 	startedSyncs  atomic.Uint64
 	completedSync uint64
-	// callCount is guarded by the group's mutex.
+	// callCount is guarded by the group's windowMutex.
 	callCount int
 }
 
 func (g *group) openSendWindow() *sendWindow {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.windowMutex.Lock()
+	defer g.windowMutex.Unlock()
 	if g.sendWindow == nil {
 		g.sendWindow = &sendWindow{
 			slots: semaphore.NewWeighted(maxConcurrentSends), turn: semaphore.NewWeighted(1), commitTurn: semaphore.NewWeighted(1),
@@ -69,8 +69,8 @@ func (g *group) openSendWindow() *sendWindow {
 }
 
 func (g *group) closeSendWindow() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.windowMutex.Lock()
+	defer g.windowMutex.Unlock()
 	g.sendWindow.callCount--
 	if g.sendWindow.callCount == 0 {
 		g.sendWindow = nil

@@ -28,12 +28,12 @@ func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
 		return
 	}
 	if g := d.findGroup(api.GroupID(update.GroupId)); g != nil {
-		g.recordPush(update)
-		g.enqueueRecords(update.HeadSequence, update.Records, true)
+		g.RecordPush(update)
+		g.EnqueueRecords(update.HeadSequence, update.Records, true)
 		g.acceptInvitation(update.CommitInvitation)
 		if g.shareCommits(update.Records) {
 			// The devices that the commit adds need its tree now, not after the backlog of handshakes.
-			g.handleEvent(groupstate.WorkRequested{Work: groupstate.Follow})
+			g.HandleEvent(groupstate.WorkRequested{Work: groupstate.Follow})
 		}
 		g.schedule()
 	}
@@ -69,7 +69,7 @@ func (h sessionHandler) HandleAccountUpdate(update *korvelv1.AccountUpdate) {
 func (h sessionHandler) HasPendingRevocation() bool { return h.device.account.HasPendingRevocation() }
 
 func (h sessionHandler) HasUnprocessedPush() bool {
-	return slices.ContainsFunc(h.device.getGroups(), (*group).hasUnprocessedPush)
+	return slices.ContainsFunc(h.device.getGroups(), (*group).HasUnprocessedPush)
 }
 
 func (h sessionHandler) WaitUntilIdle(ctx context.Context) error {

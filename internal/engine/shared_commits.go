@@ -40,7 +40,7 @@ func (g *group) shareCommits(records []*korvelv1.Record) (isFirst bool) {
 	commits := g.device.config.Shared.commits.Load()
 	for _, record := range records {
 		isCompleteCommit := record.Kind == korvelv1.Record_COMMIT && record.Abridgement == nil
-		if key := (recordKey{g.id, record.Sequence}); commits != nil && isCompleteCommit && !commits.records.Contains(key) {
+		if key := (recordKey{g.ID, record.Sequence}); commits != nil && isCompleteCommit && !commits.records.Contains(key) {
 			commits.records.Add(key, record)
 			isFirst = true
 		}
@@ -51,14 +51,14 @@ func (g *group) shareCommits(records []*korvelv1.Record) (isFirst bool) {
 // takeSharedCommits queues the shared commits that continue the log up to the known head, if there are any.
 func (g *group) takeSharedCommits(commits *sharedCommits) bool {
 	var records []*korvelv1.Record
-	for view := g.getView(); view.Sequence < view.Head; view.Sequence++ {
-		record, isShared := commits.records.Peek(recordKey{g.id, view.Sequence + 1})
+	for view := g.GetView(); view.Sequence < view.Head; view.Sequence++ {
+		record, isShared := commits.records.Peek(recordKey{g.ID, view.Sequence + 1})
 		if !isShared {
 			break
 		}
 		records = append(records, record)
 	}
-	g.enqueue(0, records...)
+	g.Enqueue(0, records...)
 	return len(records) > 0
 }
 
@@ -68,14 +68,14 @@ func (g *group) obtainRecords(ctx context.Context) error {
 	if commits == nil {
 		return g.fetchKnownRecords(ctx)
 	}
-	key, done := recordKey{g.id, g.getView().Sequence + 1}, make(chan struct{})
+	key, done := recordKey{g.ID, g.GetView().Sequence + 1}, make(chan struct{})
 	if other, isInFlight := commits.fetches.LoadOrStore(key, done); !isInFlight {
 		defer close(done)
 		defer commits.fetches.Delete(key)
 	} else if err := concurrency.WaitForChannel(ctx, other.(chan struct{})); err != nil {
 		return err
 	}
-	if g.takeSharedCommits(commits) || !g.getView().NeedsRecords() {
+	if g.takeSharedCommits(commits) || !g.GetView().NeedsRecords() {
 		return nil
 	}
 	return g.fetchKnownRecords(ctx)

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
@@ -35,8 +36,8 @@ type GroupState struct {
 // ListGroups returns the user's groups, sorted, as far as the device knows them.
 func (d *Device) ListGroups() (ids []api.GroupID) {
 	for _, g := range d.getGroups() {
-		if g.getView().IsMember() {
-			ids = append(ids, g.id)
+		if g.GetView().IsMember() {
+			ids = append(ids, g.ID)
 		}
 	}
 	slices.SortFunc(ids, func(a, b api.GroupID) int { return bytes.Compare(a[:], b[:]) })
@@ -44,22 +45,22 @@ func (d *Device) ListGroups() (ids []api.GroupID) {
 }
 
 // readGroup calls read with the state of a group of the user.
-func (d *Device) readGroup(id api.GroupID, read func(*transaction) error) error {
+func (d *Device) readGroup(id api.GroupID, read func(*replica.Transaction) error) error {
 	g := d.findGroup(id)
-	if g == nil || !g.getView().IsMember() {
-		return &missingLeafError{d.User(), id}
+	if g == nil || !g.GetView().IsMember() {
+		return &api.MissingLeafError{User: d.User(), Group: id}
 	}
-	return g.update(read)
+	return g.Update(read)
 }
 
 // GetGroup returns the local state of a group, with no request.
 func (d *Device) GetGroup(id api.GroupID) (state GroupState, err error) {
-	err = d.readGroup(id, func(t *transaction) error {
+	err = d.readGroup(id, func(t *replica.Transaction) error {
 		state = GroupState{
-			ID: id, Sequence: t.Sequence, Epoch: t.Epoch, RevocationCount: t.RevocationCount, NeedsResync: t.mls == nil,
+			ID: id, Sequence: t.Sequence, Epoch: t.Epoch, RevocationCount: t.RevocationCount, NeedsResync: t.MLS() == nil,
 		}
-		if t.mls != nil {
-			state.EpochAuthenticator, state.MemberCount = slices.Clone(t.mls.EpochAuthenticator()), t.mls.Tree().MemberCount()
+		if t.MLS() != nil {
+			state.EpochAuthenticator, state.MemberCount = slices.Clone(t.MLS().EpochAuthenticator()), t.MLS().Tree().MemberCount()
 		}
 		return nil
 	})
@@ -68,11 +69,11 @@ func (d *Device) GetGroup(id api.GroupID) (state GroupState, err error) {
 
 // ListMembers returns the group's users in leaf order, or none while GroupState.NeedsResync is set.
 func (d *Device) ListMembers(id api.GroupID) (users []string, err error) {
-	err = d.readGroup(id, func(t *transaction) error {
-		if t.mls == nil {
+	err = d.readGroup(id, func(t *replica.Transaction) error {
+		if t.MLS() == nil {
 			return nil
 		}
-		return t.mls.Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
+		return t.MLS().Tree().VisitLeaves(func(_ mls.LeafIndex, leaf *mls.LeafNode) error {
 			users = append(users, trust.ReadCredential(leaf.Credential).User)
 			return nil
 		})
@@ -117,15 +118,10 @@ func (d *Device) ExportSecrets() (*Secrets, error) {
 	secrets := &Secrets{User: d.User(), DeviceKey: d.PrivateKey(), Config: d.mlsConfig, Groups: map[api.GroupID]GroupSecrets{}}
 	secrets.Inner, secrets.Keyring, secrets.AccountSequence = d.account.ExportSecrets()
 	for _, g := range d.getGroups() {
-		err := g.updateActive(func(t *transaction) (err error) {
-			secrets.Groups[g.id] = GroupSecrets{t.mls, t.Sequence}
-			if t.tree != nil {
-				// This loads every subtree, so that the copy no longer reads the store.
-				_, err = t.mls.Tree().MarshalSnapshot()
-			}
-			return err
-		})
-		if err != nil && !errors.Is(err, errNotActive) {
+		state, sequence, err := g.ExportSecrets()
+		if err == nil {
+			secrets.Groups[g.ID] = GroupSecrets{state, sequence}
+		} else if !errors.Is(err, replica.ErrNotActive) {
 			return nil, err
 		}
 	}

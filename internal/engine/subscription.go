@@ -53,11 +53,11 @@ func (d *Device) prefetchHeads() {
 // compareHeads learns the heads of the confirmed groups by one request. The node does not follow the
 // unconfirmed ones, or is behind the device in them.
 func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirmed, unconfirmed []*group, err error) {
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.getView().IsMember() })
+	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool { return !g.GetView().IsMember() })
 	summary, sequences := korvelv1.NewGroupSummary(rand.Uint64(), len(groups)), make([]uint64, len(groups))
 	for index, g := range groups {
-		sequences[index] = g.getReceivedSequence()
-		summary.AddCursor(g.id, sequences[index])
+		sequences[index] = g.GetReceivedSequence()
+		summary.AddCursor(g.ID, sequences[index])
 	}
 	response, err := d.session.CallSubscribe(ctx, &korvelv1.SubscribeRequest{Summary: summary, IsLinearizable: isLinearizable})
 	if err != nil {
@@ -70,15 +70,15 @@ func (d *Device) compareHeads(ctx context.Context, isLinearizable bool) (confirm
 		heads[string(head.GroupId)] = head.Sequence
 	}
 	for index, g := range groups {
-		_, isChanged := slices.BinarySearch(response.ChangedBuckets, summary.FindBucket(g.id))
-		if head, isListed := heads[string(g.id[:])]; !isChanged || isListed && head >= sequences[index] {
-			g.enqueue(head)
-			d.refresher.reportGroup(g, g.getView())
+		_, isChanged := slices.BinarySearch(response.ChangedBuckets, summary.FindBucket(g.ID))
+		if head, isListed := heads[string(g.ID[:])]; !isChanged || isListed && head >= sequences[index] {
+			g.Enqueue(head)
+			d.refresher.reportGroup(g, g.GetView())
 			confirmed = append(confirmed, g)
 		} else {
 			unconfirmed = append(unconfirmed, g)
 		}
-		delete(heads, string(g.id[:]))
+		delete(heads, string(g.ID[:]))
 	}
 	// The node no longer pushes the held commits of any group that it has listed, even one joined since the request.
 	for id, head := range heads {
@@ -95,8 +95,8 @@ func (d *Device) subscribe(ctx context.Context, groups []*group) {
 func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
 	var cursors []*korvelv1.GroupCursor
 	for _, g := range groups {
-		if view := g.getView(); view.IsMember() {
-			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.id[:], Sequence: view.Head})
+		if view := g.GetView(); view.IsMember() {
+			cursors = append(cursors, &korvelv1.GroupCursor{GroupId: g.ID[:], Sequence: view.Head})
 		}
 	}
 	batches := slices.Collect(slices.Chunk(cursors, subscribeBatchSize))
@@ -110,22 +110,22 @@ func (d *Device) sendCursors(ctx context.Context, groups []*group) error {
 // up to those heads pushed.
 func (d *Device) confirmHeads(ctx context.Context) (isConfirmed map[*group]bool, err error) {
 	confirmed, unconfirmed, err := d.compareHeads(ctx, true)
-	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.getView().IsActive() }) {
+	if slices.ContainsFunc(unconfirmed, func(g *group) bool { return g.GetView().IsActive() }) {
 		if err = d.sendCursors(ctx, unconfirmed); err == nil {
 			confirmed, _, err = d.compareHeads(ctx, true)
 		}
 	}
 	isConfirmed = make(map[*group]bool, len(confirmed))
 	for _, g := range confirmed {
-		view := g.handleEvent(groupstate.HeadVerified{OnlyIfActive: true})
+		view := g.HandleEvent(groupstate.HeadVerified{OnlyIfActive: true})
 		isConfirmed[g] = view.IsActive()
 	}
 	if err != nil {
 		return nil, err
 	}
 	// A full inbox stops the queues, and the caller may be its only reader.
-	mayContinue := func() bool { return d.hasQueueCapacity() || !d.inbox.HasCapacity() }
+	mayContinue := func() bool { return d.replicas.HasQueueCapacity() || !d.inbox.HasCapacity() }
 	return isConfirmed, d.downloadMissedRecords(ctx, func(ctx context.Context) error {
-		return d.capacityChanged.WaitUntil(ctx, mayContinue)
+		return d.replicas.WaitForCapacity(ctx, mayContinue)
 	})
 }

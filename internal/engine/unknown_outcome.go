@@ -56,7 +56,7 @@ func (t *outcomeTracker) qualifyError(ctx context.Context, err error) error {
 func (d *Device) runGroupCall(ctx context.Context, id api.GroupID, call func(context.Context) (api.Position, error)) (api.Position, error) {
 	g := d.acquireGroup(id)
 	defer g.release()
-	ctx, tracker := g.trackOutcome(ctx, g.getView().Sequence)
+	ctx, tracker := g.trackOutcome(ctx, g.GetView().Sequence)
 	position, err := call(ctx)
 	return position, tracker.qualifyError(ctx, err)
 }
@@ -78,7 +78,7 @@ func (g *group) isHistoryIntact(ctx context.Context, sequence uint64) (bool, err
 	if err := a.Sync(ctx); err != nil {
 		return false, err
 	}
-	entry, version := a.GetIndexEntry(g.id)
+	entry, version := a.GetIndexEntry(g.ID)
 	return entry.GetJoinSequence() != 0 && entry.Incarnation >= korvelv1.GetIncarnation(version) &&
 		!groupstate.IsLaterIncarnation(entry.Sequence, sequence), nil
 }

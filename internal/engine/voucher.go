@@ -5,32 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
-	"korvel.example/korvel/virtualclient"
 )
 
 // Anybody can sign with a distrusted issuer key. So a leaf with such a credential enters the device's state only in a
 // tree that the service has accepted, and for which a trusted key vouches. That includes the device's own commits,
 // whose acceptance a gateway can fake. See journal/issuer-distrust.md.
-
-var (
-	// errVoucherPending asks for fetchPendingVoucher before the next record is applied.
-	errVoucherPending = errors.New("device: a voucher must precede the commit")
-	errUnvouchedTree  = errors.New("device: the tree has a leaf of a distrusted issuer key, and is not the service's")
-)
-
-// vouchedTree is the service's tree after the commit at sequence. hash is nil if it has none for this user.
-type vouchedTree struct {
-	sequence uint64
-	hash     []byte
-}
 
 // fetchTreeHash returns nil if the service refuses. It repeats the request while the voucher is invalid, since the shard's
 // leader may get the new issuer key later than the device.
@@ -43,7 +30,7 @@ func (g *group) fetchTreeHash(ctx context.Context, epoch uint64) ([]byte, error)
 			return nil, err
 		}
 		reply := response.GetVoucher()
-		statement := credential.TreeStatement{GroupID: g.id[:], Epoch: epoch, TreeHash: reply.GetTreeHash()}
+		statement := credential.TreeStatement{GroupID: g.ID[:], Epoch: epoch, TreeHash: reply.GetTreeHash()}
 		if err = g.device.trust.GetKeySet().VerifyVoucher(statement, reply.GetVoucher()); err == nil {
 			return statement.TreeHash, nil
 		}
@@ -61,47 +48,29 @@ func (g *group) verifyJoinedTree(ctx context.Context, state *mls.Group) error {
 	}
 	err := state.Tree().VisitLeaves(func(index mls.LeafIndex, leaf *mls.LeafNode) error {
 		if index != state.OwnIndex() && keySet.IsDistrusted(leaf.Credential.Identity) {
-			return errUnvouchedTree
+			return replica.ErrUnvouchedTree
 		}
 		return nil
 	})
-	if !errors.Is(err, errUnvouchedTree) {
+	if !errors.Is(err, replica.ErrUnvouchedTree) {
 		return err
 	}
 	hash, err := g.fetchTreeHash(ctx, state.Epoch())
 	if err == nil && !bytes.Equal(hash, state.Context().TreeHash) {
-		return fmt.Errorf("%w: %w", failure.ErrUnusableJoin, errUnvouchedTree)
+		return fmt.Errorf("%w: %w", failure.ErrUnusableJoin, replica.ErrUnvouchedTree)
 	}
 	return err
 }
 
-// verifyNewLeaves precedes the adoption of processed. An Update needs no voucher, because the old leaf has signed it.
-func (t *transaction) verifyNewLeaves(record *korvelv1.Record, processed virtualclient.Processed) error {
-	isDistrusted := func(change mls.LeafChange) bool {
-		return change.Index != processed.Group.OwnIndex() && t.group.device.trust.IsDistrusted(change.New.Credential.Identity)
-	}
-	summary := processed.Summary
-	if !slices.ContainsFunc(summary.Added, isDistrusted) && (!summary.External || !slices.ContainsFunc(summary.Updated, isDistrusted)) {
-		return nil
-	}
-	vouched := t.group.vouchedTree.Load()
-	if vouched == nil || vouched.sequence != record.Sequence {
-		return errVoucherPending
-	} else if !bytes.Equal(vouched.hash, processed.Group.Context().TreeHash) {
-		return errUnvouchedTree
-	}
-	return nil
-}
-
-// fetchPendingVoucher follows errVoucherPending.
+// fetchPendingVoucher follows ErrVoucherPending.
 func (g *group) fetchPendingVoucher(ctx context.Context) error {
-	records := g.getApplicableRecords()
+	records := g.GetApplicableRecords()
 	if len(records) == 0 || records[0].Kind != korvelv1.Record_COMMIT {
 		return nil
 	}
 	hash, err := g.fetchTreeHash(ctx, records[0].Epoch+1)
 	if err == nil {
-		g.vouchedTree.Store(&vouchedTree{records[0].Sequence, hash})
+		g.SetVouchedTree(records[0].Sequence, hash)
 	}
 	return err
 }

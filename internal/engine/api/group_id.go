@@ -1,11 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -38,4 +40,12 @@ func (id GroupID) MarshalText() ([]byte, error) { return []byte(id.String()), ni
 func (id *GroupID) UnmarshalText(text []byte) (err error) {
 	*id, err = ParseGroupID(string(text))
 	return err
+}
+
+// CheckContext refuses the context of another group.
+func CheckContext(id GroupID, groupContext *mls.GroupContext) error {
+	if !bytes.Equal(groupContext.GroupID, id[:]) {
+		return fmt.Errorf("%w: group_id is %x, expected %s", mls.ErrWrongGroup, groupContext.GroupID, id)
+	}
+	return nil
 }

@@ -254,3 +254,6 @@ func (s *Session) Stop(cause error) {
 		go c.close(cause)
 	}
 }
+
+// IsConnected reports that FindConnection would return a connection.
+func (s *Session) IsConnected() bool { return s.connection.Load() != nil }

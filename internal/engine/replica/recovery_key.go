@@ -1,4 +1,4 @@
-package engine
+package replica
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ import (
 const externalKeyRepairerCount = 16
 
 // getRecoveryKey returns a value without keys if the device has none.
-func (t *transaction) getRecoveryKey() *storepb.RecoveryKey {
+func (t *Transaction) getRecoveryKey() *storepb.RecoveryKey {
 	if t.earlierRecoveryKey != nil {
 		return t.earlierRecoveryKey
 	}
@@ -32,7 +32,7 @@ func newMissingRecoveryKey(joinEpoch uint64) *storepb.RecoveryKey {
 	return &storepb.RecoveryKey{Epoch: max(joinEpoch, 1) - 1}
 }
 
-func (t *transaction) hasRecoveryKey() bool {
+func (t *Transaction) HasRecoveryKey() bool {
 	return t.earlierRecoveryKey == nil || len(t.earlierRecoveryKey.PrivateKey) > 0
 }
 
@@ -43,10 +43,10 @@ func isWrongExternalKey(state *mls.Group, publishedKey []byte) bool {
 
 // recordWrongExternalKey follows enterEpoch, and keeps earlierKey as the recovery key. It may schedule a commit, which
 // publishes a new GroupInfo: no member could follow a resync against the wrong key.
-func (t *transaction) recordWrongExternalKey(earlierKey *storepb.RecoveryKey) {
+func (t *Transaction) recordWrongExternalKey(earlierKey *storepb.RecoveryKey) {
 	t.earlierRecoveryKey = earlierKey
 	if rand.N(t.MemberCount) < externalKeyRepairerCount {
-		t.group.device.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.group.id, "epoch", t.Epoch)
-		t.RepairTime = t.computeDueTime(backoff.DrawJitter(proposalDelayPerMember * time.Duration(min(t.MemberCount, externalKeyRepairerCount))))
+		t.replica.pool.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.replica.ID, "epoch", t.Epoch)
+		t.RepairTime = t.computeDueTime(backoff.DrawJitter(ProposalDelayPerMember * time.Duration(min(t.MemberCount, externalKeyRepairerCount))))
 	}
 }

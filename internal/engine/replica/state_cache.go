@@ -1,19 +1,14 @@
-package engine
+package replica
 
 import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"korvel.example/korvel/internal/engine/cpulimit"
 )
 
 // maxLoadedTrees bounds the states that hold what a commit has loaded: many subtrees and the tree's index.
 // Those are most of a state's memory, and messages need little of them.
 const maxLoadedTrees = 16
-
-// maxPreloadedCiphertexts keeps preloadStates from loading a large blank tree.
-const maxPreloadedCiphertexts = 128
 
 // secretSlot holds a group's secrets while they are in memory. With a store, an empty slot is filled on first use.
 type secretSlot struct {
@@ -39,11 +34,18 @@ func (s *secretSlot) tryUnload(staysListed bool) bool {
 	return true
 }
 
-func (s *secretSlot) isEmpty() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.mls == nil
+// IsUnloaded reports that the device has a store, and that the secrets are not in memory.
+func (r *Replica) IsUnloaded() bool {
+	if r.pool.writer == nil {
+		return false
+	}
+	r.secrets.mutex.Lock()
+	defer r.secrets.mutex.Unlock()
+	return r.secrets.mls == nil
 }
+
+// UnloadSecrets frees the secrets unless they are in use. The device must have a store.
+func (r *Replica) UnloadSecrets() { r.secrets.tryUnload(true) }
 
 // stateCache lists the slots that are in memory, oldest first.
 type stateCache struct {
@@ -54,16 +56,16 @@ type stateCache struct {
 }
 
 // cacheSecrets lists slot, whose mutex is held, and unloads old slots beyond MaxLoadedGroups.
-func (d *Device) cacheSecrets(slot *secretSlot) {
+func (p *Pool) cacheSecrets(slot *secretSlot) {
 	slot.isReused.Store(slot.isListed)
-	if slot.isListed || slot.mls == nil || d.writer == nil {
+	if slot.isListed || slot.mls == nil || p.writer == nil {
 		return
 	}
-	c := &d.stateCache
+	c := &p.stateCache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// Two candidates per insertion let the list shrink again after busy groups have kept it long.
-	for range min(len(c.slots)+1-d.config.MaxLoadedGroups, 2) {
+	for range min(len(c.slots)+1-p.config.MaxLoadedGroups, 2) {
 		c.rotateReusedSlots()
 		oldest := c.slots[0]
 		if c.slots = c.slots[1:]; !oldest.tryUnload(false) {
@@ -82,11 +84,11 @@ func (c *stateCache) rotateReusedSlots() {
 }
 
 // cacheTree follows a commit in slot, whose mutex is held, and unloads the slots beyond maxLoadedTrees.
-func (d *Device) cacheTree(slot *secretSlot) {
-	if d.writer == nil {
+func (p *Pool) cacheTree(slot *secretSlot) {
+	if p.writer == nil {
 		return
 	}
-	c := &d.stateCache
+	c := &p.stateCache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.committed = append(slices.DeleteFunc(c.committed, func(listed *secretSlot) bool { return listed == slot }), slot)
@@ -94,22 +96,4 @@ func (d *Device) cacheTree(slot *secretSlot) {
 		c.committed[0].tryUnload(true)
 		c.committed = slices.Delete(c.committed, 0, 1)
 	}
-}
-
-// preloadStates starts loading what a commit needs in each group, if the cache can hold them all. It uses the
-// time in which a report is on its way.
-func (d *Device) preloadStates() {
-	groups, c := d.getGroups(), d.session.FindConnection()
-	if d.writer == nil || c == nil || len(groups) > d.config.MaxLoadedGroups {
-		return
-	}
-	c.Spawn(func() {
-		for _, g := range groups {
-			// The refresh reports a failure.
-			_ = g.compute(cpulimit.WithPriority(c.Context(), cpulimit.PriorityHandshakes), func(t *transaction) error {
-				_, err := t.mls.Tree().CountPathCiphertexts(t.mls.OwnIndex(), maxPreloadedCiphertexts)
-				return err
-			})
-		}
-	})
 }

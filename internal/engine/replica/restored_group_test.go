@@ -1,4 +1,4 @@
-package engine
+package replica
 
 import (
 	"testing"
@@ -7,14 +7,14 @@ import (
 )
 
 func TestQueuedRecordOfALostIncarnationDoesNotBlockTheLog(t *testing.T) {
-	g := newActiveGroup(&Device{}, 4)
+	r := newActiveReplica(&Pool{}, 4)
 	lost := &korvelv1.Record{Kind: korvelv1.Record_MESSAGE, Sequence: korvelv1.ComputeIncarnationStart(1) + 3}
 	for previousSequence, expectedCount := range map[uint64]int{3: 1, 4: 1, 5: 0} {
 		body, _ := (&korvelv1.Restore{PreviousSequence: previousSequence}).MarshalVT()
 		restore := &korvelv1.Record{Kind: korvelv1.Record_RESTORE, Sequence: korvelv1.ComputeIncarnationStart(2), Body: body}
-		g.queue = recordQueue{}
-		g.enqueue(0, lost, restore)
-		if records := g.getApplicableRecords(); len(records) != expectedCount || expectedCount > 0 && records[0] != restore {
+		r.queue = recordQueue{}
+		r.Enqueue(0, lost, restore)
+		if records := r.GetApplicableRecords(); len(records) != expectedCount || expectedCount > 0 && records[0] != restore {
 			t.Errorf("with previous_sequence %d the applicable records are %v, expected %d RESTORE record",
 				previousSequence, records, expectedCount)
 		}

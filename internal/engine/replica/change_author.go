@@ -1,10 +1,11 @@
-package engine
+package replica
 
 import (
 	"slices"
 
 	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/trust"
+	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -25,7 +26,7 @@ type authoredChanges struct {
 func groupByAuthor(changes []inbox.MemberChange, summary *mls.CommitSummary, carried []pendingchange.Carried) []authoredChanges {
 	// Record.user is only the service's statement.
 	parts, partIndexes := []authoredChanges{{author: trust.ReadCredential(summary.CommitterLeaf.Credential).User}}, map[string]int{}
-	parts[0].isRepeated = string(summary.AuthenticatedData) == repeatedRemovalsLabel
+	parts[0].isRepeated = string(summary.AuthenticatedData) == RepeatedRemovalsLabel
 	for _, entry := range carried {
 		if edit := entry.GetEdit(); edit != nil && entry.Err == nil {
 			for _, user := range entry.Users {
@@ -42,7 +43,7 @@ func groupByAuthor(changes []inbox.MemberChange, summary *mls.CommitSummary, car
 }
 
 // reportAuthoredChanges adds one event for each of parts, those of the commit in record, which ended epoch.
-func (t *transaction) reportAuthoredChanges(epoch uint64, record *korvelv1.Record, parts []authoredChanges) {
+func (t *Transaction) reportAuthoredChanges(epoch uint64, record *korvelv1.Record, parts []authoredChanges) {
 	var users []string
 	for _, part := range parts {
 		event := t.addEvent(inbox.EventMembersChanged, record, nil)
@@ -52,19 +53,47 @@ func (t *transaction) reportAuthoredChanges(epoch uint64, record *korvelv1.Recor
 				t.rememberRemoval(change.User, record.Sequence)
 			}
 		}
-		if part.nonce != nil && part.author == t.group.device.User() {
-			t.group.completeEdit(part.nonce, record)
+		if part.nonce != nil && part.author == t.replica.pool.session.User() {
+			t.replica.owner.HandleCarriedEdit(part.nonce, record)
 		}
 	}
 	t.memberHistory = t.memberHistory.WithCommit(epoch, users)
 }
 
 // findChangeAuthor returns the Sender with which the transaction has reported the change of user in record.
-func (t *transaction) findChangeAuthor(record *korvelv1.Record, user string) string {
+func (t *Transaction) findChangeAuthor(record *korvelv1.Record, user string) string {
 	for _, event := range t.events {
 		if event.Sequence == record.Sequence && slices.ContainsFunc(event.Changes, func(c inbox.MemberChange) bool { return c.User == user }) {
 			return event.Sender
 		}
 	}
 	return record.User
+}
+
+// RepeatedRemovalsLabel is the authenticated data of the commit that removes the leaves of ended memberships.
+const RepeatedRemovalsLabel = "korvel repeated removals"
+
+// reportCancellations adds MemberRemoved to the committer's event for each user whom the commit in record cancels. It
+// omits users with a leaf in previous or from the commit, so that a false cancellation cannot hide a reader.
+func (t *Transaction) reportCancellations(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
+	var changes []inbox.MemberChange
+	for _, user := range slices.Compact(slices.Sorted(slices.Values(escrow.ParseCancellation(summary.AuthenticatedData)))) {
+		_, leaf, err := previous.Tree().FindLeaf([]byte(user))
+		isAdded := slices.ContainsFunc(summary.Added, func(addition mls.LeafChange) bool {
+			return trust.ReadCredential(addition.New.Credential).User == user
+		})
+		if err == nil && leaf == nil && !isAdded {
+			changes = append(changes, inbox.MemberChange{User: user, Kind: inbox.MemberRemoved})
+			t.rememberRemoval(user, record.Sequence)
+		}
+	}
+	if len(changes) == 0 {
+		return
+	}
+	// A commit with a cancellation carries no other member's edit, so it has at most one event.
+	if count := len(t.events); count == 0 || t.events[count-1].Kind != inbox.EventMembersChanged || t.events[count-1].Sequence != record.Sequence {
+		t.addEvent(inbox.EventMembersChanged, record, nil).Sender = trust.ReadCredential(summary.CommitterLeaf.Credential).User
+	}
+	event := &t.events[len(t.events)-1]
+	event.Changes = slices.Concat(event.Changes, changes)
 }

@@ -1,4 +1,4 @@
-package engine
+package replica
 
 import (
 	"errors"
@@ -12,7 +12,7 @@ import (
 
 // chunkReader reads the snapshot of a group's tree from the store.
 type chunkReader struct {
-	group      *group
+	replica    *Replica
 	chunkCount int
 	// isDamaged reports a corrupt or missing chunk. Once a snapshot is replaced, its reader is not consulted.
 	isDamaged atomic.Bool
@@ -64,7 +64,7 @@ func (c *chunkCache) readChunk(r *chunkReader, index int) (_ []byte, err error) 
 	c.readCount++
 	chunk := &c.chunks[c.readCount%len(c.chunks)]
 	chunk.reader = nil
-	chunk.data, err = r.group.device.writer.AppendValue(chunk.data[:0], formatTreeKey(persist.ChunkPrefix, r.group.id, index))
+	chunk.data, err = r.replica.pool.writer.AppendValue(chunk.data[:0], formatTreeKey(persist.ChunkPrefix, r.replica.ID, index))
 	if err == nil {
 		chunk.reader, chunk.index = r, index
 	} else if errors.Is(err, store.ErrCorrupt) {

@@ -1,4 +1,4 @@
-package engine
+package replica
 
 import (
 	"fmt"
@@ -45,15 +45,16 @@ func countChunks(snapshotBytes int64) int {
 	return int((snapshotBytes + chunkBytes - 1) / chunkBytes)
 }
 
-func (g *group) adoptStoredProgress(stored *storepb.Progress) {
-	view := g.handleEvent(groupstate.ProgressStored{Progress: groupstate.DecodeProgress(stored)})
+// AdoptStoredProgress takes the group's row of the store.
+func (r *Replica) AdoptStoredProgress(stored *storepb.Progress) {
+	view := r.HandleEvent(groupstate.ProgressStored{Progress: groupstate.DecodeProgress(stored)})
 	if view.IsActive() && groupstate.IsLaterIncarnation(view.Sequence, 0) {
-		g.handleEvent(groupstate.RestoreSurvived{}) // The store does not record whether the rebuild has finished.
+		r.HandleEvent(groupstate.RestoreSurvived{}) // The store does not record whether the rebuild has finished.
 	}
 }
 
-func (g *group) loadState() error {
-	value, err := g.device.writer.Get(persist.StatePrefix + g.id.String())
+func (r *Replica) loadState() error {
+	value, err := r.pool.writer.Get(persist.StatePrefix + r.ID.String())
 	if err != nil {
 		return err
 	}
@@ -64,35 +65,35 @@ func (g *group) loadState() error {
 	state := secretState{proposals: stored.Proposals, sentMessages: stored.SentMessages, earlierRecoveryKey: stored.RecoveryKey}
 	var tree *mls.Tree
 	if len(stored.InlineTree) > 0 {
-		tree, err = mls.LoadTree(g.device.mlsConfig, stored.InlineTree)
+		tree, err = mls.LoadTree(r.pool.mlsConfig, stored.InlineTree)
 	} else {
 		state.tree = &storedTree{snapshotBytes: stored.SnapshotBytes, counter: stored.DeltaCounter}
-		tree, err = g.loadTree(state.tree)
+		tree, err = r.loadTree(state.tree)
 	}
 	if err != nil {
 		return err
 	}
-	if state.mls, err = mls.LoadGroup(g.device.mlsConfig, stored.MlsState, tree); err == nil {
+	if state.mls, err = mls.LoadGroup(r.pool.mlsConfig, stored.MlsState, tree); err == nil {
 		// Format version 1 stored proposals without verifying them.
 		state.proposals = slices.DeleteFunc(state.proposals, func(body []byte) bool {
 			_, err := verifyServiceRemove(state.mls, body)
 			return err != nil && !failure.IsTransient(err)
 		})
-		g.secrets.secretState = state
+		r.secrets.secretState = state
 	}
 	return err
 }
 
 // loadTree fills stored.versions and returns the newest tree.
-func (g *group) loadTree(stored *storedTree) (*mls.Tree, error) {
-	stored.reader = &chunkReader{group: g, chunkCount: countChunks(stored.snapshotBytes)}
-	tree, err := mls.OpenTree(g.device.mlsConfig, stored.reader, stored.snapshotBytes)
+func (r *Replica) loadTree(stored *storedTree) (*mls.Tree, error) {
+	stored.reader = &chunkReader{replica: r, chunkCount: countChunks(stored.snapshotBytes)}
+	tree, err := mls.OpenTree(r.pool.mlsConfig, stored.reader, stored.snapshotBytes)
 	if err != nil {
 		return nil, err
 	}
 	stored.versions = []treeVersion{{tree: tree}}
 	for index := range bits.OnesCount64(stored.counter) {
-		delta, err := g.device.writer.Get(formatTreeKey(persist.DeltaPrefix, g.id, index))
+		delta, err := r.pool.writer.Get(formatTreeKey(persist.DeltaPrefix, r.ID, index))
 		if err != nil {
 			return nil, err
 		}
@@ -106,21 +107,21 @@ func (g *group) loadTree(stored *storedTree) (*mls.Tree, error) {
 
 // stateEncoder collects the store changes of one transaction.
 type stateEncoder struct {
-	*transaction
+	*Transaction
 	stored  storepb.GroupState
 	changes []store.Change
 }
 
 // encodeChanges returns the changes that store t. After writing a snapshot it clears t.secretState,
 // so that the next use loads only the subtrees that it needs.
-func (t *transaction) encodeChanges() ([]store.Change, error) {
-	if t.group.device.writer == nil {
+func (t *Transaction) encodeChanges() ([]store.Change, error) {
+	if t.replica.pool.writer == nil {
 		return nil, nil
 	}
-	e, name := stateEncoder{transaction: t}, t.group.id.String()
+	e, name := stateEncoder{Transaction: t}, t.replica.ID.String()
 	progress := t.Encode()
 	e.changes = append(t.removalChanges, persist.EncodeChange(persist.ProgressPrefix+name, progress))
-	if !t.IsNew() && t.group.getView().IsNew() {
+	if !t.IsNew() && t.replica.GetView().IsNew() {
 		e.changes = append(e.changes, store.Change{Key: persist.TransferPrefix + name})
 	}
 	e.encodeLostTree()
@@ -166,7 +167,7 @@ func (e *stateEncoder) encodeTree(tree *mls.Tree) error {
 	}
 	e.stored.SnapshotBytes = int64(len(snapshot))
 	for index, chunk := range slices.Collect(slices.Chunk(snapshot, chunkBytes)) {
-		e.changes = append(e.changes, store.Change{Key: formatTreeKey(persist.ChunkPrefix, e.group.id, index), Value: chunk})
+		e.changes = append(e.changes, store.Change{Key: formatTreeKey(persist.ChunkPrefix, e.replica.ID, index), Value: chunk})
 	}
 	return nil
 }
@@ -185,7 +186,7 @@ func (e *stateEncoder) encodeDelta(tree *mls.Tree) (isStored bool, err error) {
 		return false, err
 	}
 	e.deleteKeys(persist.DeltaPrefix, deltaCount, len(versions)-1)
-	e.changes = append(e.changes, store.Change{Key: formatTreeKey(persist.DeltaPrefix, e.group.id, deltaCount-1), Value: delta})
+	e.changes = append(e.changes, store.Change{Key: formatTreeKey(persist.DeltaPrefix, e.replica.ID, deltaCount-1), Value: delta})
 	e.tree = &storedTree{e.tree.snapshotBytes, e.tree.counter + 1, append(versions[:deltaCount:deltaCount], version), e.tree.reader}
 	return true, nil
 }
@@ -200,6 +201,6 @@ func (e *stateEncoder) deleteTree() {
 
 func (e *stateEncoder) deleteKeys(prefix string, start, end int) {
 	for index := start; index < end; index++ {
-		e.changes = append(e.changes, store.Change{Key: formatTreeKey(prefix, e.group.id, index)})
+		e.changes = append(e.changes, store.Change{Key: formatTreeKey(prefix, e.replica.ID, index)})
 	}
 }

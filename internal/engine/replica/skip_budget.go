@@ -1,4 +1,4 @@
-package engine
+package replica
 
 import (
 	"maps"
@@ -28,12 +28,12 @@ type skipBucket struct {
 	unixSeconds int64
 }
 
-// skipBudgets has the buckets that are not full, by user. The map is replaced and never modified, so a
+// SkipBudgets has the buckets that are not full, by user. The map is replaced and never modified, so a
 // discarded transaction spends nothing.
-type skipBudgets map[string]skipBucket
+type SkipBudgets map[string]skipBucket
 
-// spendTokens calls decrypt with the tokens of the user of record, and returns how many it spent.
-func (b *skipBudgets) spendTokens(record *korvelv1.Record, decrypt func(tokenCount *uint32)) (spentCount uint32) {
+// SpendTokens calls decrypt with the tokens of the user of record, and returns how many it spent.
+func (b *SkipBudgets) SpendTokens(record *korvelv1.Record, decrypt func(tokenCount *uint32)) (spentCount uint32) {
 	previous, found := (*b)[record.User]
 	bucket := skipBucket{maxSkipTokens, max(previous.epoch, record.Epoch), max(previous.unixSeconds, record.UnixMs/1000)}
 	if found {
@@ -47,7 +47,7 @@ func (b *skipBudgets) spendTokens(record *korvelv1.Record, decrypt func(tokenCou
 	initialCount := bucket.tokenCount
 	decrypt(&bucket.tokenCount)
 	if isFull := bucket.tokenCount+skipTokensPerMessage >= maxSkipTokens; found || !isFull {
-		next := skipBudgets{}
+		next := SkipBudgets{}
 		maps.Copy(next, *b)
 		if next[record.User] = bucket; isFull {
 			delete(next, record.User)

@@ -1,4 +1,4 @@
-package engine
+package replica
 
 import (
 	"slices"
@@ -66,10 +66,10 @@ func listReportedChanges(previous *mls.PublicGroup, record *korvelv1.Record, sum
 
 // reportMemberChanges adds events if the commit in record, which summary describes, adds, removes
 // or replaces leaves, or removes evicted users. previous is the epoch that it ended.
-func (t *transaction) reportMemberChanges(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
+func (t *Transaction) reportMemberChanges(previous *mls.PublicGroup, record *korvelv1.Record, summary *mls.CommitSummary) {
 	var changes []authoredChanges
 	if summary.External || len(summary.Added)+len(summary.Removed) > 0 {
-		if cached := t.group.device.config.Shared.findParsedCommit(record.Body); cached != nil {
+		if cached := t.replica.pool.commits.findParsedCommit(record.Body); cached != nil {
 			cached.changesOnce.Do(func() { cached.changes = listReportedChanges(previous, record, summary) })
 			changes = cached.changes
 		} else {
@@ -84,10 +84,10 @@ func (t *transaction) reportMemberChanges(previous *mls.PublicGroup, record *kor
 	t.reportCancellations(previous, record, summary)
 }
 
-// followPublicCommit reports the changes of a commit of the epoch public, whose secrets the device
+// FollowPublicCommit reports the changes of a commit of the epoch public, whose secrets the device
 // cannot derive. It returns the next epoch, or nil if the commit fails a public check too.
-func (t *transaction) followPublicCommit(public *mls.PublicGroup, record *korvelv1.Record, proposals [][]byte) *mls.PublicGroup {
-	next, summary, err := processPublicCommit(public, record, proposals)
+func (t *Transaction) FollowPublicCommit(public *mls.PublicGroup, record *korvelv1.Record, proposals [][]byte) *mls.PublicGroup {
+	next, summary, err := ProcessPublicCommit(public, record, proposals)
 	if err == nil {
 		t.reportMemberChanges(public, record, summary)
 	}

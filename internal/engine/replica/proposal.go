@@ -1,4 +1,4 @@
-package engine
+package replica
 
 import (
 	"cmp"
@@ -12,9 +12,9 @@ import (
 	"korvel.example/korvel/mls"
 )
 
-// parseProposal decodes a proposal, which must have the given type and sender type. The service could
+// ParseProposal decodes a proposal, which must have the given type and sender type. The service could
 // sign any other too, such as an Add, but no member commits that on the service's word.
-func parseProposal(body []byte, sender mls.SenderType, proposalType mls.ProposalType) (*mls.Message, error) {
+func ParseProposal(body []byte, sender mls.SenderType, proposalType mls.ProposalType) (*mls.Message, error) {
 	message, err := mls.ParseMessage(body)
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func parseProposal(body []byte, sender mls.SenderType, proposalType mls.Proposal
 }
 
 func verifyServiceRemove(state *mls.Group, body []byte) (*mls.Message, error) {
-	message, err := parseProposal(body, mls.SenderExternal, mls.ProposalRemove)
+	message, err := ParseProposal(body, mls.SenderExternal, mls.ProposalRemove)
 	if err == nil {
 		_, err = state.VerifyProposal(message)
 	}
@@ -36,18 +36,18 @@ func verifyServiceRemove(state *mls.Group, body []byte) (*mls.Message, error) {
 
 // addProposals keeps those of proposals that are valid Removes by the service (RFC 9420, section
 // 12.1), and schedules their commit. Any other would make every commit of this device fail.
-func (t *transaction) addProposals(proposals ...[]byte) error {
+func (t *Transaction) addProposals(proposals ...[]byte) error {
 	for _, body := range proposals {
 		message, err := verifyServiceRemove(t.mls, body)
 		if failure.IsTransient(err) {
 			return err
 		} else if err != nil {
-			t.group.device.config.Logger.Warn("ignoring an invalid proposal", "group", t.group.id, "error", err)
+			t.replica.pool.config.Logger.Warn("ignoring an invalid proposal", "group", t.replica.ID, "error", err)
 			continue
 		}
 		t.proposals = append(slices.Clip(t.proposals), body)
 		if message.Public.Proposal.Removed != t.mls.OwnIndex() && t.RepairTime == 0 {
-			t.RepairTime = t.computeDueTime(backoff.DrawJitter(t.scaleByMembers(proposalDelayPerMember)))
+			t.RepairTime = t.computeDueTime(backoff.DrawJitter(t.scaleByMembers(ProposalDelayPerMember)))
 			t.isCommitOptional = true
 		}
 	}
@@ -55,14 +55,14 @@ func (t *transaction) addProposals(proposals ...[]byte) error {
 }
 
 // requireCommit makes a commit precede the next message, and schedules one within delay.
-func (t *transaction) requireCommit(delay time.Duration) {
+func (t *Transaction) requireCommit(delay time.Duration) {
 	dueTime := t.computeDueTime(delay)
 	t.RepairTime, t.isCommitOptional = min(cmp.Or(t.RepairTime, dueTime), dueTime), false
 }
 
-// listProposedRemovals returns the other users whose removal the service proposes in this epoch.
-func (t *transaction) listProposedRemovals() (users []string, _ error) {
-	messages, err := t.selectProposals(t.proposals, nil)
+// ListProposedRemovals returns the other users whose removal the service proposes in this epoch.
+func (t *Transaction) ListProposedRemovals() (users []string, _ error) {
+	messages, err := t.SelectProposals(t.proposals, nil)
 	for _, message := range messages {
 		leaf, err := t.mls.Tree().Leaf(message.Public.Proposal.Removed)
 		if err != nil {
@@ -71,4 +71,23 @@ func (t *transaction) listProposedRemovals() (users []string, _ error) {
 		users = append(users, trust.ReadCredential(leaf.Credential).User)
 	}
 	return users, err
+}
+
+// SelectProposals returns the proposals that this member can commit: one per leaf, and none for the
+// own leaf or for one in removed (RFC 9420, section 12.2).
+func (t *Transaction) SelectProposals(proposals [][]byte, removed []mls.LeafIndex) ([]*mls.Message, error) {
+	messages, err := ParseMessages(proposals)
+	covered := append(slices.Clip(removed), t.mls.OwnIndex())
+	return slices.DeleteFunc(messages, func(message *mls.Message) bool {
+		if message.Public == nil || message.Public.Proposal == nil {
+			return true
+		}
+		target := mls.LeafIndex(message.Public.Sender.Index)
+		if proposal := message.Public.Proposal; proposal.Type == mls.ProposalRemove {
+			target = proposal.Removed
+		}
+		isCovered := slices.Contains(covered, target)
+		covered = append(covered, target)
+		return isCovered
+	}), err
 }
