@@ -7,7 +7,6 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/internal/engine/replica"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -36,7 +35,7 @@ func (a accountGroups) ApplyMembership(id api.GroupID, entry *korvelv1.Membershi
 func (a accountGroups) ScheduleGroups(changed, joined []api.GroupID) {
 	d := a.device
 	for _, id := range changed {
-		d.findGroup(id).schedule()
+		d.findGroup(id).Schedule()
 	}
 	if c := d.session.FindConnection(); c != nil && len(joined) > 0 {
 		c.Spawn(func() { d.subscribe(c.Context(), d.findGroups(joined)) })
@@ -66,18 +65,6 @@ func (a accountGroups) ListViews() iter.Seq2[api.GroupID, groupstate.State] {
 func (a accountGroups) ScheduleEscrowKeyUpdates(ctx context.Context) error {
 	groups := a.device.getGroups()
 	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
-		g := groups[index]
-		err := g.logMutex.Lock(ctx) // A link holds it until the group is imported.
-		if err != nil {
-			return err
-		}
-		defer g.schedule()
-		defer g.logMutex.Unlock()
-		return g.Update(func(t *replica.Transaction) error {
-			if t.IsActive() {
-				t.ScheduleEscrowKeyUpdate()
-			}
-			return nil
-		})
+		return groups[index].follower.ScheduleEscrowKeyUpdate(ctx)
 	})
 }

@@ -70,7 +70,7 @@ func (g *group) downloadReaders(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	request := &korvelv1.GetEvictionsRequest{Epoch: g.GetView().Epoch, IncludeRejoiningUsers: true}
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetEvictions{GetEvictions: request}})
+	listed, err := g.client.GetEvictions(ctx, request)
 	if err == nil {
 		err = g.sync(ctx)
 	}
@@ -78,7 +78,7 @@ func (g *group) downloadReaders(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	members, err := g.device.ListMembers(g.ID)
-	readers := slices.Concat(earlierMembers, response.GetEvictions().GetRejoiningUsers(), members)
+	readers := slices.Concat(earlierMembers, listed.GetRejoiningUsers(), members)
 	slices.Sort(readers)
 	return slices.Compact(readers), err
 }

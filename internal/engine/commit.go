@@ -71,7 +71,7 @@ func (g *group) acquireUnlessObsolete(ctx context.Context, commitTurn *semaphore
 func (g *group) submitUntilAccepted(
 	ctx context.Context, plan handshake.Plan, prepareState func(context.Context) error,
 ) (api.Position, error) {
-	defer g.schedule()
+	defer g.Schedule()
 	var result attemptResult
 	updates := g.findLeafUpdates(plan)
 	var proposals []*replica.OwnProposal
@@ -109,8 +109,8 @@ func (g *group) submitUntilAccepted(
 			return api.Position{}, err
 		}
 		if result.accepted.Sequence != 0 {
-			// The commit is accepted whatever happens here, and followLog repeats a failed catch-up.
-			_ = g.catchUp(ctx)
+			// The commit is accepted whatever happens here, and FollowLog repeats a failed catch-up.
+			_ = g.follower.CatchUp(ctx)
 			updates.recordAcceptance(result.accepted, updateCallCount)
 			return result.accepted, nil
 		}
@@ -177,12 +177,12 @@ func (g *group) observeAttempt(prepared *handshake.Submission) api.Observation {
 // commit takes effect through the log, like any other member's.
 func (g *group) submit(ctx context.Context, prepared *handshake.Submission) (attemptResult, error) {
 	d, attempt := g.device, g.observeAttempt(prepared)
-	response, err := g.call(ctx, prepared.Request)
+	response, err := g.client.Call(ctx, prepared.Request)
 	if err != nil {
 		d.account.ConsumeIfRefused(prepared.Operation, err)
 		if failure.HasCode(err, korvelv1.Error_INVALID_ARGUMENT) {
 			// Only the head distinguishes an invalid request from one whose epoch a restore has lost.
-			fetchErr := g.fetchRecords(ctx, 1)
+			fetchErr := g.follower.FetchRecords(ctx, 1)
 			if fetchErr != nil || groupstate.IsLaterIncarnation(g.GetView().Head, prepared.BaseSequence) {
 				return attemptResult{}, fetchErr
 			}
@@ -205,7 +205,7 @@ func (g *group) submit(ctx context.Context, prepared *handshake.Submission) (att
 		Proposals: prepared.HeldProposals, UnixMs: d.session.Clock().ReadTime().UnixMilli(),
 	}
 	if reply.NeedsAttestation {
-		g.requestAttestation(attempt.Epoch + 1)
+		g.escrow.RequestAttestation(attempt.Epoch + 1)
 	}
 	g.Enqueue(reply.Sequence, record)
 	return attemptResult{accepted: api.Position{Sequence: reply.Sequence, Epoch: attempt.Epoch}}, nil

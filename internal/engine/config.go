@@ -8,15 +8,15 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine/api"
-	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/cpulimit"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/follow"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
@@ -28,8 +28,6 @@ const (
 	defaultTakeoverTimeout    = 1500 * time.Millisecond
 	defaultMaxReplayRecords   = 4
 	defaultMaxLoadedGroups    = 256
-
-	downloadMutexCount = 1024
 )
 
 // SignInFunc makes the user authenticate again, and returns an OIDC ID token that contains nonce.
@@ -85,12 +83,12 @@ func (c *Config) applyDefaults() error {
 // Shared holds what the devices of one process and one service may share: trusted issuer keys,
 // validated public trees, signature results and the CPU limiter. It holds no secret.
 type Shared struct {
-	limiter         *cpulimit.Limiter
-	cacheEntries    int
-	downloadMutexes [downloadMutexCount]concurrency.ContextMutex
+	limiter      *cpulimit.Limiter
+	cacheEntries int
+	treeMutexes  groupclient.TreeMutexes
 	// parsedCommits is empty without an mls cache.
 	parsedCommits replica.CommitCache
-	commits       atomic.Pointer[sharedCommits]
+	commits       follow.SharedCommits
 
 	trustDomains trust.Domains
 }
@@ -117,3 +115,9 @@ func (s *Shared) SetSlotCount(count int) (previous int) { return s.limiter.SetSl
 
 // CountQueuedJobs returns the number of computations that wait for a CPU slot.
 func (s *Shared) CountQueuedJobs() int { return s.limiter.CountQueuedJobs() }
+
+// SetSharedCommitCount lets a device that is behind take the last count commits from those that other
+// devices have received. While a process builds large groups, that saves most of its downloads
+// (journal/population-setup.md). The default is zero, because separate devices have no such saving and
+// a load test should not have it either.
+func (s *Shared) SetSharedCommitCount(count int) { s.commits.SetCount(count) }

@@ -57,8 +57,8 @@ func (d *Device) buildConsumedSecretBatch(ctx context.Context) (*consumedSecretB
 		if !g.GetView().IsActive() {
 			return nil
 		}
-		defer g.schedule()
-		return g.fetchRecords(ctx, 1)
+		defer g.Schedule()
+		return g.follower.FetchRecords(ctx, 1)
 	})
 	if err != nil {
 		return nil, err

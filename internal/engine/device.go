@@ -16,7 +16,10 @@ import (
 	"korvel.example/korvel/internal/engine/account"
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
+	"korvel.example/korvel/internal/engine/eviction"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/follow"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/inbox"
@@ -52,6 +55,9 @@ type Device struct {
 	refresher  refresher
 	replicas   *replica.Pool
 	handshakes handshake.Author
+	clientDeps groupclient.Dependencies
+	escrowDeps eviction.Dependencies
+	followDeps follow.Dependencies
 	// repairChanged is broadcast when groupstate.State.AwaitsRepair of any group may have changed.
 	repairChanged concurrency.Signal
 
@@ -97,6 +103,17 @@ func newDevice(config Config, stored *storepb.Account) *Device {
 		Keyring: d.keyring, MLSConfig: d.mlsConfig, Trust: d.trust, Limiter: config.Shared.limiter, Commits: &config.Shared.parsedCommits,
 	})
 	d.handshakes = handshake.Author{Session: d.session, Keyring: d.keyring, MLSConfig: d.mlsConfig, Logger: config.Logger}
+	d.clientDeps = groupclient.Dependencies{
+		Session: d.session, Writer: d.writer, MLSConfig: d.mlsConfig, Trust: d.trust, Limiter: config.Shared.limiter,
+		TreeMutexes: &config.Shared.treeMutexes,
+	}
+	d.escrowDeps = eviction.Dependencies{
+		Session: d.session, Account: d.account, Writer: d.writer, Limiter: config.Shared.limiter, Logger: config.Logger,
+	}
+	d.followDeps = follow.Dependencies{
+		Session: d.session, Account: d.account, Writer: d.writer, Replicas: d.replicas, Keyring: d.keyring, MLSConfig: d.mlsConfig,
+		Limiter: config.Shared.limiter, Commits: &config.Shared.parsedCommits, SharedCommits: &config.Shared.commits, Logger: config.Logger,
+	}
 	d.account.Attach(accountGroups{d}, &d.refresher)
 	return d
 }
@@ -203,7 +220,7 @@ func (d *Device) Close() error {
 
 func (d *Device) scheduleGroups() {
 	for _, g := range d.getGroups() {
-		g.schedule()
+		g.Schedule()
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -75,7 +74,7 @@ func (d *Device) downloadBatch(ctx context.Context, pending []download) ([]downl
 		return append(pending, batch...), nil
 	}
 	for _, entry := range batch {
-		entry.group.startFetching(entry.cursor + 1)
+		entry.group.follower.StartFetching(entry.cursor + 1)
 	}
 	return pending, nil
 }
@@ -84,13 +83,13 @@ func (d *Device) downloadBatch(ctx context.Context, pending []download) ([]downl
 func selectBatch(pending []download) (batch, remaining []download) {
 	for recordCount := uint64(0); len(pending) > 0 && recordCount < maxDownloadedRecords; pending = pending[1:] {
 		g, target := pending[0].group, pending[0].target
-		if commits := g.device.config.Shared.commits.Load(); commits != nil && g.takeSharedCommits(commits) {
-			g.schedule()
+		if g.follower.TakeSharedCommits() {
+			g.Schedule()
 		}
 		switch cursor, view := g.GetReceivedSequence(), g.GetView(); {
 		case cursor >= target || view.NeedsFetch():
 		case view.Head-view.Sequence > replica.MaxPushedRecords:
-			g.startFetching(view.Head)
+			g.follower.StartFetching(view.Head)
 		case g.IsQueueHalfFull(): // Applying the queue schedules the group again.
 		default:
 			batch = append(batch, download{g, cursor, target})
@@ -98,10 +97,4 @@ func selectBatch(pending []download) (batch, remaining []download) {
 		}
 	}
 	return batch, pending
-}
-
-// startFetching makes followLog fetch the records up to sequence.
-func (g *group) startFetching(sequence uint64) {
-	g.HandleEvent(groupstate.PushMissed{Sequence: sequence})
-	g.schedule()
 }

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/replica"
+	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/protocol/escrow"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -22,12 +25,12 @@ import (
 const evictionCheckInterval = 5 * time.Second
 
 func (g *group) needsEvictionCheck(view groupstate.State) bool {
-	return g.HasReportedEvictions() && view.IsActive() && view.Epoch != g.escrow.lastCheckedEpoch.Load()
+	return g.HasReportedEvictions() && view.IsActive() && view.Epoch != g.evictionCheck.lastEpoch.Load()
 }
 
 func (g *group) scheduleEvictionCheck(view groupstate.State) {
 	if g.needsEvictionCheck(view) {
-		g.device.session.ScheduleTask(&g.escrow.endCheckTask, g.checkEvictions)
+		g.device.session.ScheduleTask(&g.evictionCheck.task, g.checkEvictions)
 	}
 }
 
@@ -50,7 +53,7 @@ func (g *group) checkEvictions(ctx context.Context) error {
 	} else if err != nil && !failure.IsUnusable(err) && !errors.Is(err, failure.ErrNotMember) {
 		return err
 	}
-	g.escrow.lastCheckedEpoch.Store(epoch)
+	g.evictionCheck.lastEpoch.Store(epoch)
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -61,12 +64,12 @@ func (g *group) checkEvictions(ctx context.Context) error {
 func (g *group) queryEndedEvictions(ctx context.Context, epoch uint64, candidates escrow.Evictions) error {
 	for _, includeRejoiningUsers := range []bool{false, true} { // That option reads every member's row.
 		request := &korvelv1.GetEvictionsRequest{Epoch: epoch, IncludeRejoiningUsers: includeRejoiningUsers}
-		var response *korvelv1.Response
+		var listed *korvelv1.GetEvictionsResponse
 		err := g.device.session.RunDeferred(ctx, func(ctx context.Context) (err error) {
-			response, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetEvictions{GetEvictions: request}})
+			listed, err = g.client.GetEvictions(ctx, request)
 			return err
 		})
-		listed := response.GetEvictions()
+
 		for _, user := range slices.AppendSeq(listed.GetRejoiningUsers(), maps.Keys(listed.GetFirstEpochs())) {
 			delete(candidates, user)
 		}
@@ -75,12 +78,18 @@ func (g *group) queryEndedEvictions(ctx context.Context, epoch uint64, candidate
 		}
 	}
 	// The answer also lacks the users whom a commit has given a leaf or has removed.
-	err := g.fetchRecords(ctx, foregroundFetchBytes)
+	err := g.follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes)
 	if err == nil {
-		err = g.catchUp(ctx)
+		err = g.follower.CatchUp(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	return g.UpdateActive(func(t *replica.Transaction) error { return t.ReportEndedEvictions(candidates) })
+}
+
+// evictionCheckState runs task for each epoch other than lastEpoch, while the replica has reported evictions.
+type evictionCheckState struct {
+	task      session.Task
+	lastEpoch atomic.Uint64
 }

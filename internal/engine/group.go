@@ -9,6 +9,9 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/cpulimit"
+	"korvel.example/korvel/internal/engine/eviction"
+	"korvel.example/korvel/internal/engine/follow"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/replica"
@@ -30,7 +33,11 @@ import (
 //  7. mutex
 type group struct {
 	replica.Replica
-	device *Device
+	device   *Device
+	client   groupclient.Client
+	escrow   eviction.Escrow
+	follower follow.Follower
+
 	// callCount and isPermanent are guarded by Device.groupsMutex.
 	callCount   int32
 	isPermanent bool
@@ -38,12 +45,8 @@ type group struct {
 	// rebuildMutex lets one call at a time replace the other members' leaves.
 	rebuildMutex concurrency.ContextMutex
 	rebuildTask  session.Task
-	// logMutex lets concurrent calls share one download: a join while the group is inactive, or else a fetch.
-	logMutex concurrency.ContextMutex
-	// startedJoins numbers the attempts to join. completedJoin is guarded by logMutex.
-	startedJoins  atomic.Uint32
-	completedJoin uint32
-	escrow        escrowState
+
+	evictionCheck evictionCheckState
 	// isRejoinRefused reports that the group or the account was full at a rejoin since the latest link began.
 	isRejoinRefused atomic.Bool
 
@@ -53,8 +56,10 @@ type group struct {
 }
 
 func newGroup(d *Device, id api.GroupID) *group {
-	g := &group{device: d}
+	g := &group{device: d, client: groupclient.New(&d.clientDeps, id)}
 	g.Initialize(id, d.replicas, replicaOwner{g})
+	g.escrow.Initialize(&d.escrowDeps, &g.Replica, &g.client)
+	g.follower.Initialize(&d.followDeps, g, &g.Replica, &g.client, &g.escrow)
 	return g
 }
 
@@ -68,7 +73,7 @@ func (o replicaOwner) PerformActions(actions groupstate.Actions, view groupstate
 // HandleDiscardedState schedules the group from another goroutine, because that may need the secrets.
 func (o replicaOwner) HandleDiscardedState() {
 	o.group.device.session.ScheduleTask(&session.Task{}, func(context.Context) error {
-		o.group.schedule()
+		o.group.Schedule()
 		return nil
 	})
 }
@@ -85,15 +90,15 @@ func (o replicaOwner) ReportLeaf(request *korvelv1.ReportVerifiedEpochsRequest) 
 	o.group.reportLeaf(request)
 }
 
-// schedule starts the background work that the group needs. It does not block.
-func (g *group) schedule() {
+// Schedule starts the background work that the group needs. It does not block.
+func (g *group) Schedule() {
 	d, c := g.device, g.device.session.FindConnection()
 	event := groupstate.Polled{
 		NowMs:    d.session.Clock().ReadTime().UnixMilli(),
 		IsOnline: c != nil && c.Context().Err() == nil, IsPassive: d.config.Hooks.DisableRefresh,
 	}
 	view := g.Poll(event)
-	g.scheduleAttestation(view)
+	g.escrow.ScheduleAttestation(view)
 	g.scheduleEvictionCheck(view)
 	g.scheduleRebuild(view)
 	if !event.IsPassive {
@@ -106,7 +111,7 @@ func (g *group) performActions(actions groupstate.Actions, view groupstate.State
 	for ; actions != 0; actions &= actions - 1 {
 		switch action := actions & -actions; action {
 		case groupstate.Follow:
-			g.spawnWork(action, g.followLog)
+			g.spawnWork(action, g.follower.FollowLog)
 		case groupstate.Maintain:
 			g.spawnWork(action, g.runMaintenance)
 		case groupstate.Repair:
@@ -114,9 +119,9 @@ func (g *group) performActions(actions groupstate.Actions, view groupstate.State
 		case groupstate.Report:
 			g.spawnWork(action, g.reportVerifiedEpochs)
 		case groupstate.ApplyHandshakes:
-			d.config.Shared.limiter.Submit(cpulimit.PriorityHandshakes, func() { g.applySubmittedQueue(action) })
+			d.config.Shared.limiter.Submit(cpulimit.PriorityHandshakes, func() { g.follower.ApplySubmittedQueue(action) })
 		case groupstate.ApplyMessages:
-			d.config.Shared.limiter.Submit(cpulimit.PriorityMessages, func() { g.applySubmittedQueue(action) })
+			d.config.Shared.limiter.Submit(cpulimit.PriorityMessages, func() { g.follower.ApplySubmittedQueue(action) })
 		case groupstate.Download:
 			d.scheduleDownloads()
 		case groupstate.WakeFetch:
@@ -127,7 +132,7 @@ func (g *group) performActions(actions groupstate.Actions, view groupstate.State
 			dueTime, _ := view.GetMaintenanceTime()
 			time.AfterFunc(time.UnixMilli(dueTime).Sub(d.session.Clock().ReadTime())+time.Millisecond, func() {
 				g.HandleEvent(groupstate.TimerFired{})
-				g.schedule()
+				g.Schedule()
 			})
 		}
 	}
@@ -147,11 +152,6 @@ func (g *group) spawnWork(work groupstate.Actions, step func(context.Context) er
 	if d.session.FindConnection() != c { // The abort may have dropped a request of the newer connection.
 		g.HandleEvent(groupstate.WorkRequested{Work: work})
 	}
-}
-
-// call sends request for this group.
-func (g *group) call(ctx context.Context, request *korvelv1.Request) (*korvelv1.Response, error) {
-	return g.device.session.CallGroup(ctx, g.ID[:], request)
 }
 
 func (g *group) newBuilder(t *replica.Transaction) handshake.Builder {

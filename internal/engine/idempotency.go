@@ -196,7 +196,7 @@ func (m *outgoingMessage) resumeSend(ctx context.Context) (_ api.Position, err e
 // checkLostRecord reports whether a restore of the service has lost the record at sequence (P9).
 func (g *group) checkLostRecord(ctx context.Context, sequence uint64) (isLost bool, err error) {
 	request := &korvelv1.FetchRequest{AfterSequence: sequence - 1, MaxBytes: 1}
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	response, err := g.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	fetched := response.GetFetch()
 	if records := fetched.GetRecords(); err != nil || len(records) > 0 && records[0].Sequence == sequence {
 		return false, err

@@ -66,12 +66,12 @@ func (d *Device) VerifyImportedGroup(ctx context.Context, id api.GroupID) error 
 	g := d.acquireGroup(id)
 	defer g.release()
 	body := &korvelv1.Request_GetGroupInfo{GetGroupInfo: &korvelv1.GetGroupInfoRequest{}}
-	response, err := g.call(ctx, &korvelv1.Request{Body: body})
+	response, err := g.client.Call(ctx, &korvelv1.Request{Body: body})
 	if err != nil {
 		return err
 	}
 	published := response.GetGroupInfo()
-	if _, err := g.buildPublicGroup(ctx, published.GetGroupInfo(), published.GetTree()); err != nil {
+	if _, err := g.client.BuildPublicGroup(ctx, published.GetGroupInfo(), published.GetTree()); err != nil {
 		return err
 	}
 	info, err := mls.ParseGroupInfo(published.GroupInfo)

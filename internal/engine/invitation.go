@@ -53,7 +53,7 @@ func (g *group) commitInvited(ctx context.Context, invitation *korvelv1.CommitIn
 	} else if invitation.IsRepair {
 		return g.repairAfterRevokedCommit(ctx)
 	}
-	defer g.schedule()
+	defer g.Schedule()
 	d, a := g.device, g.device.account
 	if !a.HasReservedGeneration(virtualclient.OperationLeafNode) {
 		d.config.Hooks.delayInvitedRequest(ctx, 0)
@@ -90,7 +90,7 @@ func (g *group) commitInvited(ctx context.Context, invitation *korvelv1.CommitIn
 func (g *group) catchUpForInvitation(ctx context.Context, epoch uint64) error {
 	if g.GetView().Epoch >= epoch {
 		return nil
-	} else if err := g.catchUp(ctx); err != nil || g.GetView().Epoch >= epoch {
+	} else if err := g.follower.CatchUp(ctx); err != nil || g.GetView().Epoch >= epoch {
 		return err
 	}
 	g.device.config.Hooks.delayInvitedRequest(ctx, 0)

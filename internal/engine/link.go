@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/follow"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -95,7 +96,7 @@ func (l *Link) Wait(ctx context.Context) (*Device, error) {
 
 func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) error {
 	d := l.device
-	welcome, err := parseWelcome(response.GetWelcome())
+	welcome, err := follow.ParseWelcome(response.GetWelcome())
 	if err != nil {
 		return err
 	}
@@ -111,21 +112,19 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		d.account.AdoptLinkData(transfer.ApplicationData[size:], transfer)
 	}
 	d.account.AddTransferredEpochs(transfer)
-	// Holding logMutex keeps a group from resyncing before its state is imported.
+
 	for _, transferred := range transfer.Groups {
-		if len(transferred.GroupID) != len(api.GroupID{}) || d.getOrAddGroup(api.GroupID(transferred.GroupID)).logMutex.TryLock() != nil {
+		if len(transferred.GroupID) != len(api.GroupID{}) || !d.getOrAddGroup(api.GroupID(transferred.GroupID)).follower.BeginImport(transferred) {
 			return fmt.Errorf("%w: invalid or repeated group ID %x", virtualclient.ErrMalformed, transferred.GroupID)
 		}
-		d.findGroup(api.GroupID(transferred.GroupID)).saveTransferredState(transferred)
+
 	}
 	if err := d.account.Activate(transition, response.GetRecord(), sequence); err != nil {
 		return err
 	}
 	err = concurrency.RunParallel(ctx, len(transfer.Groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		g := d.findGroup(api.GroupID(transfer.Groups[index].GroupID))
-		defer g.logMutex.Unlock()
-		defer g.schedule()
-		return g.importState(ctx, transfer.Groups[index])
+		return g.follower.FinishImport(ctx, transfer.Groups[index])
 	})
 	if err != nil {
 		return err
@@ -196,4 +195,16 @@ func (d *Device) findLinkRequest(ctx context.Context, code string) (*mls.KeyPack
 		}
 	}
 	return nil, fmt.Errorf("%w: %q", failure.ErrUnknownLinkCode, code)
+}
+
+// outdatedLinkDelay outlasts the answers on which a group's leader wraps messages, and a message's wait for the log.
+const outdatedLinkDelay = korvelv1.ClientVersionLifetime + 5*time.Second
+
+// awaitOutdatedLink precedes the transfer to device. If its SDK cannot unwrap messages, every group must first know of
+// its link request (P7).
+func (d *Device) awaitOutdatedLink(ctx context.Context, device *korvelv1.Device) error {
+	if device.ClientVersion >= korvelv1.ClientVersion4 || len(d.getGroups()) == 0 {
+		return nil
+	}
+	return backoff.Sleep(ctx, outdatedLinkDelay)
 }

@@ -45,7 +45,7 @@ func (d *Device) runMaintenance(ctx context.Context) error {
 	defer d.startMaintenanceTimer(maintenanceInterval)
 	for _, g := range d.getGroups() {
 		g.HandleEvent(groupstate.IntervalElapsed{})
-		g.schedule()
+		g.Schedule()
 	}
 	if err := d.session.WaitUntilResumed(ctx); err != nil {
 		return err

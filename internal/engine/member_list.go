@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/replica"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // evictionQueryTimeout bounds the time for which an unavailable shard delays ListReaders.
@@ -25,20 +27,21 @@ func (d *Device) listReadersBefore(id api.GroupID, deadline time.Time, mayCatchU
 	if err != nil || len(members) == 0 {
 		return members, err
 	}
-	verifier, evictedUsers, err := d.readReportedEvictions(id)
+	epoch, evictedUsers, err := d.readReportedEvictions(id)
 	if err != nil {
 		return nil, err
 	}
 	if c := d.session.FindConnection(); c != nil && !c.IsWaiting() {
 		ctx, cancel := context.WithDeadline(c.Context(), deadline)
 		defer cancel()
-		err = verifier.downloadEvidence(ctx)
+		g := d.findGroup(id)
+		evidence, err := g.client.GetEvictions(ctx, &korvelv1.GetEvictionsRequest{Epoch: epoch})
 		// The list of a later epoch lacks the users who have rejoined since, and so does the local tree.
-		switch g, evidence := verifier.group, verifier.evidence; {
+		switch {
 		case err != nil:
-		case evidence.GetEpoch() <= verifier.epoch:
+		case evidence.GetEpoch() <= epoch:
 			evictedUsers = evidence.GetFirstEpochs()
-		case mayCatchUp && g.fetchRecords(ctx, foregroundFetchBytes) == nil && g.catchUp(ctx) == nil && g.GetView().IsActive():
+		case mayCatchUp && g.follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes) == nil && g.follower.CatchUp(ctx) == nil && g.GetView().IsActive():
 			return d.listReadersBefore(id, deadline, false)
 		default:
 			maps.Copy(evictedUsers, evidence.FirstEpochs)
@@ -50,13 +53,13 @@ func (d *Device) listReadersBefore(id api.GroupID, deadline time.Time, mayCatchU
 	return append(members, slices.Sorted(maps.Keys(evictedUsers))...), nil
 }
 
-// readReportedEvictions returns a verifier for the current epoch, and the first epoch of each eviction that the device
+// readReportedEvictions returns the current epoch, and the first epoch of each eviction that the device
 // has reported as MemberEvicted.
-func (d *Device) readReportedEvictions(id api.GroupID) (verifier *evictionVerifier, firstEpochs map[string]uint64, err error) {
+func (d *Device) readReportedEvictions(id api.GroupID) (epoch uint64, firstEpochs map[string]uint64, err error) {
 	err = d.readGroup(id, func(t *replica.Transaction) (err error) {
-		verifier = &evictionVerifier{group: d.findGroup(id), epoch: t.Epoch}
+		epoch = t.Epoch
 		firstEpochs, err = t.ListReportedEvictions()
 		return err
 	})
-	return verifier, firstEpochs, err
+	return epoch, firstEpochs, err
 }

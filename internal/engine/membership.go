@@ -14,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
@@ -225,7 +226,7 @@ func (d *Device) LeaveGroup(ctx context.Context, id api.GroupID) error {
 func (d *Device) SyncGroup(ctx context.Context, id api.GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
-	defer g.schedule()
+	defer g.Schedule()
 	return g.sync(ctx)
 }
 
@@ -269,7 +270,7 @@ func (d *Device) Sync(ctx context.Context) error {
 	groups = slices.DeleteFunc(groups, func(g *group) bool {
 		isCurrent := isConfirmed[g] && g.GetView().IsCurrent()
 		if isCurrent {
-			g.schedule()
+			g.Schedule()
 		}
 		return isCurrent
 	})
@@ -279,11 +280,33 @@ func (d *Device) Sync(ctx context.Context) error {
 		if isConfirmed[g] {
 			syncGroup = g.ensureCurrent
 		}
-		defer g.schedule()
+		defer g.Schedule()
 		return cmp.Or(g.skipRefusal(syncGroup(ctx)), d.writer.WaitForCapacity(ctx))
 	})
 	if err == nil {
 		err = d.finishAccountWork(ctx)
 	}
 	return cmp.Or(err, d.writer.Flush(ctx))
+}
+
+// CreateGroup creates a group whose only member is the user.
+func (d *Device) CreateGroup(ctx context.Context) (api.GroupID, error) {
+	id := api.NewGroupID()
+	return id, d.CreateGroupWithID(ctx, id)
+}
+
+// CreateGroupWithID is CreateGroup with an ID that the caller chose.
+func (d *Device) CreateGroupWithID(ctx context.Context, id api.GroupID) error {
+	g := d.acquireGroup(id)
+	defer g.release()
+	err := g.follower.SubmitCreation(ctx)
+	if failure.HasCode(err, korvelv1.Error_ALREADY_EXISTS) {
+		return fmt.Errorf("%w: %w", failure.ErrGroupExists, err)
+	} else if err != nil {
+		return err
+	} else if view := g.GetView(); groupstate.IsLaterIncarnation(view.Sequence, view.CredentialEpoch) {
+		// A restore may have lost an earlier copy of the request, whose secrets a sibling has used and deleted.
+		return d.ResyncGroup(ctx, id)
+	}
+	return nil
 }

@@ -20,7 +20,7 @@ func (g *group) reportVerifiedEpochs(ctx context.Context) error {
 		request := &korvelv1.ReportVerifiedEpochsRequest{
 			FirstEpoch: view.Verified.First, LastEpoch: view.Verified.Last, AfterSequence: view.Sequence,
 		}
-		_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
+		_, err := g.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
 		if code := korvelv1.GetErrorCode(err); err != nil && (code == korvelv1.Error_UNSPECIFIED || code.IsRetryable()) {
 			return err
 		}
@@ -39,7 +39,7 @@ func (g *group) reportLeaf(request *korvelv1.ReportVerifiedEpochsRequest) {
 	}
 	c.Spawn(func() {
 		_ = g.device.session.RunDeferred(c.Context(), func(ctx context.Context) error {
-			_, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
+			_, err := g.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReportVerifiedEpochs{ReportVerifiedEpochs: request}})
 			return err
 		})
 	})

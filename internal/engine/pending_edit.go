@@ -51,7 +51,7 @@ func (g *group) commitEdit(ctx context.Context, plan handshake.Plan) (api.Positi
 // completeEdit then never sees. The Position is zero if there is none.
 func (g *group) findCarryingCommit(ctx context.Context, edit *handshake.Edit) (api.Position, error) {
 	request := &korvelv1.FetchRequest{AfterSequence: edit.BaseSequence.Load()}
-	for records, err := range g.fetchPages(ctx, request, g.GetView().Head+1) {
+	for records, err := range g.client.FetchPages(ctx, request, g.GetView().Head+1) {
 		if failure.IsUnusable(err) { // The user's log has ended.
 			break
 		} else if err != nil {

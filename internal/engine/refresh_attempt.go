@@ -43,7 +43,7 @@ func (r *refresher) startAttempt(action refresh.StartAttempt) {
 	c.Spawn(func() {
 		result, err := (&refreshAttempt{action, g}).run(ctx)
 		r.endAttempt(c, g, result.conflict, err)
-		g.schedule()
+		g.Schedule()
 	})
 }
 
@@ -90,7 +90,7 @@ func (a *refreshAttempt) run(ctx context.Context) (result attemptResult, err err
 	switch a.Method {
 	case refresh.MethodJoin:
 		return result, g.device.account.RunBoundedByUploads(ctx, func(ctx context.Context) error {
-			return g.device.session.RunDownload(ctx, g.ID, g.join)
+			return g.device.session.RunDownload(ctx, g.ID, g.follower.Join)
 		})
 	case refresh.MethodResync:
 		return g.attemptResync(ctx)
@@ -159,7 +159,7 @@ func (a *refreshAttempt) replayBacklog(ctx context.Context) (err error) {
 		}
 	}
 	for err == nil && len(g.GetApplicableRecords()) > 0 && g.GetView().Sequence < a.TargetSequence {
-		err = g.device.account.RunBoundedByUploads(ctx, g.applyQueue)
+		err = g.device.account.RunBoundedByUploads(ctx, g.follower.ApplyQueue)
 	}
 	return err
 }
@@ -172,7 +172,7 @@ func (a *refreshAttempt) fetchBacklog(ctx context.Context, afterSequence uint64)
 			return err
 		}
 	}
-	response, err := a.group.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	response, err := a.group.client.Call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if err == nil {
 		a.group.Enqueue(response.GetFetch().GetHeadSequence(), response.GetFetch().GetRecords()...)
 	}

@@ -32,7 +32,7 @@ func (g *group) repairGroup(ctx context.Context) error {
 	for err == nil {
 		switch view := g.GetView(); view.PlanRepairStep() {
 		case groupstate.StepJoin:
-			err = g.device.session.RunDeferred(ctx, g.join)
+			err = g.device.session.RunDeferred(ctx, g.follower.Join)
 		case groupstate.StepRequestLease:
 			err = g.attemptRepair(ctx, view)
 		default:
@@ -65,7 +65,7 @@ func (g *group) attemptRepair(ctx context.Context, view groupstate.State) error 
 }
 
 func (g *group) callLeaseRepair(ctx context.Context, request *korvelv1.LeaseRepairRequest) (*korvelv1.LeaseRepairResponse, error) {
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
+	response, err := g.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_LeaseRepair{LeaseRepair: request}})
 	g.HandleEvent(groupstate.JoinReported{Sequence: response.GetRepairLease().GetLatestJoinSequence()})
 	return response.GetRepairLease(), err
 }

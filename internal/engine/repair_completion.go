@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/replica"
@@ -182,7 +183,7 @@ func (g *group) evictSkippedUsers(ctx context.Context, repair groupstate.Pending
 			return err
 		}
 	}
-	if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
+	if err := g.follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes); err != nil {
 		return err
 	} else if err := g.ensureCurrentWithoutRepair(ctx); err != nil || g.GetView().RepairTime == 0 {
 		return err // Another member has committed the proposals.

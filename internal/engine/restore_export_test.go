@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"korvel.example/korvel/internal/engine/api"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 )
 
 // FetchRecords is the step of Send and SyncGroup that follows their check of the group's status.
 func (d *Device) FetchRecords(ctx context.Context, id api.GroupID) error {
-	return d.findGroup(id).fetchRecords(ctx, foregroundFetchBytes)
+	return d.findGroup(id).follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes)
 }
 
 // ReportRestore leaves the group as a restore does that another member has rebuilt.

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/handshake"
 	"korvel.example/korvel/internal/engine/replica"
@@ -55,7 +56,7 @@ func (g *group) rebuildInBackground(ctx context.Context) error {
 
 // wasRestoredAfter reads the group's head, and reports whether a restore has followed sequence.
 func (g *group) wasRestoredAfter(ctx context.Context, sequence uint64) bool {
-	return g.fetchRecords(ctx, 1) == nil && groupstate.IsLaterIncarnation(g.GetView().Head, sequence)
+	return g.follower.FetchRecords(ctx, 1) == nil && groupstate.IsLaterIncarnation(g.GetView().Head, sequence)
 }
 
 // rebuildBeforeCommit precedes an ordinary commit, after which the user's KeyPackages could be too old to
@@ -89,7 +90,7 @@ func (g *group) ensureRebuilt(ctx context.Context) (wasPending bool, err error) 
 		return false, err
 	}
 	defer g.rebuildMutex.Unlock()
-	defer g.schedule()
+	defer g.Schedule()
 	for attemptCount := 0; ; attemptCount++ {
 		lease, err := g.callLeaseRepair(ctx, &korvelv1.LeaseRepairRequest{OnlyForRebuild: true})
 		if err == nil && lease.GetRestoreSequence() == 0 {
@@ -170,7 +171,7 @@ func (g *group) finishRebuild(ctx context.Context, restoreSequence uint64) error
 		}
 		if err != nil {
 			return err
-		} else if err := g.fetchRecords(ctx, foregroundFetchBytes); err != nil {
+		} else if err := g.follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes); err != nil {
 			return err
 		}
 		_, err = g.submitUntilAccepted(ctx, plan, g.ensureCurrentWithoutRepair)

@@ -35,7 +35,7 @@ func (g *group) attemptResyncFrom(ctx context.Context, base replica.ResyncBase) 
 			Pruned: true, CompressTree: true, Reserve: view.IsStale(generation.RevocationCount),
 		}
 		request.BaseEpoch, request.BaseTreeHash = base.Epoch, base.TreeHash
-		response, err := g.call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
+		response, err := g.client.Call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
 		// A sibling may have refreshed the leaf meanwhile.
 		if err != nil || request.Reserve && !g.GetView().IsStale(generation.RevocationCount) {
 			return err
@@ -62,7 +62,7 @@ func (g *group) attemptResyncFrom(ctx context.Context, base replica.ResyncBase) 
 func (d *Device) ResyncGroup(ctx context.Context, id api.GroupID) error {
 	g := d.acquireGroup(id)
 	defer g.release()
-	defer g.schedule()
+	defer g.Schedule()
 	var result attemptResult
 	for attemptCount := 1; ; attemptCount++ {
 		var err error

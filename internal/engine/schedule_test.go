@@ -27,7 +27,7 @@ func TestCommitBeforeMissingRecordsHasThePriorityOfMessages(t *testing.T) {
 		g.HandleEvent(groupstate.ProgressStored{Progress: progress})
 
 		g.Enqueue(head, &korvelv1.Record{Sequence: 1, Kind: korvelv1.Record_COMMIT})
-		g.schedule()
+		g.Schedule()
 		if limiter.CountJobsAt(expected) != 1 {
 			t.Errorf("with head %d, no job was queued at priority %d", head, expected)
 		}

@@ -70,7 +70,7 @@ func (d *Device) sendMessage(ctx context.Context, id api.GroupID, plaintext []by
 	}
 	g := d.acquireGroup(id)
 	defer g.release()
-	defer g.schedule()
+	defer g.Schedule()
 	m := &outgoingMessage{group: g, window: g.openSendWindow(), plaintext: plaintext, idempotency: entry}
 	defer g.closeSendWindow()
 	if m.window.slots.Acquire(ctx, 1) != nil {

@@ -33,7 +33,7 @@ func (s *senderDeposits) findAnnounced(epoch uint64) *korvelv1.EscrowRecipients 
 	return nil
 }
 
-// startDeposit runs submitDeposit concurrently, unless the same deposit has been made since s.latest was previous.
+// startDeposit runs SubmitDeposit concurrently, unless the same deposit has been made since s.latest was previous.
 // The caller must call awaitResult once.
 func (g *group) startDeposit(
 	ctx context.Context, s *senderDeposits, epoch uint64, recipients *korvelv1.EscrowRecipients, previous *depositID,
@@ -48,7 +48,7 @@ func (g *group) startDeposit(
 		if latest := s.latest.Load(); latest != previous && *latest == id {
 			return nil
 		}
-		err := g.submitDeposit(ctx, epoch, recipients)
+		err := g.escrow.SubmitDeposit(ctx, epoch, recipients)
 		if err == nil {
 			s.latest.Store(&id)
 		}

@@ -48,7 +48,7 @@ func (g *group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 			attempt.DepositVersion, awaitDeposit = recipients.Version, g.startDeposit(ctx, deposits, epoch, recipients, previous)
 		}
 		start := time.Now()
-		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: attempt}})
+		response, err := g.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Send{Send: attempt}})
 		window.lastSendDuration.Store(int64(time.Since(start)))
 		refusal, _ := errors.AsType[*korvelv1.Error](err)
 		if missed := refusal.GetMissed(); missed != nil {
@@ -133,7 +133,7 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 			AfterSequence: g.GetQueuedSequence(), SealWaitMs: uint32(window.measureSealWait().Milliseconds()),
 			WrapEpoch: epoch + 1, CommitPauseMs: uint32(commitPause.Milliseconds()),
 		}
-		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AwaitUnseal{AwaitUnseal: request}})
+		response, err := g.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_AwaitUnseal{AwaitUnseal: request}})
 		reply := response.GetUnseal()
 		switch {
 		case failure.HasCode(err, korvelv1.Error_STALE_CREDENTIAL):
@@ -161,6 +161,6 @@ func (g *group) awaitUnseal(ctx context.Context, epoch uint64, commitPause time.
 		if reply.CommitRequired || !reply.Sealed {
 			return err
 		}
-		g.schedule()
+		g.Schedule()
 	}
 }

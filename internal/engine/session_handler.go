@@ -31,11 +31,11 @@ func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
 		g.RecordPush(update)
 		g.EnqueueRecords(update.HeadSequence, update.Records, true)
 		g.acceptInvitation(update.CommitInvitation)
-		if g.shareCommits(update.Records) {
+		if g.follower.ShareCommits(update.Records) {
 			// The devices that the commit adds need its tree now, not after the backlog of handshakes.
 			g.HandleEvent(groupstate.WorkRequested{Work: groupstate.Follow})
 		}
-		g.schedule()
+		g.Schedule()
 	}
 }
 

@@ -64,7 +64,7 @@ func (d *Device) runGroupCall(ctx context.Context, id api.GroupID, call func(con
 // isHistoryIntact reports whether the service shows that no restore of the group has followed sequence.
 func (g *group) isHistoryIntact(ctx context.Context, sequence uint64) (bool, error) {
 	fetch := &korvelv1.FetchRequest{AfterSequence: sequence, MaxBytes: 1}
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: fetch}})
+	response, err := g.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: fetch}})
 	// A user whose join is lost gets an error, or the head of an earlier membership.
 	head := response.GetFetch().GetHeadSequence()
 	if err != nil || head < sequence || groupstate.IsLaterIncarnation(head, sequence) {

@@ -1,4 +1,4 @@
-package engine
+package eviction
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 // evictionVerifier verifies the recipients of one deposit. For an eviction that the device did not see, it uses
 // another member's attestation, or else the commits since the eviction.
 type evictionVerifier struct {
-	group *group
+	escrow *Escrow
 	// epoch is that of the deposit.
 	epoch uint64
 	// evidence is downloaded on first use.
@@ -31,7 +31,7 @@ type evictionVerifier struct {
 func (v *evictionVerifier) verifyUsers(ctx context.Context, users []string) (selected escrow.Evictions, err error) {
 	var unverifiedUsers []string
 	var joinSequence uint64
-	err = v.group.UpdateActive(func(t *replica.Transaction) (err error) {
+	err = v.escrow.replica.UpdateActive(func(t *replica.Transaction) (err error) {
 		v.state, v.verified, joinSequence = t.MLS(), escrow.Evictions{}, t.JoinSequence
 		selected, unverifiedUsers, err = t.SelectEvictions(v.epoch, users, nil)
 		return err
@@ -53,8 +53,8 @@ func (v *evictionVerifier) verifyUsers(ctx context.Context, users []string) (sel
 		})
 	}
 	if len(unverifiedUsers) > 0 {
-		v.group.device.config.Logger.Warn("the service lists users whose eviction cannot be verified",
-			"group", v.group.ID, "epoch", v.epoch, "user_count", len(unverifiedUsers), "first_user", unverifiedUsers[0])
+		v.escrow.deps.Logger.Warn("the service lists users whose eviction cannot be verified",
+			"group", v.escrow.replica.ID, "epoch", v.epoch, "user_count", len(unverifiedUsers), "first_user", unverifiedUsers[0])
 	}
 	return selected, v.storeVerified(users, joinSequence)
 }
@@ -63,17 +63,16 @@ func (v *evictionVerifier) downloadEvidence(ctx context.Context) error {
 	if v.evidence != nil {
 		return nil
 	}
-	body := &korvelv1.Request_GetEvictions{GetEvictions: &korvelv1.GetEvictionsRequest{Epoch: v.epoch}}
-	response, err := v.group.call(ctx, &korvelv1.Request{Body: body})
-	v.evidence = response.GetEvictions()
+	var err error
+	v.evidence, err = v.escrow.client.GetEvictions(ctx, &korvelv1.GetEvictionsRequest{Epoch: v.epoch})
 	return err
 }
 
 // verifyByAttestation trusts only a signer with a leaf in v.epoch, who could as well disclose its message keys.
 func (v *evictionVerifier) verifyByAttestation(ctx context.Context, users []string) error {
 	var statement *escrowpb.Statement
-	err := v.group.UpdateActive(func(t *replica.Transaction) (err error) {
-		statement, err = escrow.VerifyAttestation(v.evidence.GetAttestation(), v.group.ID[:], func(user string) []byte {
+	err := v.escrow.replica.UpdateActive(func(t *replica.Transaction) (err error) {
+		statement, err = escrow.VerifyAttestation(v.evidence.GetAttestation(), v.escrow.replica.ID[:], func(user string) []byte {
 			// After a storage error, the history is used instead.
 			index, _, _ := t.MLS().Tree().FindLeaf([]byte(user))
 			if leaf, _ := t.MLS().FindLeafInEpoch(index, v.epoch); leaf != nil {
@@ -113,8 +112,8 @@ func (v *evictionVerifier) verifyByHistory(ctx context.Context, users []string) 
 
 // advanceEvictions applies the commits since epoch to evictions, and adds the result to v.verified.
 func (v *evictionVerifier) advanceEvictions(ctx context.Context, evictions escrow.Evictions, epoch uint64) error {
-	history := commitHistory{v.group, v.state.Context(), v.epoch}
-	err := history.replayCommits(ctx, epoch, nil, func(previous *mls.GroupContext, summary *mls.CommitSummary) {
+	history := v.escrow.client.NewCommitHistory(v.state.Context(), v.epoch)
+	err := history.ReplayCommits(ctx, epoch, nil, func(previous *mls.GroupContext, summary *mls.CommitSummary) {
 		evictions.ApplyCommit(previous, summary, previous.Epoch+1)
 	})
 	if err == nil {
@@ -125,7 +124,7 @@ func (v *evictionVerifier) advanceEvictions(ctx context.Context, evictions escro
 
 // storeVerified saves the next deposit this work, unless a commit may have ended an eviction meanwhile.
 func (v *evictionVerifier) storeVerified(users []string, joinSequence uint64) error {
-	return v.group.UpdateActive(func(t *replica.Transaction) (err error) {
+	return v.escrow.replica.UpdateActive(func(t *replica.Transaction) (err error) {
 		if t.JoinSequence != joinSequence { // After a restore, the signer's leaf may be that of another history.
 			return replica.ErrNotActive
 		} else if !t.HasChangedEvictions(v.state.Epoch()) {
@@ -137,13 +136,13 @@ func (v *evictionVerifier) storeVerified(users []string, joinSequence uint64) er
 
 // attestEvictions is the background work after an own commit in a group with evicted users. It spares members
 // who join later the replay of commits, which may have expired by then.
-func (g *group) attestEvictions(ctx context.Context) error {
-	err := g.device.session.RunDeferred(ctx, func(ctx context.Context) error {
-		view := g.GetView()
-		if view.Epoch != g.escrow.lastOwnEpoch.Load() { // The later committer attests.
+func (e *Escrow) attestEvictions(ctx context.Context) error {
+	err := e.deps.Session.RunDeferred(ctx, func(ctx context.Context) error {
+		view := e.replica.GetView()
+		if view.Epoch != e.lastOwnEpoch.Load() { // The later committer attests.
 			return nil
 		}
-		return g.submitAttestation(ctx, view.Epoch)
+		return e.submitAttestation(ctx, view.Epoch)
 	})
 	if failure.IsUnusable(err) || failure.IsAny(err, replica.ErrNotActive, mls.ErrWrongEpoch, failure.ErrQuotaExceeded) {
 		return nil
@@ -151,8 +150,8 @@ func (g *group) attestEvictions(ctx context.Context) error {
 	return err
 }
 
-func (g *group) submitAttestation(ctx context.Context, epoch uint64) error {
-	verifier := &evictionVerifier{group: g, epoch: epoch}
+func (e *Escrow) submitAttestation(ctx context.Context, epoch uint64) error {
+	verifier := &evictionVerifier{escrow: e, epoch: epoch}
 	if err := verifier.downloadEvidence(ctx); err != nil {
 		return err
 	}
@@ -160,32 +159,32 @@ func (g *group) submitAttestation(ctx context.Context, epoch uint64) error {
 	if err != nil || len(evictions) == 0 {
 		return err
 	}
-	statement := &escrowpb.Statement{GroupId: g.ID[:], Epoch: epoch, Signer: g.device.User(), Evictions: evictions.List()}
+	statement := &escrowpb.Statement{GroupId: e.replica.ID[:], Epoch: epoch, Signer: e.deps.Session.User(), Evictions: evictions.List()}
 	for _, eviction := range statement.Evictions {
 		eviction.IsReported, eviction.LastDepositEpoch = false, 0
 	}
 	request := &korvelv1.DepositEscrowRequest{Epoch: epoch}
-	err = g.Compute(ctx, func(t *replica.Transaction) (err error) {
+	err = e.replica.Compute(ctx, func(t *replica.Transaction) (err error) {
 		request.Attestation, err = escrow.SignAttestation(statement, t.MLS().ExportSecrets().SignatureKey)
 		return err
 	})
 	if err == nil {
-		_, err = g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_DepositEscrow{DepositEscrow: request}})
+		_, err = e.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_DepositEscrow{DepositEscrow: request}})
 	}
 	return err
 }
 
-// scheduleAttestation starts attestEvictions once, when view has reached the epoch that needs it.
-func (g *group) scheduleAttestation(view groupstate.State) {
-	e := &g.escrow
+// ScheduleAttestation starts attestEvictions once, when view has reached the epoch that needs it.
+func (e *Escrow) ScheduleAttestation(view groupstate.State) {
+
 	if view.IsActive() && view.Epoch == e.lastOwnEpoch.Load() && e.needsAttestation.CompareAndSwap(true, false) {
-		g.device.session.ScheduleTask(&e.attestationTask, g.attestEvictions)
+		e.deps.Session.ScheduleTask(&e.attestationTask, e.attestEvictions)
 	}
 }
 
-// requestAttestation follows an accepted commit of this device, which started epoch.
-func (g *group) requestAttestation(epoch uint64) {
-	g.escrow.lastOwnEpoch.Store(epoch)
-	g.escrow.needsAttestation.Store(true)
-	g.scheduleAttestation(g.GetView())
+// RequestAttestation follows an accepted commit of this device, which started epoch.
+func (e *Escrow) RequestAttestation(epoch uint64) {
+	e.lastOwnEpoch.Store(epoch)
+	e.needsAttestation.Store(true)
+	e.ScheduleAttestation(e.replica.GetView())
 }

@@ -1,4 +1,4 @@
-package engine
+package eviction
 
 import (
 	"bytes"
@@ -16,21 +16,21 @@ import (
 // A commit that desynchronizes the device does not close the epochs before it, and a member who has not seen it
 // still sends in those. The device keeps their unused message keys until its next join (P7).
 
-// readLateMessages delivers the messages of Progress.LastEpochs between the cursor and endSequence.
-func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error {
-	view, last := g.GetView(), &storepb.LastEpochs{}
+// ReadLateMessages delivers the messages of Progress.LastEpochs between the cursor and endSequence.
+func (e *Escrow) ReadLateMessages(ctx context.Context, endSequence uint64) error {
+	view, last := e.replica.GetView(), &storepb.LastEpochs{}
 	if view.LastEpochs == "" {
 		return nil
 	} else if err := last.UnmarshalVT([]byte(view.LastEpochs)); err != nil {
-		return fmt.Errorf("%w: decoding last_epochs of group %s: %w", failure.ErrStorage, g.ID, err)
+		return fmt.Errorf("%w: decoding last_epochs of group %s: %w", failure.ErrStorage, e.replica.ID, err)
 	}
-	r := newExportedKeyReader(g)
+	r := newExportedKeyReader(e)
 	r.sentMessages = last.SentMessages
 	for epoch, keys := range last.MessageKeys {
 		r.getEpoch(epoch).messageKeys, r.contexts[epoch] = keys, string(last.GroupContexts[epoch])
 	}
 	request := &korvelv1.FetchRequest{AfterSequence: view.Sequence, OmitCommitBodies: true}
-	for records, err := range g.fetchPages(ctx, request, endSequence) {
+	for records, err := range e.client.FetchPages(ctx, request, endSequence) {
 		if failure.IsUnusable(err) {
 			return nil
 		} else if err != nil {
@@ -51,7 +51,7 @@ func (g *group) readLateMessages(ctx context.Context, endSequence uint64) error 
 }
 
 func (r *exportedKeyReader) isSentMessage(record *korvelv1.Record) bool {
-	return record.User == r.group.device.User() && slices.ContainsFunc(r.sentMessages, func(sent *storepb.SentMessage) bool {
+	return record.User == r.escrow.deps.Session.User() && slices.ContainsFunc(r.sentMessages, func(sent *storepb.SentMessage) bool {
 		return sent.Epoch == record.Epoch && bytes.Equal(sent.Digest, wrap.ComputeDigest(record.Body))
 	})
 }

@@ -1,10 +1,12 @@
-package engine
+package follow
 
 import (
 	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"slices"
+	"unicode/utf8"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine/failure"
@@ -20,89 +22,102 @@ import (
 // A link stores each transferred state before the device becomes enrolled, and the group's first
 // transaction deletes it. After a crash in between, join imports the state (P7).
 
-func (g *group) saveTransferredState(transferred *virtualclient.TransferredGroup) {
-	if writer := g.device.writer; writer != nil {
-		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.ID.String(), Value: transferred.Marshal()}})
+// BeginImport stores transferred, and keeps the group from resyncing until FinishImport. It returns false if an
+// import has already begun.
+func (f *Follower) BeginImport(transferred *virtualclient.TransferredGroup) bool {
+	if f.logMutex.TryLock() != nil {
+		return false
 	}
+	if writer := f.deps.Writer; writer != nil {
+		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + f.replica.ID.String(), Value: transferred.Marshal()}})
+	}
+	return true
+}
+
+// FinishImport follows BeginImport and the device's activation.
+func (f *Follower) FinishImport(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
+	defer f.logMutex.Unlock()
+	defer f.owner.Schedule()
+	return f.importState(ctx, transferred)
 }
 
 // resumeImport imports the state that an interrupted link left, if any. The caller holds logMutex.
-func (g *group) resumeImport(ctx context.Context) error {
-	if g.device.writer == nil || !g.GetView().IsNew() {
+func (f *Follower) resumeImport(ctx context.Context) error {
+	if f.deps.Writer == nil || !f.replica.GetView().IsNew() {
 		return nil
 	}
-	encoded, err := g.device.writer.FindIntact(persist.TransferPrefix + g.ID.String())
+	encoded, err := f.deps.Writer.FindIntact(persist.TransferPrefix + f.replica.ID.String())
 	if encoded == nil {
 		return err
 	}
 	transferred, err := virtualclient.ParseTransferredGroup(encoded)
 	if err != nil {
-		return fmt.Errorf("%w: group %s: %w", failure.ErrStorage, g.ID, err)
+		return fmt.Errorf("%w: group %s: %w", failure.ErrStorage, f.replica.ID, err)
 	}
-	defer g.schedule()
-	return g.importState(ctx, transferred)
+	defer f.owner.Schedule()
+	return f.importState(ctx, transferred)
 }
 
 // importState adopts a sibling's state of the group, with no commit. If its tree has expired, the
 // group stays inactive and resyncs. So does one whose state is invalid, since the sibling may be stolen.
-func (g *group) importState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
-	err := g.adoptTransferredState(ctx, transferred)
+func (f *Follower) importState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
+	err := f.adoptTransferredState(ctx, transferred)
 	if !failure.IsUnusable(err) {
 		return err
 	}
-	g.device.config.Logger.Warn("transferred state is unusable", "group", g.ID, "error", err)
-	if writer := g.device.writer; writer != nil {
-		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + g.ID.String()}})
+	f.deps.Logger.Warn("transferred state is unusable", "group", f.replica.ID, "error", err)
+	if writer := f.deps.Writer; writer != nil {
+		writer.Enqueue([]store.Change{{Key: persist.TransferPrefix + f.replica.ID.String()}})
 	}
 	return nil
 }
 
-func (g *group) adoptTransferredState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
+func (f *Follower) adoptTransferredState(ctx context.Context, transferred *virtualclient.TransferredGroup) error {
 	cursor := &storepb.TransferredGroup{}
 	if err := cursor.UnmarshalVT(transferred.ApplicationData); err != nil {
 		return failure.MarkUnusable(err)
 	}
-	err := cmp.Or(g.device.writer.WaitForCapacity(ctx), g.verifyTransferredCursor(ctx, cursor, transferred.Context))
+	err := cmp.Or(f.deps.Writer.WaitForCapacity(ctx), f.verifyTransferredCursor(ctx, cursor, transferred.Context))
 	if err != nil {
 		return err
 	}
-	imported, err := g.importSecrets(ctx, transferred, cursor.PastEpochs)
+	imported, err := f.importSecrets(ctx, transferred, cursor.PastEpochs)
 	if err != nil && !failure.IsUnusable(err) {
 		return err
 	}
-	return g.Update(func(t *replica.Transaction) error { return t.ImportTransferredState(cursor, imported) })
+	return f.replica.Update(func(t *replica.Transaction) error { return t.ImportTransferredState(cursor, imported) })
 }
 
 // importSecrets returns nil if transferred has none.
-func (g *group) importSecrets(ctx context.Context, transferred *virtualclient.TransferredGroup, pastEpochs []byte) (*mls.Group, error) {
+func (f *Follower) importSecrets(ctx context.Context, transferred *virtualclient.TransferredGroup, pastEpochs []byte) (*mls.Group, error) {
 	if transferred.Context == nil {
 		return nil, nil
 	}
-	tree, err := g.obtainTree(ctx, transferred.Context, nil)
+	tree, err := f.client.ObtainTree(ctx, transferred.Context, nil)
 	if err != nil {
 		return nil, err
 	}
-	imported, err := g.device.keyring.ImportGroup(transferred, tree)
+	imported, err := f.deps.Keyring.ImportGroup(transferred, tree)
 	if err == nil {
 		imported, err = imported.WithPastEpochs(pastEpochs)
 	}
 	if err != nil {
 		return nil, failure.MarkUnusable(err)
 	}
-	return imported, g.verifyJoinedTree(ctx, imported)
+	return imported, f.client.VerifyJoinedTree(ctx, imported)
 }
 
 // verifyTransferredCursor refuses a position that would hide the user's leaf or later records from the device (P3, P7).
 // It limits the other fields of cursor to the log. groupContext is nil for a state without secrets.
-func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext) error {
+func (f *Follower) verifyTransferredCursor(ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext) error {
 	limitTransferredRemovals(cursor.SeenRemovals)
 	// This precedes the fetch, which then shows any restore that has brought one of these users back.
-	remainingUsers, err := g.listRemainingUsers(ctx, cursor.SeenRemovals)
+	remainingUsers, err := f.client.ListRemainingUsers(ctx, cursor.SeenRemovals)
 	if err != nil {
 		return err
 	}
 	request := &korvelv1.FetchRequest{AfterSequence: cursor.Sequence, MaxBytes: 1, OnlyIfComplete: true}
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
+	response, err := f.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: request}})
 	if err != nil {
 		return err
 	}
@@ -114,10 +129,10 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 		isValid = groupContext.Epoch == fetched.GetEpoch()
 	}
 	if !isValid && groupContext == nil { // Only the index shows an eviction, and a removal that follows one.
-		if err := g.device.account.Sync(ctx); err != nil {
+		if err := f.deps.Account.Sync(ctx); err != nil {
 			return err
 		}
-		isValid = cursor.Sequence <= g.GetView().Membership.GetSequence()
+		isValid = cursor.Sequence <= f.replica.GetView().Membership.GetSequence()
 	}
 	if !isValid {
 		return fmt.Errorf("%w: the state at sequence %d (removed: %t) contradicts the log, whose head is %d",
@@ -130,11 +145,23 @@ func (g *group) verifyTransferredCursor(ctx context.Context, cursor *storepb.Tra
 		return sequence > max(cursor.Sequence, fetched.GetHeadSequence())
 	})
 	// Only a restore can reverse a real removal, and the approver has repeated those of the restores before the link.
-	linkEpoch := g.device.account.GetLinkCredentialEpoch()
+	linkEpoch := f.deps.Account.GetLinkCredentialEpoch()
 	for _, user := range remainingUsers {
 		if !groupstate.IsLaterIncarnation(fetched.GetHeadSequence(), max(cursor.SeenRemovals[user], linkEpoch)) {
 			delete(cursor.SeenRemovals, user)
 		}
 	}
 	return nil
+}
+
+const maxTransferredRemovals = 16384
+
+// limitTransferredRemovals keeps the newest removals with a valid name, so that an approver cannot make their check
+// fail or take long (P3).
+func limitTransferredRemovals(seen map[string]uint64) {
+	maps.DeleteFunc(seen, func(user string, _ uint64) bool { return len(user) > korvelv1.MaxNameBytes || !utf8.ValidString(user) })
+	users := slices.SortedFunc(maps.Keys(seen), func(a, b string) int { return cmp.Compare(seen[b], seen[a]) })
+	for _, user := range users[min(len(users), maxTransferredRemovals):] {
+		delete(seen, user)
+	}
 }

@@ -1,4 +1,4 @@
-package engine
+package groupclient
 
 import (
 	"bytes"
@@ -11,11 +11,11 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// commitHistory authenticates past epochs of which the device has no state. The holder of the issuer key can
+// CommitHistory authenticates past epochs of which the device has no state. The holder of the issuer key can
 // forge a valid tree, but no commits that lead from it to a given GroupContext: the transcript hash
 // covers each commit's signature, and that covers the previous GroupContext.
-type commitHistory struct {
-	group *group
+type CommitHistory struct {
+	client *Client
 	// end is the GroupContext of a state of this device.
 	end *mls.GroupContext
 	// depositEpoch is that of GetCommitHistoryRequest.
@@ -25,18 +25,18 @@ type commitHistory struct {
 // commitVisitor takes a commit and the GroupContext of the epoch that it ended.
 type commitVisitor func(previous *mls.GroupContext, summary *mls.CommitSummary)
 
-// replayCommits visits the commits from firstEpoch up to h.end. They are authentic only if it returns nil.
+// ReplayCommits visits the commits from firstEpoch up to h.end. They are authentic only if it returns nil.
 // public is the state of firstEpoch, or nil to download that.
-func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, public *mls.PublicGroup, visit commitVisitor) error {
-	g := h.group
+func (h CommitHistory) ReplayCommits(ctx context.Context, firstEpoch uint64, public *mls.PublicGroup, visit commitVisitor) error {
+	c := h.client
 	for epoch := firstEpoch; epoch < h.end.Epoch; epoch = public.Epoch() {
 		body := &korvelv1.Request_GetCommitHistory{GetCommitHistory: &korvelv1.GetCommitHistoryRequest{
 			FirstEpoch: epoch, EndEpoch: h.end.Epoch, DepositEpoch: h.depositEpoch, IncludeTree: public == nil,
 		}}
-		response, err := g.call(ctx, &korvelv1.Request{Body: body})
+		response, err := c.Call(ctx, &korvelv1.Request{Body: body})
 		page := response.GetCommitHistory()
 		if err == nil && public == nil {
-			public, err = g.buildPublicGroup(ctx, page.GetTree().GetGroupInfo(), page.GetTree().GetTree())
+			public, err = c.BuildPublicGroup(ctx, page.GetTree().GetGroupInfo(), page.GetTree().GetTree())
 		}
 		if err != nil {
 			return err
@@ -44,7 +44,7 @@ func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, pub
 			return fmt.Errorf("%w: the history has no commit of epoch %d", failure.ErrUnusableJoin, epoch)
 		}
 		for _, commit := range page.Commits {
-			err := g.device.config.Shared.limiter.Run(ctx, func() error {
+			err := h.client.deps.Limiter.Run(ctx, func() error {
 				next, summary, err := replica.ProcessPublicCommit(public, commit, nil)
 				if err == nil {
 					visit(public.Context(), summary)
@@ -62,4 +62,10 @@ func (h commitHistory) replayCommits(ctx context.Context, firstEpoch uint64, pub
 			failure.ErrUnusableJoin, firstEpoch, h.end.Epoch)
 	}
 	return nil
+}
+
+// NewCommitHistory returns the history that ends at the GroupContext of a state of this device. depositEpoch is that of
+// GetCommitHistoryRequest.
+func (c *Client) NewCommitHistory(end *mls.GroupContext, depositEpoch uint64) *CommitHistory {
+	return &CommitHistory{c, end, depositEpoch}
 }

@@ -1,4 +1,4 @@
-package engine
+package eviction
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 // downloadSenderDeposits sets epoch.senderDeposits for the sender of record.
 func (r *exportedKeyReader) downloadSenderDeposits(ctx context.Context, record *korvelv1.Record, epoch *exportedEpoch) error {
 	var deposits []*exportedEpoch
-	signingKeys := r.group.device.account.GetSigningKeys()
+	signingKeys := r.escrow.deps.Account.GetSigningKeys()
 	for index := range uint32(korvelv1.MaxDevices) {
 		deposit := &exportedEpoch{public: epoch.public}
 		request := &korvelv1.GetEscrowRequest{Epoch: record.Epoch, Sender: record.User, SenderDepositIndex: index}

@@ -1,4 +1,4 @@
-package engine
+package follow
 
 import (
 	"context"
@@ -20,13 +20,13 @@ import (
 
 // findRecovery returns the state at the first recovery entry that works, or nil. An entry that follows a new leaf of the
 // user does not, so the result precedes the user's next join.
-func (g *group) findRecovery(ctx context.Context, view groupstate.State) (*replica.JoinedState, error) {
+func (f *Follower) findRecovery(ctx context.Context, view groupstate.State) (*replica.JoinedState, error) {
 	if !view.IsLost() {
 		return nil, nil
 	}
-	search := &recoverySearch{group: g, afterSequence: max(view.Sequence, view.TriedKeyTable)}
+	search := &recoverySearch{follower: f, afterSequence: max(view.Sequence, view.TriedKeyTable)}
 	var joined *replica.JoinedState
-	state, err := g.LoadRecoveryState()
+	state, err := f.replica.LoadRecoveryState()
 	if state != nil {
 		joined, err = search.findEntry(ctx, state, true)
 		if errors.Is(err, replica.ErrCommitAbridged) {
@@ -39,18 +39,18 @@ func (g *group) findRecovery(ctx context.Context, view groupstate.State) (*repli
 	} else if err != nil && !failure.IsUnusable(err) {
 		return nil, err
 	} else if err != nil {
-		g.device.config.Logger.Info("recovery is impossible", "user", g.device.User(), "group", g.ID, "error", err)
+		f.deps.Logger.Info("recovery is impossible", "user", f.deps.Session.User(), "group", f.replica.ID, "error", err)
 	}
-	g.HandleEvent(groupstate.KeyTablesTried{Sequence: max(search.afterSequence, view.GetLatestKeyTable())})
+	f.replica.HandleEvent(groupstate.KeyTablesTried{Sequence: max(search.afterSequence, view.GetLatestKeyTable())})
 	return nil, nil
 }
 
 // recoverySearch tries the entries for a device's recovery key in order.
 type recoverySearch struct {
-	group *group
+	follower *Follower
 	// afterSequence is the record up to which no entry works.
 	afterSequence uint64
-	follower      *mls.TreeFollower
+	tree          *mls.TreeFollower
 	// lastCommit has started the epoch of follower, and committer has signed it.
 	lastCommit *korvelv1.Record
 	committer  string
@@ -59,14 +59,14 @@ type recoverySearch struct {
 // findEntry returns nil if no entry works. With allowsAbridged it also uses pushed commits, which lack the service's
 // proposals, and returns ErrCommitAbridged if one does not apply.
 func (s *recoverySearch) findEntry(ctx context.Context, state *replica.RecoveryState, allowsAbridged bool) (*replica.JoinedState, error) {
-	g := s.group
-	for s.follower = state.Follower; ; {
-		epoch := s.follower.Public().Epoch()
+	f := s.follower
+	for s.tree = state.Follower; ; {
+		epoch := s.tree.Public().Epoch()
 		var pushed []*korvelv1.Record
 		if allowsAbridged {
-			pushed = g.ListPushedCommits(epoch)
+			pushed = f.replica.ListPushedCommits(epoch)
 		}
-		response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetRecovery{GetRecovery: &korvelv1.GetRecoveryRequest{
+		response, err := f.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetRecovery{GetRecovery: &korvelv1.GetRecoveryRequest{
 			KeyEpoch: state.Key.GetEpoch(), AfterSequence: s.afterSequence, FirstEpoch: epoch + uint64(len(pushed)), AllowAbridged: allowsAbridged,
 		}}})
 		reply := response.GetRecovery()
@@ -81,7 +81,7 @@ func (s *recoverySearch) findEntry(ctx context.Context, state *replica.RecoveryS
 				return nil, replica.ErrCommitAbridged
 			} else if err != nil {
 				return nil, err
-			} else if s.follower.Public().Epoch() < reply.Epoch {
+			} else if s.tree.Public().Epoch() < reply.Epoch {
 				continue
 			} else if joined, err := s.openEntry(state, reply); joined != nil || err != nil {
 				return joined, err
@@ -99,22 +99,22 @@ func isOwnLeafReplaced(err error) bool {
 
 // applyCommits applies at least one of commits, and none after the one that starts lastEpoch.
 func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.Record, lastEpoch uint64) error {
-	shared := s.group.device.config.Shared
-	if epoch := s.follower.Public().Epoch(); len(commits) == 0 || epoch >= lastEpoch {
+
+	if epoch := s.tree.Public().Epoch(); len(commits) == 0 || epoch >= lastEpoch {
 		return fmt.Errorf("%w: no commit leads from epoch %d to the entry's epoch %d", failure.ErrUnusableJoin, epoch, lastEpoch)
 	}
 	for _, record := range commits {
-		if s.follower.Public().Epoch() == lastEpoch {
+		if s.tree.Public().Epoch() == lastEpoch {
 			break
 		}
-		err := shared.limiter.Run(ctx, func() error {
-			commit, proposals, err := shared.parsedCommits.ParseCommitRecord(record, nil)
+		err := s.follower.deps.Limiter.Run(ctx, func() error {
+			commit, proposals, err := s.follower.deps.Commits.ParseCommitRecord(record, nil)
 			if err != nil {
 				return failure.MarkUnusable(err)
 			}
-			next, summary, err := s.follower.ProcessCommit(commit, mls.ProcessOptions{Proposals: proposals})
+			next, summary, err := s.tree.ProcessCommit(commit, mls.ProcessOptions{Proposals: proposals})
 			if err == nil {
-				s.follower, s.lastCommit, s.committer = next, record, trust.ReadCredential(summary.CommitterLeaf.Credential).User
+				s.tree, s.lastCommit, s.committer = next, record, trust.ReadCredential(summary.CommitterLeaf.Credential).User
 			}
 			return failure.MarkUnusable(err)
 		})
@@ -127,13 +127,13 @@ func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.R
 
 // openEntry returns nil if the entry is forged, or if the device lacks a key of another thief's path.
 func (s *recoverySearch) openEntry(state *replica.RecoveryState, reply *korvelv1.GetRecoveryResponse) (*replica.JoinedState, error) {
-	g, commit := s.group, s.lastCommit
+	f, commit := s.follower, s.lastCommit
 	if commit.Sequence != reply.Sequence {
 		return nil, fmt.Errorf("%w: the entry is at sequence %d, but its commit at %d", failure.ErrUnusableJoin, reply.Sequence, commit.Sequence)
 	}
-	recovered, err := s.follower.RecoverGroup(mls.KeyPair{Private: state.Key.GetPrivateKey(), Public: state.Key.GetPublicKey()}, reply.Entry)
+	recovered, err := s.tree.RecoverGroup(mls.KeyPair{Private: state.Key.GetPrivateKey(), Public: state.Key.GetPublicKey()}, reply.Entry)
 	if err != nil {
-		g.device.config.Logger.Warn("recovery entry is unusable", "group", g.ID, "sequence", reply.Sequence, "error", err)
+		s.follower.deps.Logger.Warn("recovery entry is unusable", "group", f.replica.ID, "sequence", reply.Sequence, "error", err)
 		return nil, nil
 	}
 	return &replica.JoinedState{

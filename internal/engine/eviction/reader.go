@@ -1,16 +1,15 @@
-package engine
+package eviction
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
-	"slices"
 
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
+	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/storepb"
@@ -25,7 +24,7 @@ var errNoMessageKey = errors.New("device: no message key applies to the record")
 // exportedKeyReader reads the messages that a group accepted while the device had no state, above all while
 // the user was evicted (P7). It follows the group's public state, and is given each epoch's message keys.
 type exportedKeyReader struct {
-	group *group
+	escrow *Escrow
 	// epochs holds the epochs in which a message can still follow.
 	epochs map[uint64]*exportedEpoch
 	// sentMessages are not delivered.
@@ -35,14 +34,14 @@ type exportedKeyReader struct {
 	// mayLackProposals means that the cursor was within the epoch that the next commit ends.
 	mayLackProposals bool
 	// history ends at the join that follows the records. It is nil if the message keys are the device's own.
-	history *commitHistory
+	history *groupclient.CommitHistory
 	// contexts holds the encoded GroupContext of each epoch that the device was in or that history has authenticated.
 	contexts  map[uint64]string
 	wrapTable *replica.WrapTable
 }
 
-func newExportedKeyReader(g *group) *exportedKeyReader {
-	return &exportedKeyReader{group: g, epochs: map[uint64]*exportedEpoch{}, contexts: map[uint64]string{}}
+func newExportedKeyReader(e *Escrow) *exportedKeyReader {
+	return &exportedKeyReader{escrow: e, epochs: map[uint64]*exportedEpoch{}, contexts: map[uint64]string{}}
 }
 
 type exportedEpoch struct {
@@ -63,61 +62,31 @@ type exportedEpoch struct {
 	decryptedDigests map[string]bool
 }
 
-// readEvictedPeriod advances the cursor from the commit that evicted the user to just before joined.
+// ReadEvictedPeriod advances the cursor from the commit that evicted the user to just before joined.
 // The caller holds logMutex. After an error or a restart, the next call continues at the cursor.
-func (g *group) readEvictedPeriod(ctx context.Context, joined *replica.JoinedState) error {
+func (e *Escrow) ReadEvictedPeriod(ctx context.Context, joined *replica.JoinedState) error {
 	if joined.EvictionSequence == 0 {
 		return nil
 	}
-	if err := g.device.account.SyncEscrowKeys(ctx); err != nil {
+	if err := e.deps.Account.SyncEscrowKeys(ctx); err != nil {
 		return err
 	}
-	history, contexts := &commitHistory{g, joined.Group.Context(), joined.Group.Epoch()}, map[uint64]string{}
+	history, contexts := e.client.NewCommitHistory(joined.Group.Context(), joined.Group.Epoch()), map[uint64]string{}
 	readAfter := func(cursor uint64) error {
-		r := newExportedKeyReader(g)
+		r := newExportedKeyReader(e)
 		r.history, r.contexts, r.isResumed = history, contexts, cursor > joined.EvictionSequence
 		r.mayLackProposals = r.isResumed
 		return r.readWithDeposits(ctx, cursor, joined.Sequence)
 	}
-	err := readAfter(max(g.GetView().Sequence, joined.EvictionSequence))
+	err := readAfter(max(e.replica.GetView().Sequence, joined.EvictionSequence))
 	if errors.Is(err, mls.ErrGenerationLimit) { // The delivered messages must advance the ratchets again.
 		return readAfter(joined.EvictionSequence)
 	}
 	return err
 }
 
-// fetchPages yields the records between request.AfterSequence and endSequence, both exclusive. An error is last.
-func (g *group) fetchPages(
-	ctx context.Context, request *korvelv1.FetchRequest, endSequence uint64,
-) iter.Seq2[[]*korvelv1.Record, error] {
-	isBeyondEnd := func(record *korvelv1.Record) bool { return record.Sequence >= endSequence }
-	return func(yield func([]*korvelv1.Record, error) bool) {
-		for cursor := request.AfterSequence; cursor+1 < endSequence; {
-			page := request.CloneVT()
-			page.AfterSequence = cursor
-			page.MaxBytes = uint32(min((endSequence-cursor)*estimatedRecordBytes, foregroundFetchBytes))
-			response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Fetch{Fetch: page}})
-			if err = cmp.Or(err, g.device.writer.WaitForCapacity(ctx)); err != nil {
-				yield(nil, err)
-				return
-			}
-			records := response.GetFetch().GetRecords()
-			if head := response.GetFetch().GetHeadSequence(); head+1 < endSequence && len(records) == 0 {
-				yield(nil, fmt.Errorf("%w: the user's log ends at sequence %d, before %d", errLostJoin, head, endSequence))
-				return
-			} else if len(records) == 0 || records[0].Sequence <= cursor {
-				return
-			}
-			cursor = records[len(records)-1].Sequence
-			if !yield(slices.DeleteFunc(records, isBeyondEnd), nil) {
-				return
-			}
-		}
-	}
-}
-
 func (r *exportedKeyReader) readWithDeposits(ctx context.Context, afterSequence, endSequence uint64) error {
-	for records, err := range r.group.fetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: afterSequence}, endSequence) {
+	for records, err := range r.escrow.client.FetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: afterSequence}, endSequence) {
 		if err := cmp.Or(err, r.downloadDeposits(ctx, records)); err != nil {
 			return err
 		}
@@ -138,7 +107,7 @@ func (r *exportedKeyReader) getEpoch(number uint64) *exportedEpoch {
 }
 
 func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Record) error {
-	g, epoch := r.group, r.getEpoch(record.Epoch)
+	e, epoch := r.escrow, r.getEpoch(record.Epoch)
 	record, err := r.unwrapMessage(ctx, record)
 	if err != nil {
 		return err
@@ -153,14 +122,14 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 			return err
 		}
 	}
-	err = g.device.config.Shared.limiter.Run(ctx, func() error {
+	err = r.escrow.deps.Limiter.Run(ctx, func() error {
 		plaintext, readErr := epoch.decryptWithAnyDeposit(record)
 		if failure.IsTransient(readErr) || r.isResumed && errors.Is(readErr, mls.ErrGenerationLimit) {
 			return readErr
 		} else if readErr != nil && epoch.lacksSenderDeposits(record) {
 			return errNoMessageKey
 		}
-		return g.Update(func(t *replica.Transaction) error {
+		return e.replica.Update(func(t *replica.Transaction) error {
 			if record.Sequence <= t.Sequence {
 				return nil
 			}
@@ -214,7 +183,7 @@ func (r *exportedKeyReader) downloadDeposits(ctx context.Context, records []*kor
 			epoch.isRequested, numbers = true, append(numbers, record.Epoch)
 		}
 	}
-	signingKeys := r.group.device.account.GetSigningKeys()
+	signingKeys := r.escrow.deps.Account.GetSigningKeys()
 	return concurrency.RunParallel(ctx, len(numbers), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		return r.downloadMessageKeys(ctx, &korvelv1.GetEscrowRequest{Epoch: numbers[index]}, signingKeys, r.epochs[numbers[index]])
 	})
@@ -224,27 +193,27 @@ func (r *exportedKeyReader) downloadDeposits(ctx context.Context, records []*kor
 func (r *exportedKeyReader) downloadMessageKeys(
 	ctx context.Context, request *korvelv1.GetEscrowRequest, signingKeys []mls.KeyPair, epoch *exportedEpoch,
 ) error {
-	g, number := r.group, request.Epoch
-	deposit, err := g.downloadDeposit(ctx, request)
+	e, number := r.escrow, request.Epoch
+	deposit, err := e.downloadDeposit(ctx, request)
 	if err != nil && !isPermanentlyMissing(err) {
 		return err
 	}
 	epoch.hasDeposit = err == nil
-	innerLayer, outerErr := escrow.DecryptDeposit(g.ID[:], number, g.device.session.Key(), deposit)
+	innerLayer, outerErr := escrow.DecryptDeposit(e.replica.ID[:], number, r.escrow.deps.Session.Key(), deposit)
 	if err = cmp.Or(err, outerErr); err == nil {
-		epoch.messageKeys, err = escrow.DecryptForUser(g.ID[:], number, signingKeys, deposit.UserKey, innerLayer)
+		epoch.messageKeys, err = escrow.DecryptForUser(e.replica.ID[:], number, signingKeys, deposit.UserKey, innerLayer)
 	}
 	if err != nil && (epoch.hasDeposit || request.Sender == "") {
-		g.device.config.Logger.Warn("deposit is unusable", "group", g.ID, "epoch", number, "error", err)
+		r.escrow.deps.Logger.Warn("deposit is unusable", "group", e.replica.ID, "epoch", number, "error", err)
 	}
 	return nil
 }
 
 // downloadDeposit waits for as long as the service expects a member to make the deposit.
-func (g *group) downloadDeposit(ctx context.Context, request *korvelv1.GetEscrowRequest) (*korvelv1.GetEscrowResponse, error) {
+func (e *Escrow) downloadDeposit(ctx context.Context, request *korvelv1.GetEscrowRequest) (*korvelv1.GetEscrowResponse, error) {
 	body := &korvelv1.Request_GetEscrow{GetEscrow: request}
 	for attemptCount := 1; ; attemptCount++ {
-		response, err := g.call(ctx, &korvelv1.Request{Body: body})
+		response, err := e.client.Call(ctx, &korvelv1.Request{Body: body})
 		if !failure.HasCode(err, korvelv1.Error_ESCROW_REQUIRED) {
 			return response.GetEscrow(), err
 		}
@@ -267,7 +236,7 @@ func (r *exportedKeyReader) prepareCommit(ctx context.Context, number uint64, ep
 	if r.mayLackProposals {
 		r.mayLackProposals = false
 		request := &korvelv1.GetCommitHistoryRequest{FirstEpoch: number, EndEpoch: number + 1}
-		response, err := r.group.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetCommitHistory{GetCommitHistory: request}})
+		response, err := r.escrow.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetCommitHistory{GetCommitHistory: request}})
 		if err != nil {
 			return err
 		}
@@ -281,7 +250,7 @@ func (r *exportedKeyReader) prepareCommit(ctx context.Context, number uint64, ep
 // obtainPublicState leaves epoch.public authenticated or nil.
 func (r *exportedKeyReader) obtainPublicState(ctx context.Context, number uint64, epoch *exportedEpoch) (err error) {
 	if epoch.public == nil {
-		epoch.public, err = r.group.downloadEpoch(ctx, number)
+		epoch.public, err = r.escrow.client.DownloadEpoch(ctx, number)
 	}
 	if err == nil {
 		err = r.authenticateEpoch(ctx, epoch.public)
@@ -301,27 +270,13 @@ func (r *exportedKeyReader) authenticateEpoch(ctx context.Context, public *mls.P
 		return fmt.Errorf("%w: the GroupContext of epoch %d is not the one that the device had", failure.ErrUnusableJoin, public.Epoch())
 	}
 	contexts := map[uint64]string{}
-	err := r.history.replayCommits(ctx, public.Epoch(), public, func(previous *mls.GroupContext, _ *mls.CommitSummary) {
+	err := r.history.ReplayCommits(ctx, public.Epoch(), public, func(previous *mls.GroupContext, _ *mls.CommitSummary) {
 		contexts[previous.Epoch] = string(previous.Marshal())
 	})
 	if err == nil {
 		maps.Copy(r.contexts, contexts)
 	}
 	return err
-}
-
-// downloadEpoch returns the validated public state of a past epoch.
-func (g *group) downloadEpoch(ctx context.Context, epoch uint64) (*mls.PublicGroup, error) {
-	request := &korvelv1.GetTreeRequest{Epoch: epoch}
-	response, err := g.call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetTree{GetTree: request}})
-	if err != nil {
-		return nil, err
-	}
-	public, err := g.buildPublicGroup(ctx, response.GetTree().GetGroupInfo(), response.GetTree().GetTree())
-	if err == nil && public.Epoch() != epoch {
-		return nil, fmt.Errorf("%w: GroupInfo has epoch %d, expected %d", failure.ErrInvalidResponse, public.Epoch(), epoch)
-	}
-	return public, err
 }
 
 func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) {
@@ -341,4 +296,19 @@ func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) 
 		return nil, err
 	}
 	return decrypted.Plaintext, nil
+}
+
+// unwrapMessage has only the device's key, which is a recipient while its user is evicted.
+func (r *exportedKeyReader) unwrapMessage(ctx context.Context, record *korvelv1.Record) (*korvelv1.Record, error) {
+	if sequence := r.wrapTable.FindMissingSequence(record); sequence != 0 {
+		source := record
+		if sequence != record.Sequence {
+			var err error
+			if source, err = r.escrow.client.FetchRecordAt(ctx, sequence); err != nil {
+				return nil, err
+			}
+		}
+		r.wrapTable = r.escrow.replica.OpenWrapTable(sequence, source, nil)
+	}
+	return r.wrapTable.UnwrapRecord(record), nil
 }

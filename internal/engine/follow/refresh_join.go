@@ -1,4 +1,4 @@
-package engine
+package follow
 
 import (
 	"cmp"
@@ -21,9 +21,9 @@ import (
 // See journal/refresh-join.md.
 
 // findEarliestJoin is findUsableJoin, but prefers a refresh that precedes its result.
-func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*replica.JoinedState, error) {
-	joined, joinErr := g.findUsableJoin(ctx, view)
-	a, membership := g.device.account, view.Membership
+func (f *Follower) findEarliestJoin(ctx context.Context, view groupstate.State) (*replica.JoinedState, error) {
+	joined, joinErr := f.findUsableJoin(ctx, view)
+	a, membership := f.deps.Account, view.Membership
 	// No refresh up to a recovery of the account is from a derivation epoch that the device has.
 	knownCount := max(view.RevocationCount, a.GetRecoveryCount())
 	if !view.IsLost() || membership.GetRevocationCount() <= knownCount || joinErr != nil && !failure.IsUnusable(joinErr) {
@@ -33,7 +33,7 @@ func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*r
 	if joinErr == nil {
 		endSequence = min(endSequence, cmp.Or(joined.EvictionSequence, joined.Sequence))
 	}
-	refreshed, err := g.findRefresh(ctx, view, endSequence, knownCount)
+	refreshed, err := f.findRefresh(ctx, view, endSequence, knownCount)
 	if refreshed != nil || err != nil && !failure.IsUnusable(err) {
 		return refreshed, err
 	}
@@ -42,9 +42,9 @@ func (g *group) findEarliestJoin(ctx context.Context, view groupstate.State) (*r
 
 // findRefresh returns the state at the first usable refresh above knownCount before endSequence, or nil. It tries one
 // for each revocation count, so a stolen sibling cannot make it download many trees.
-func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSequence, knownCount uint64) (*replica.JoinedState, error) {
+func (f *Follower) findRefresh(ctx context.Context, view groupstate.State, endSequence, knownCount uint64) (*replica.JoinedState, error) {
 	var serviceProposals [][]byte
-	for records, err := range g.fetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: view.Sequence}, endSequence) {
+	for records, err := range f.client.FetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: view.Sequence}, endSequence) {
 		if err != nil {
 			return nil, err
 		}
@@ -57,11 +57,11 @@ func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSeque
 			if record.Kind != korvelv1.Record_COMMIT {
 				continue
 			}
-			if count := g.readRefreshCount(record); count > knownCount && view.AcceptsJoin(record.Sequence, record.Epoch+1) {
-				joined, err := g.followRefresh(ctx, record, serviceProposals)
+			if count := f.readRefreshCount(record); count > knownCount && view.AcceptsJoin(record.Sequence, record.Epoch+1) {
+				joined, err := f.followRefresh(ctx, record, serviceProposals)
 				if errors.Is(err, virtualclient.ErrUnknownEpoch) {
-					if err = g.device.account.SyncEpochs(ctx); err == nil {
-						joined, err = g.followRefresh(ctx, record, serviceProposals)
+					if err = f.deps.Account.SyncEpochs(ctx); err == nil {
+						joined, err = f.followRefresh(ctx, record, serviceProposals)
 					}
 				}
 				if err == nil {
@@ -70,7 +70,7 @@ func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSeque
 				if !failure.IsUnusable(err) {
 					return joined, err
 				}
-				g.device.config.Logger.Info("refresh is unusable", "group", g.ID, "sequence", record.Sequence, "error", err)
+				f.deps.Logger.Info("refresh is unusable", "group", f.replica.ID, "sequence", record.Sequence, "error", err)
 				knownCount = count
 			}
 			serviceProposals = nil
@@ -81,9 +81,9 @@ func (g *group) findRefresh(ctx context.Context, view groupstate.State, endSeque
 
 // readRefreshCount returns the unverified revocation count of the user's new leaf in the commit of record, if that leaf
 // has a masked init secret. Otherwise it returns zero.
-func (g *group) readRefreshCount(record *korvelv1.Record) uint64 {
+func (f *Follower) readRefreshCount(record *korvelv1.Record) uint64 {
 	encoded := record.Proposals
-	if record.User == g.device.User() {
+	if record.User == f.deps.Session.User() {
 		encoded = [][]byte{record.Body}
 	}
 	messages, _ := replica.ParseMessages(encoded) // An invalid record has no refresh.
@@ -94,20 +94,19 @@ func (g *group) readRefreshCount(record *korvelv1.Record) uint64 {
 		} else if public != nil && public.Proposal != nil && public.Proposal.Type == mls.ProposalUpdate {
 			leaf = public.Proposal.Leaf
 		}
-		if leaf != nil && virtualclient.HasMaskedInitSecret(leaf) && trust.ReadCredential(leaf.Credential).User == g.device.User() {
+		if leaf != nil && virtualclient.HasMaskedInitSecret(leaf) && trust.ReadCredential(leaf.Credential).User == f.deps.Session.User() {
 			return trust.ReadCredential(leaf.Credential).RevocationCount
 		}
 	}
 	return 0
 }
 
-func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serviceProposals [][]byte) (*replica.JoinedState, error) {
-	d := g.device
-	before, err := g.downloadEpoch(ctx, record.Epoch)
+func (f *Follower) followRefresh(ctx context.Context, record *korvelv1.Record, serviceProposals [][]byte) (*replica.JoinedState, error) {
+	before, err := f.client.DownloadEpoch(ctx, record.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	ownIndex, _, err := before.Tree().FindLeaf([]byte(d.User()))
+	ownIndex, _, err := before.Tree().FindLeaf([]byte(f.deps.Session.User()))
 	if err != nil {
 		return nil, err
 	}
@@ -116,8 +115,8 @@ func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serv
 		return nil, failure.MarkUnusable(err)
 	}
 	var processed virtualclient.Processed
-	err = d.config.Shared.limiter.Run(ctx, func() (err error) {
-		processed, err = d.keyring.JoinFromRefresh(before, ownIndex, messages[0], messages[1:])
+	err = f.deps.Limiter.Run(ctx, func() (err error) {
+		processed, err = f.deps.Keyring.JoinFromRefresh(before, ownIndex, messages[0], messages[1:])
 		return failure.MarkUnusable(err)
 	})
 	if err != nil {
@@ -125,6 +124,6 @@ func (g *group) followRefresh(ctx context.Context, record *korvelv1.Record, serv
 	}
 	return &replica.JoinedState{
 		Joined:   virtualclient.Joined{Group: processed.Group, Operation: processed.Operation},
-		Sequence: record.Sequence, ExternalKey: record.ExternalPub, Author: d.User(), UnixMs: record.UnixMs,
+		Sequence: record.Sequence, ExternalKey: record.ExternalPub, Author: f.deps.Session.User(), UnixMs: record.UnixMs,
 	}, nil
 }
