@@ -6,6 +6,7 @@ import (
 	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/outergroup"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -23,6 +24,9 @@ type (
 	DeviceChange     = inbox.DeviceChange
 	MemberChange     = inbox.MemberChange
 	MemberChangeKind = inbox.MemberChangeKind
+	Change           = outergroup.Change
+	KeyPackage       = outergroup.KeyPackage
+	GroupState       = outergroup.State
 )
 
 // The values of EventKind, MemberChangeKind and ObservationKind.
@@ -82,6 +86,9 @@ func ParseGroupID(text string) (GroupID, error) { return api.ParseGroupID(text) 
 
 // ReadIdentity is the mls.Config.Identity of outer groups.
 func ReadIdentity(leafCredential mls.Credential) []byte { return trust.ReadIdentity(leafCredential) }
+
+// MaxPlaintextBytes bounds the plaintext of one message.
+const MaxPlaintextBytes = outergroup.MaxPlaintextBytes
 
 // LastResortLifetime bounds how long a user with no device online can be invited.
 const LastResortLifetime = account.LastResortLifetime

@@ -23,7 +23,7 @@ func (d *Device) CreateCheckpoint(saveTree func(*mls.Tree) error) ([]store.Chang
 	if err != nil {
 		return nil, err
 	}
-	for _, g := range d.getGroups() {
+	for _, g := range d.groups.List() {
 		rows, err := g.EncodeCheckpoint(saveTree)
 		if err != nil {
 			return nil, err
@@ -50,7 +50,7 @@ func RestoreCheckpoint(
 	if err != nil {
 		return nil, err
 	}
-	for _, g := range d.getGroups() {
+	for _, g := range d.groups.List() {
 		// Unlike a backup, a checkpoint is the device's last state.
 		g.HandleEvent(groupstate.HeadVerified{})
 		if err := g.RestoreCheckpoint(source, loadTree); err != nil {

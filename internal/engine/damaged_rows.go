@@ -16,7 +16,7 @@ import (
 // loadRows reads what Open needs beside the account's row, and replaces the damaged rows among those.
 func (d *Device) loadRows(source store.Store) error {
 	rows := &persist.IntactRows{Store: source}
-	err := cmp.Or(d.account.Load(rows), d.loadGroups(rows), d.session.LoadReceipts(rows))
+	err := cmp.Or(d.account.Load(rows), d.groups.Load(rows), d.session.LoadReceipts(rows))
 	invalidKeys, inboxErr := d.inbox.Load(source)
 	damagedKeys := append(rows.DamagedKeys, invalidKeys...)
 	if err = cmp.Or(err, inboxErr); err != nil || len(damagedKeys) == 0 {
@@ -39,7 +39,7 @@ func (d *Device) loadRows(source store.Store) error {
 		deletedKeys = append(deletedKeys, key)
 	}
 	if hasDamagedProgress {
-		if err := store.ScanKeys(source, persist.StatePrefix, d.restoreGroupProgress); err != nil {
+		if err := store.ScanKeys(source, persist.StatePrefix, d.groups.RestoreGroupProgress); err != nil {
 			return err
 		}
 	}
@@ -47,16 +47,7 @@ func (d *Device) loadRows(source store.Store) error {
 	return nil
 }
 
-func (d *Device) hasStateRow(id api.GroupID) bool {
+func (d *Device) hasStateRow(id GroupID) bool {
 	value, err := d.writer.Find(persist.StatePrefix + id.String())
 	return value != nil || err != nil
-}
-
-// restoreGroupProgress calls RestoreProgress for the group of stateKey, unless that has a progress.
-func (d *Device) restoreGroupProgress(stateKey string) error {
-	id, err := api.ParseGroupID(strings.TrimPrefix(stateKey, persist.StatePrefix))
-	if err != nil || !d.getOrAddGroup(id).GetView().IsNew() {
-		return nil
-	}
-	return d.findGroup(id).RestoreProgress()
 }

@@ -1,121 +1,42 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
-	"sync"
 
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine/account"
-	"korvel.example/korvel/internal/engine/api"
-	"korvel.example/korvel/internal/engine/concurrency"
-	"korvel.example/korvel/internal/engine/eviction"
 	"korvel.example/korvel/internal/engine/failure"
-	"korvel.example/korvel/internal/engine/follow"
-	"korvel.example/korvel/internal/engine/groupclient"
-	"korvel.example/korvel/internal/engine/groupstate"
-	"korvel.example/korvel/internal/engine/handshake"
+	"korvel.example/korvel/internal/engine/grouptable"
 	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/outergroup"
 	"korvel.example/korvel/internal/engine/persist"
-	"korvel.example/korvel/internal/engine/replica"
+	"korvel.example/korvel/internal/engine/refresher"
 	"korvel.example/korvel/internal/engine/session"
-	"korvel.example/korvel/internal/engine/storepb"
-	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
 
 // ID identifies a device. It is the device's Ed25519 public key.
 type ID = credential.DeviceID
 
-// Device is one device of a user.
+// Device is one device of a user. It holds the parts, and none of them holds it.
 type Device struct {
-	// senderTag is SendRequest.sender_tag. It is not stored, so a copy of the store has another.
-	senderTag uint32
-
-	config  Config
-	session *session.Session
-	trust   *trust.Domain
-
+	config    Config
 	mlsConfig *mls.Config
 	keyring   *virtualclient.Keyring
-	account   *account.Account
+	// writer is nil without a store.
 	writer    *persist.Writer
+	session   *session.Session
 	inbox     *inbox.Inbox
-	sendLog   sendLog
-
-	refresher  refresher
-	replicas   *replica.Pool
-	handshakes handshake.Author
-	clientDeps groupclient.Dependencies
-	escrowDeps eviction.Dependencies
-	followDeps follow.Dependencies
-	// repairChanged is broadcast when groupstate.State.AwaitsRepair of any group may have changed.
-	repairChanged concurrency.Signal
-
-	downloadTask session.Task
-	// downloadMutex serialises downloadBatch.
-	downloadMutex concurrency.ContextMutex
-
-	// capacityChanged is broadcast when the queues gain capacity, and when the inbox gains or loses it.
-	capacityChanged concurrency.Signal
-
-	groupsMutex sync.RWMutex
-	groups      map[api.GroupID]*group
-
-	consumedSecrets pendingBatch
-}
-
-func newDevice(config Config, stored *storepb.Account) *Device {
-	config.User, config.Name = stored.User, stored.DeviceName
-	d := &Device{config: config, groups: map[api.GroupID]*group{}}
-	d.senderTag = rand.Uint32()
-	if config.Store != nil {
-		d.writer = persist.NewWriter(config.Store, func(err error) { d.session.Stop(err) })
-	}
-	d.session = session.New(session.Config{
-		User: stored.User, Client: config.Client, ClientVersion: config.Hooks.ClientVersion, Logger: config.Logger,
-	}, ed25519.NewKeyFromSeed(stored.DeviceKeySeed), d.writer, sessionHandler{d})
-	d.inbox = inbox.New(d.writer, d.session, config.HandleEvent, &d.capacityChanged)
-	d.trust = config.Shared.trustDomains.GetDomain(config.RootKey, config.IssuerKeys, config.Shared.cacheEntries)
-	d.mlsConfig = d.trust.BuildMLSConfig(d.session.Clock().ReadTime, config.Store != nil)
-	d.refresher.initialize(d)
-	d.keyring = virtualclient.NewKeyring(d.mlsConfig)
-	d.keyring.KeepConsumedSecrets()
-	d.account = account.New(account.Config{
-		RootKey: config.RootKey, IssuerKeys: config.IssuerKeys, KeyPackageCount: config.KeyPackageCount,
-		SelfUpdateInterval: config.SelfUpdateInterval, DisableRefresh: config.Hooks.DisableRefresh,
-		Publish: d.inbox.Publish, Observe: d.observe, Logger: config.Logger,
-	}, stored, d.session, d.writer, d.keyring, d.trust, config.Shared.limiter)
-	d.replicas = replica.NewPool(replica.Config{
-		Store: config.Store, SelfUpdateInterval: config.SelfUpdateInterval, MaxLoadedGroups: config.MaxLoadedGroups,
-		DeliverOwnMessages: config.DeliverOwnMessages, Observe: d.observe, Logger: config.Logger,
-	}, replica.Dependencies{
-		Session: d.session, Account: d.account, Writer: d.writer, Inbox: d.inbox, CapacityChanged: &d.capacityChanged,
-		Keyring: d.keyring, MLSConfig: d.mlsConfig, Trust: d.trust, Limiter: config.Shared.limiter, Commits: &config.Shared.parsedCommits,
-	})
-	d.handshakes = handshake.Author{Session: d.session, Keyring: d.keyring, MLSConfig: d.mlsConfig, Logger: config.Logger}
-	d.clientDeps = groupclient.Dependencies{
-		Session: d.session, Writer: d.writer, MLSConfig: d.mlsConfig, Trust: d.trust, Limiter: config.Shared.limiter,
-		TreeMutexes: &config.Shared.treeMutexes,
-	}
-	d.escrowDeps = eviction.Dependencies{
-		Session: d.session, Account: d.account, Writer: d.writer, Limiter: config.Shared.limiter, Logger: config.Logger,
-	}
-	d.followDeps = follow.Dependencies{
-		Session: d.session, Account: d.account, Writer: d.writer, Replicas: d.replicas, Keyring: d.keyring, MLSConfig: d.mlsConfig,
-		Limiter: config.Shared.limiter, Commits: &config.Shared.parsedCommits, SharedCommits: &config.Shared.commits, Logger: config.Logger,
-	}
-	d.account.Attach(accountGroups{d}, &d.refresher)
-	return d
+	account   *account.Account
+	groupPool *outergroup.Pool
+	groups    *grouptable.Table
+	refresher *refresher.Refresher
 }
 
 // Open resumes the device in config.Store and connects it. It does not wait for the network, and
@@ -150,34 +71,6 @@ func loadDevice(config Config, source store.Store) (*Device, error) {
 	return d, nil
 }
 
-func (d *Device) loadGroups(source store.Store) error {
-	scan := func(prefix string, load func(*group, []byte) error) error {
-		return source.Scan(prefix, func(key string, value []byte) error {
-			id, err := api.ParseGroupID(strings.TrimPrefix(key, prefix))
-			if err != nil {
-				return err
-			}
-			g := d.getOrAddGroup(id)
-			g.HandleEvent(groupstate.Loaded{})
-			return load(g, value)
-		})
-	}
-	return cmp.Or(
-		scan(persist.ProgressPrefix, func(g *group, value []byte) error {
-			var stored storepb.Progress
-			err := stored.UnmarshalVT(value)
-			g.AdoptStoredProgress(&stored)
-			return err
-		}),
-		scan(persist.MembershipPrefix, func(g *group, value []byte) error {
-			membership := &korvelv1.Membership{}
-			err := membership.UnmarshalVT(value)
-			g.HandleEvent(groupstate.MembershipChanged{Membership: membership})
-			return err
-		}),
-	)
-}
-
 // ID returns the device's identifier.
 func (d *Device) ID() ID { return ID(d.session.PublicKey()) }
 
@@ -195,7 +88,7 @@ func (d *Device) Connect() { d.session.Connect() }
 
 // Disconnect closes the session and ends all background work. The state is kept.
 func (d *Device) Disconnect() {
-	d.dropSecretsBeforeDisconnect()
+	d.groups.DropSecretsBeforeDisconnect()
 	d.session.Disconnect()
 }
 
@@ -210,24 +103,12 @@ func (d *Device) Acknowledge(events ...Event) error { return d.inbox.Acknowledge
 
 // Close stops the device and waits until its state is durable.
 func (d *Device) Close() error {
-	d.dropSecretsBeforeDisconnect()
+	d.groups.DropSecretsBeforeDisconnect()
 	if !d.session.Close() || d.writer == nil || d.session.IsErased() {
 		return nil
 	}
 	d.account.SaveKeyring()
 	return d.writer.Close()
-}
-
-func (d *Device) scheduleGroups() {
-	for _, g := range d.getGroups() {
-		g.Schedule()
-	}
-}
-
-func (d *Device) observe(observation api.Observation) {
-	if d.config.Observe != nil {
-		d.config.Observe(observation)
-	}
 }
 
 // Erase closes the device and deletes everything in its store. It does not revoke the device.

@@ -10,7 +10,6 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine/account"
-	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/storepb"
@@ -82,13 +81,13 @@ func isStoreOfUser(stored *storepb.Account, user string) bool {
 func (d *Device) completeEnrolment(ctx context.Context) (*Device, error) {
 	err := d.account.FillPool(ctx)
 	if err == nil {
-		err = d.rejoinEvictingGroups(ctx)
+		err = d.groups.RejoinEvictingGroups(ctx)
 	}
 	if err == nil {
 		err = d.account.WaitForSeal(ctx)
 	}
 	if err == nil {
-		err = d.replaceStaleLeaves(ctx)
+		err = d.groups.ReplaceStaleLeaves(ctx)
 	}
 	if err == nil {
 		d.account.ClearIncompleteEnrolment()
@@ -101,40 +100,6 @@ func (d *Device) completeEnrolment(ctx context.Context) (*Device, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
-}
-
-// rejoinEvictingGroups ends the user's evictions, because a recovered device cannot open their deposits.
-func (d *Device) rejoinEvictingGroups(ctx context.Context) error {
-	if d.account.GetRevocationCount() == 0 || d.config.Hooks.DisableRefresh {
-		return nil
-	} else if err := d.account.Sync(ctx); err != nil {
-		return err
-	}
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
-		return g.GetView().Membership.GetState() != korvelv1.Membership_EVICTED
-	})
-	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
-		return groups[index].skipRefusal(d.SyncGroup(ctx, groups[index].ID))
-	})
-}
-
-// replaceStaleLeaves waits for the resync of each group. A seal does not prevent an eviction, whose deposits would be
-// for the keys of the revoked devices (P7). A group that cannot be joined does not fail the recovery.
-func (d *Device) replaceStaleLeaves(ctx context.Context) error {
-	if d.account.GetRevocationCount() == 0 || d.config.Hooks.DisableRefresh {
-		return nil
-	}
-	groups := slices.DeleteFunc(d.getGroups(), func(g *group) bool {
-		return g.GetView().Membership.GetState() == korvelv1.Membership_REMOVED
-	})
-	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
-		err := d.SyncGroup(ctx, groups[index].ID)
-		if err != nil && (ctx.Err() != nil || failure.IsTransient(err) || failure.IsAny(err, failure.ErrRevoked, failure.ErrDeactivated, failure.ErrQuotaExceeded)) {
-			return fmt.Errorf("the account is recovered, but the device has not joined group %s; "+
-				"keep the store, and either repeat the recovery or open the device: %w", groups[index].ID, err)
-		}
-		return nil
-	})
 }
 
 // connectUnenrolled returns a connected device with a new key, or with that of an interrupted attempt. A recovery

@@ -1,10 +1,6 @@
 package engine
 
-import (
-	"context"
-
-	"korvel.example/korvel/internal/engine/api"
-)
+import "context"
 
 // Hooks holds every setting that exists only for tests and the simulator. The zero value is the
 // behaviour that applications get.
@@ -23,15 +19,9 @@ type Hooks struct {
 	// link for a round trip and byteCount bytes.
 	DelayInvitedRequest func(ctx context.Context, byteCount int)
 	// HandleRefreshStart is called for each refresh attempt, in the order of their starts. It must not block.
-	HandleRefreshStart func(api.GroupID)
+	HandleRefreshStart func(GroupID)
 	// MaxTransferBytes replaces maxTransferBytes, which only an account with thousands of groups reaches.
 	MaxTransferBytes int
 	// ClientVersion, unless zero, is announced instead of korvelv1.ClientVersion.
 	ClientVersion uint32
-}
-
-func (h *Hooks) delayInvitedRequest(ctx context.Context, byteCount int) {
-	if h.DelayInvitedRequest != nil {
-		h.DelayInvitedRequest(ctx, byteCount)
-	}
 }

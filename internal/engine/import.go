@@ -3,12 +3,8 @@ package engine
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 
-	"korvel.example/korvel/internal/engine/api"
-	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/persist"
-	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -53,35 +49,9 @@ func (d *Device) ImportGroup(
 		return err
 	}
 	d.account.ImportMembership(membership)
-	err = d.findGroup(api.GroupID(membership.GroupId)).AdoptBuiltState(membership.Sequence, state, ownLeaf)
+	err = d.groups.Find(GroupID(membership.GroupId)).AdoptBuiltState(membership.Sequence, state, ownLeaf)
 	if err != nil {
 		return err
 	}
 	return d.writer.WaitForCapacity(ctx)
-}
-
-// VerifyImportedGroup downloads a group's GroupInfo and tree, validates them as a joiner does, and checks
-// that they describe the device's epoch.
-func (d *Device) VerifyImportedGroup(ctx context.Context, id api.GroupID) error {
-	g := d.acquireGroup(id)
-	defer g.release()
-	body := &korvelv1.Request_GetGroupInfo{GetGroupInfo: &korvelv1.GetGroupInfoRequest{}}
-	response, err := g.client.Call(ctx, &korvelv1.Request{Body: body})
-	if err != nil {
-		return err
-	}
-	published := response.GetGroupInfo()
-	if _, err := g.client.BuildPublicGroup(ctx, published.GetGroupInfo(), published.GetTree()); err != nil {
-		return err
-	}
-	info, err := mls.ParseGroupInfo(published.GroupInfo)
-	if err != nil {
-		return err
-	}
-	return g.UpdateActive(func(t *replica.Transaction) error {
-		if published.HeadSequence != t.Sequence {
-			return fmt.Errorf("%w: head_sequence is %d, expected %d", failure.ErrInvalidResponse, published.HeadSequence, t.Sequence)
-		}
-		return t.MLS().Public().VerifyGroupInfo(info)
-	})
 }

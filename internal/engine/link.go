@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"korvel.example/korvel/internal/engine/account"
-	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/concurrency"
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/follow"
+	"korvel.example/korvel/internal/engine/outergroup"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -114,7 +114,7 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 	d.account.AddTransferredEpochs(transfer)
 
 	for _, transferred := range transfer.Groups {
-		if len(transferred.GroupID) != len(api.GroupID{}) || !d.getOrAddGroup(api.GroupID(transferred.GroupID)).follower.BeginImport(transferred) {
+		if len(transferred.GroupID) != len(GroupID{}) || !d.groups.GetOrAdd(GroupID(transferred.GroupID)).Follower.BeginImport(transferred) {
 			return fmt.Errorf("%w: invalid or repeated group ID %x", virtualclient.ErrMalformed, transferred.GroupID)
 		}
 
@@ -123,8 +123,8 @@ func (l *Link) join(ctx context.Context, response *korvelv1.GetLinkResponse) err
 		return err
 	}
 	err = concurrency.RunParallel(ctx, len(transfer.Groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
-		g := d.findGroup(api.GroupID(transfer.Groups[index].GroupID))
-		return g.follower.FinishImport(ctx, transfer.Groups[index])
+		g := d.groups.Find(GroupID(transfer.Groups[index].GroupID))
+		return g.Follower.FinishImport(ctx, transfer.Groups[index])
 	})
 	if err != nil {
 		return err
@@ -147,7 +147,7 @@ func (d *Device) ApproveLink(ctx context.Context, code string) (ID, error) {
 		err = d.transferGroups(ctx, keyPackage)
 	}
 	if err == nil {
-		err = d.endUnreportedEvictions(ctx)
+		err = d.groups.EndUnreportedEvictions(ctx)
 	}
 	if err == nil { // AddDevice may have found its commit in a push, which does not wait for the ledger (P9).
 		err = d.prepareLink(ctx, keyPackage.Leaf.SignatureKey)
@@ -163,18 +163,18 @@ func (d *Device) transferGroups(ctx context.Context, keyPackage *mls.KeyPackage)
 	revocationCount := d.account.GetRevocationCount()
 	if err := d.prepareLink(ctx, keyPackage.Leaf.SignatureKey); err != nil {
 		return err
-	} else if err := d.endEvictions(ctx); err != nil {
+	} else if err := d.groups.EndEvictions(ctx); err != nil {
 		return err
 	}
-	minEpochs, err := d.shrinkTransfer(ctx)
+	minEpochs, err := d.groups.ShrinkTransfer(ctx)
 	if err != nil {
 		return err
 	}
 	return d.account.AddDevice(ctx, keyPackage, revocationCount, func(ctx context.Context, transfer *virtualclient.Transfer) error {
-		if slices.ContainsFunc(d.getGroups(), (*group).isEvictable) {
+		if slices.ContainsFunc(d.groups.List(), (*outergroup.Group).IsEvictable) {
 			return account.ErrEvictable
 		}
-		_, err := d.exportGroups(ctx, transfer, minEpochs)
+		_, err := d.groups.ExportGroups(ctx, transfer, minEpochs)
 		return err
 	})
 }
@@ -203,8 +203,16 @@ const outdatedLinkDelay = korvelv1.ClientVersionLifetime + 5*time.Second
 // awaitOutdatedLink precedes the transfer to device. If its SDK cannot unwrap messages, every group must first know of
 // its link request (P7).
 func (d *Device) awaitOutdatedLink(ctx context.Context, device *korvelv1.Device) error {
-	if device.ClientVersion >= korvelv1.ClientVersion4 || len(d.getGroups()) == 0 {
+	if device.ClientVersion >= korvelv1.ClientVersion4 || len(d.groups.List()) == 0 {
 		return nil
 	}
 	return backoff.Sleep(ctx, outdatedLinkDelay)
+}
+
+// prepareLink makes the device with key a recipient in the repairs' later evictions, until the next revocation.
+// If that device is already linked, it instead waits until no restore can lose the link.
+func (d *Device) prepareLink(ctx context.Context, key []byte) error {
+	body := &korvelv1.Request_PrepareLink{PrepareLink: &korvelv1.PrepareLinkRequest{DeviceKey: key}}
+	_, err := d.session.Call(ctx, &korvelv1.Request{Body: body})
+	return err
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -15,6 +14,6 @@ func (d *Device) DropUsedReplacements() bool {
 }
 
 // GetUpdateTime returns when the device updates its leaf in a group.
-func (d *Device) GetUpdateTime(id api.GroupID) time.Time {
-	return time.UnixMilli(d.findGroup(id).GetView().UpdateTime)
+func (d *Device) GetUpdateTime(id GroupID) time.Time {
+	return time.UnixMilli(d.groups.Find(id).GetView().UpdateTime)
 }

@@ -1,9 +1,6 @@
 package engine
 
-import (
-	"context"
-	"slices"
-)
+import "context"
 
 // WaitUntilResumed waits until the current connection has read the account and the groups' heads.
 func (d *Device) WaitUntilResumed(ctx context.Context) error { return d.session.WaitUntilResumed(ctx) }
@@ -11,14 +8,5 @@ func (d *Device) WaitUntilResumed(ctx context.Context) error { return d.session.
 // AreGroupsUsable reports whether the device can read and send in every group that it knows, with a leaf of at
 // least revocationCount. Unlike GetGroup, it loads no group from the store.
 func (d *Device) AreGroupsUsable(revocationCount uint64) bool {
-	return d.account.GetRevocationCount() >= revocationCount && d.areLeavesUsable(revocationCount)
-}
-
-// areLeavesUsable reports that each of the user's groups is active, with a leaf of at least revocationCount.
-func (d *Device) areLeavesUsable(revocationCount uint64) bool {
-	isUnusable := func(g *group) bool {
-		view := g.GetView()
-		return view.IsMember() && (!view.IsActive() || view.RevocationCount < revocationCount)
-	}
-	return !slices.ContainsFunc(d.getGroups(), isUnusable)
+	return d.account.GetRevocationCount() >= revocationCount && d.groups.AreLeavesUsable(revocationCount)
 }

@@ -3,17 +3,16 @@ package engine
 import (
 	"context"
 
-	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/groupclient"
 	"korvel.example/korvel/internal/engine/groupstate"
 )
 
 // FetchRecords is the step of Send and SyncGroup that follows their check of the group's status.
-func (d *Device) FetchRecords(ctx context.Context, id api.GroupID) error {
-	return d.findGroup(id).follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes)
+func (d *Device) FetchRecords(ctx context.Context, id GroupID) error {
+	return d.groups.Find(id).Follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes)
 }
 
 // ReportRestore leaves the group as a restore does that another member has rebuilt.
-func (d *Device) ReportRestore(id api.GroupID) {
-	d.findGroup(id).HandleEvent(groupstate.RestoreSurvived{})
+func (d *Device) ReportRestore(id GroupID) {
+	d.groups.Find(id).HandleEvent(groupstate.RestoreSurvived{})
 }

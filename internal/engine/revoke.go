@@ -13,11 +13,11 @@ func (d *Device) Revoke(ctx context.Context, id ID) (*korvelv1.RevocationStatus,
 	if id == d.ID() {
 		return d.account.RevokeSelf(ctx)
 	}
-	d.refresher.handleEvent(refresh.ReportStarted{})
-	defer d.refresher.handleEvent(refresh.ReportEnded{})
-	d.prefetchHeads()
+	d.refresher.HandleEvent(refresh.ReportStarted{})
+	defer d.refresher.HandleEvent(refresh.ReportEnded{})
+	d.groups.PrefetchHeads()
 	err := d.useSignIn(ctx, korvelv1.SignIn_REVOKE, id[:], func(signIn *korvelv1.SignIn) error {
-		return d.account.SubmitRevocation(ctx, &korvelv1.RevokeRequest{SignIn: signIn, DeviceKey: id[:]}, d.preloadStates)
+		return d.account.SubmitRevocation(ctx, &korvelv1.RevokeRequest{SignIn: signIn, DeviceKey: id[:]}, d.groups.PreloadStates)
 	})
 	if err != nil {
 		return nil, err

@@ -2,12 +2,9 @@ package engine
 
 import (
 	"context"
-	"slices"
 
 	"korvel.example/korvel/device/transport"
-	"korvel.example/korvel/internal/engine/api"
 	"korvel.example/korvel/internal/engine/erasure"
-	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/refresh"
 	"korvel.example/korvel/internal/engine/session"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -20,23 +17,7 @@ func (d *Device) resume(c *session.Connection, hello *korvelv1.Hello) {
 	}
 	d.account.RequestSync()
 	d.startMaintenanceTimer(firstMaintenanceDelay)
-	d.resumeGroups(c)
-}
-
-func (d *Device) handleGroupUpdate(update *korvelv1.GroupUpdate) {
-	if len(update.GroupId) != len(api.GroupID{}) {
-		return
-	}
-	if g := d.findGroup(api.GroupID(update.GroupId)); g != nil {
-		g.RecordPush(update)
-		g.EnqueueRecords(update.HeadSequence, update.Records, true)
-		g.acceptInvitation(update.CommitInvitation)
-		if g.follower.ShareCommits(update.Records) {
-			// The devices that the commit adds need its tree now, not after the backlog of handshakes.
-			g.HandleEvent(groupstate.WorkRequested{Work: groupstate.Follow})
-		}
-		g.Schedule()
-	}
+	d.groups.Resume(c)
 }
 
 // sessionHandler passes the events of the session to the device's parts.
@@ -47,7 +28,7 @@ func (h sessionHandler) HandleConnect() {
 }
 
 func (h sessionHandler) HandleDisconnect() {
-	h.device.refresher.handleEvent(refresh.Disconnected{})
+	h.device.refresher.HandleEvent(refresh.Disconnected{})
 }
 
 func (h sessionHandler) HandleAuthentication(c *session.Connection, hello *korvelv1.Hello) {
@@ -55,11 +36,11 @@ func (h sessionHandler) HandleAuthentication(c *session.Connection, hello *korve
 }
 
 func (h sessionHandler) HandleResumption(c *session.Connection) {
-	h.device.refresher.reportResumption(c)
+	h.device.refresher.ReportResumption(c)
 }
 
 func (h sessionHandler) HandleGroupUpdate(update *korvelv1.GroupUpdate) {
-	h.device.handleGroupUpdate(update)
+	h.device.groups.HandleGroupUpdate(update)
 }
 
 func (h sessionHandler) HandleAccountUpdate(update *korvelv1.AccountUpdate) {
@@ -68,12 +49,10 @@ func (h sessionHandler) HandleAccountUpdate(update *korvelv1.AccountUpdate) {
 
 func (h sessionHandler) HasPendingRevocation() bool { return h.device.account.HasPendingRevocation() }
 
-func (h sessionHandler) HasUnprocessedPush() bool {
-	return slices.ContainsFunc(h.device.getGroups(), (*group).HasUnprocessedPush)
-}
+func (h sessionHandler) HasUnprocessedPush() bool { return h.device.groups.HasUnprocessedPush() }
 
 func (h sessionHandler) WaitUntilIdle(ctx context.Context) error {
-	return h.device.refresher.waitUntilIdle(ctx)
+	return h.device.refresher.WaitUntilIdle(ctx)
 }
 
 func (h sessionHandler) RunMaintenance(ctx context.Context) error {

@@ -59,8 +59,6 @@ func (f *Follower) Initialize(deps *Dependencies, owner Owner, r *replica.Replic
 	f.deps, f.owner, f.replica, f.client, f.escrow = deps, owner, r, client, escrow
 }
 
-const ()
-
 // FollowLog is the background work that joins the group and applies its log.
 func (f *Follower) FollowLog(ctx context.Context) (err error) {
 	for err == nil {
