@@ -21,6 +21,9 @@ func (s *scenario) collectAnswers(user string, key ed25519.PrivateKey) map[proto
 		Connected: func(_ *korvelv1.Hello, response *korvelv1.AuthenticateResponse) {
 			authentications <- response.CloneVT()
 		},
+		LogReceipt: func([]byte) {
+			s.t.Errorf("an unknown key of user %q has got a log receipt, which counts the shard's commands", user)
+		},
 		Ended: func(error) { authentications <- &korvelv1.AuthenticateResponse{State: korvelv1.Device_REVOKED} },
 	})
 	defer session.Close()
