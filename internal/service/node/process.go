@@ -20,7 +20,7 @@ const logFlushTimeout = time.Second
 // redirectLogs sends the libraries' logs through the node's queue too.
 var redirectLogs = sync.OnceValue(func() *logqueue.Queue {
 	signal.Ignore(syscall.SIGPIPE) // Otherwise a write to a closed standard error ends the process.
-	queue := logqueue.New(env.System.LogOutput)
+	queue := logqueue.New(logqueue.DetachStandardError())
 	log.SetOutput(queue)
 	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, queue))
 	return queue
