@@ -4,12 +4,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 // splitCount is the number of parts of a set of users. Two splits reduce maxBatchSize to one user.
 const splitCount = 23
+
+// stragglerTimeout is how long a post of several users may take after half of the concurrent posts have been accepted.
+// A webhook that is slow for everybody therefore gets no additional posts.
+const stragglerTimeout = time.Second
 
 // postBatches calls post concurrently for parts of users, and returns the users whose wakes were not accepted.
 // It splits each failed batch, so that a user whom the webhook refuses blocks no other. While the webhook accepts
@@ -40,25 +45,54 @@ func postBatches(users []string, post func(users []string) error) []string {
 
 // postParts splits each of batches, and returns the parts that failed.
 func postParts(batches [][]string, post func(users []string) error) (failed [][]string, isAnyAccepted bool) {
-	var mutex sync.Mutex
-	var posts errgroup.Group
-	posts.SetLimit(maxIdleConnections)
+	var parts [][]string
 	for _, batch := range batches {
 		partSize := min(max(1, (len(batch)+splitCount-1)/splitCount), maxBatchSize)
-		for part := range slices.Chunk(batch, partSize) {
-			posts.Go(func() error {
-				err := post(part)
-				mutex.Lock()
-				defer mutex.Unlock()
-				if err == nil {
-					isAnyAccepted = true
-				} else {
-					failed = append(failed, part)
-				}
+		parts = slices.AppendSeq(parts, slices.Chunk(batch, partSize))
+	}
+	var mutex sync.Mutex
+	var posts errgroup.Group
+	acceptedCount, halfAccepted := 0, make(chan struct{})
+	posts.SetLimit(maxIdleConnections)
+	for _, part := range parts {
+		posts.Go(func() error {
+			failedParts := postPart(part, post, halfAccepted)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if failed = append(failed, failedParts...); len(failedParts) > 0 {
 				return nil
-			})
-		}
+			}
+			acceptedCount++
+			if acceptedCount == (len(parts)+1)/2 {
+				close(halfAccepted)
+			}
+			return nil
+		})
 	}
 	_ = posts.Wait()
-	return failed, isAnyAccepted
+	return failed, acceptedCount > 0
+}
+
+// postPart returns the failed parts of users. It splits a straggler without waiting for its reply.
+func postPart(users []string, post func(users []string) error, halfAccepted <-chan struct{}) (failed [][]string) {
+	if len(users) == 1 {
+		halfAccepted = nil
+	}
+	result := make(chan error, 1)
+	go func() { result <- post(users) }()
+	var timeout <-chan time.Time
+	for {
+		select {
+		case err := <-result:
+			if err != nil {
+				failed = [][]string{users}
+			}
+			return failed
+		case <-halfAccepted:
+			halfAccepted, timeout = nil, time.After(stragglerTimeout)
+		case <-timeout:
+			failed, _ = postParts([][]string{users}, post)
+			return failed
+		}
+	}
 }
