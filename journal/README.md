@@ -185,7 +185,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 |---|---|
 | Revocation | [replacement](replacement.md), [replacement-cost](replacement-cost.md), [seal](seal.md), [leases](leases.md), [revocation-status](revocation-status.md), [refresh-scheduler](refresh-scheduler.md), [refresh-pipeline](refresh-pipeline.md), [replay-or-resync](replay-or-resync.md), [sibling-cpu](sibling-cpu.md), [tree-fill](tree-fill.md), [slow-links](slow-links.md), [enforced](enforced.md), [refresh-join](refresh-join.md), [recall](recall.md), [revocation-latency](revocation-latency.md) |
 | Eviction and repair | [eviction-escrow](eviction-escrow.md), [link-during-eviction](link-during-eviction.md), [group-repair](group-repair.md), [recovery-entries](recovery-entries.md), [restored-evictions](restored-evictions.md), [two-gaps](two-gaps.md) |
-| After a theft | [undo](undo.md), [revocation-review](revocation-review.md), [member-organizations](member-organizations.md), [sent-messages](sent-messages.md), [recovery-approval](recovery-approval.md), [membership-events](membership-events.md), [quotas](quotas.md), [link-quota](link-quota.md), [identity](identity.md) |
+| After a theft | [undo](undo.md), [revocation-review](revocation-review.md), [member-organizations](member-organizations.md), [sent-messages](sent-messages.md), [recovery-approval](recovery-approval.md), [membership-events](membership-events.md), [quotas](quotas.md), [link-quota](link-quota.md), [identity](identity.md), [directory-keys](directory-keys.md) |
 | Busy groups | [pending-changes](pending-changes.md), [reservations](reservations.md), [contended-groups](contended-groups.md), [late-messages](late-messages.md), [duplicate-messages](duplicate-messages.md) |
 | MLS and cryptography | [ratchet-tree](ratchet-tree.md), [hpke](hpke.md), [curve25519](curve25519.md), [mls-cache](mls-cache.md), [mls-memory](mls-memory.md), [operation-secrets](operation-secrets.md), [abridged-commits](abridged-commits.md) |
 | The device | [device-api](device-api.md), [device-commits](device-commits.md), [group-state-machine](group-state-machine.md), [device-storage](device-storage.md), [device-cursor](device-cursor.md), [device-backpressure](device-backpressure.md), [device-clock](device-clock.md), [store-copies](store-copies.md), [catch-up-keys](catch-up-keys.md), [sibling-digests](sibling-digests.md), [idempotent-sends](idempotent-sends.md), [sender-key-limits](sender-key-limits.md), [mobile-binding](mobile-binding.md), [browser-sdk](browser-sdk.md), [browser-package](browser-package.md) |

@@ -19,8 +19,8 @@ the command that needs the sign-in, so the ledger carries it with no entry of it
 | Directory rows, sharded by subject and by folded name | An enrolment needs three shards instead of all. It also needs writes across shards, their repair after a crash or a restore of some shards, and a backfill that all shards must finish first. Not built |
 | Each shard indexes its own accounts, and a lookup asks all | Chosen. The help desk's search needs that index anyway, and it changes in the account's own command |
 
-The cost is one read for each account shard (8 by default) in a new enrolment, and that none succeeds while any account shard lacks its
-quorum. Skipping that shard would let its deactivated users enrol again. The lookup is not atomic with the enrolment, so a
+The cost is one read for each account shard (8 by default) in a new enrolment. Skipping an unavailable shard would let its deactivated
+users enrol again, so that needs [proof](directory-keys.md) that it has no such account. The lookup is not atomic with the enrolment, so a
 [reservation](bugs/one-subject-gets-two-accounts.md) orders the enrolments of one subject.
 
 The search index holds each suffix of a name that starts at a word. Indexing single words would make `kofi@example.com` filter the

@@ -28,9 +28,11 @@ type Result struct {
 	NeedsLedger bool
 	// HasLedgerEntry means that the command belongs in the ledger, whether or not its reply waits.
 	HasLedgerEntry bool
-	Restore        *servicepb.RestoreResult
-	Charge         *servicepb.ChargeResponse
-	Quota          *servicepb.QuotaStatus
+	// IsNewIncarnation means that the command has raised ShardState.Incarnation.
+	IsNewIncarnation bool
+	Restore          *servicepb.RestoreResult
+	Charge           *servicepb.ChargeResponse
+	Quota            *servicepb.QuotaStatus
 }
 
 // Change describes the effect of a command on one account.
@@ -49,6 +51,8 @@ type Change struct {
 	HasReplacement bool
 	// HasNewDevice is true if the command activated a device.
 	HasNewDevice bool
+	// IsRebound is true if the command changed the binding of an existing account.
+	IsRebound bool
 }
 
 // transaction is the application of one command. Every operation makes all its checks before its
@@ -153,6 +157,8 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		return t.reserveSubject(body.ReserveSubject, command.TakenUser)
 	case *accountpb.Command_SaveDeactivations:
 		t.saveDeactivations(body.SaveDeactivations.Entries)
+	case *accountpb.Command_SaveDirectoryKeys:
+		t.saveDirectoryKeys(body.SaveDirectoryKeys)
 	case *accountpb.Command_Deactivate:
 		return t.editAccount(t.caller.User).deactivateAccount()
 	case *accountpb.Command_ReserveGenerations:

@@ -138,6 +138,7 @@ func (e *editor) setBinding(binding *servicepb.Binding) {
 	}
 	previous := buildDirectoryEntry(e.user, e.Account)
 	if e.change.PreviousSequence > 0 {
+		e.change.IsRebound = true
 		for _, key := range e.listIndexKeys(previous) {
 			e.store.Delete(key)
 		}

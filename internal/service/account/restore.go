@@ -63,7 +63,7 @@ func (t *transaction) beginIncarnation(step *servicepb.RestoreStep) {
 	if state.Incarnation >= step.Incarnation {
 		return
 	}
-	state.Incarnation = step.Incarnation
+	state.Incarnation, t.result.IsNewIncarnation = step.Incarnation, true
 	if step.IsRolledBack {
 		// A gateway may have a cursor of the lost history. The jump makes it end its sessions.
 		t.confirmLeases(&accountpb.ConfirmLeases{Cursor: state.LeaseCursor})

@@ -33,6 +33,12 @@ const (
 	tableDeactivation table = 'D' // key of tableName or tableSubject: DirectoryEntry of a deactivated account of any shard
 )
 
+// Tables whose keys start with the index of another account shard.
+const (
+	tableDirectoryKey  table = 'L' // directory key that its accounts may have: empty
+	tableDirectoryMark table = 'M' // the incarnation of its latest complete copy of those keys
+)
+
 // Tables whose keys buildUserKey builds from an organization.
 const (
 	tableOrganizationAudit table = 'O' // audit cursor: AuditEntry

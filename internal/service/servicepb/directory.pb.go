@@ -546,6 +546,77 @@ func (x *AuditQuery) GetRequest() *v1.ReadAuditLogRequest {
 	return nil
 }
 
+// DirectoryKeys lists folded names and subject digests that accounts of one shard may have.
+type DirectoryKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of that account shard.
+	SourceIndex uint32   `protobuf:"varint,1,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	Keys        [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// With these keys, the receiver has all of its keys that the source had at some time in this incarnation.
+	IsComplete    bool   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryKeys) Reset() {
+	*x = DirectoryKeys{}
+	mi := &file_internal_service_servicepb_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryKeys) ProtoMessage() {}
+
+func (x *DirectoryKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_servicepb_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryKeys.ProtoReflect.Descriptor instead.
+func (*DirectoryKeys) Descriptor() ([]byte, []int) {
+	return file_internal_service_servicepb_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DirectoryKeys) GetSourceIndex() uint32 {
+	if x != nil {
+		return x.SourceIndex
+	}
+	return 0
+}
+
+func (x *DirectoryKeys) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *DirectoryKeys) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *DirectoryKeys) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 var File_internal_service_servicepb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_service_servicepb_directory_proto_rawDesc = "" +
@@ -587,7 +658,13 @@ const file_internal_service_servicepb_directory_proto_rawDesc = "" +
 	"\n" +
 	"AuditQuery\x12\"\n" +
 	"\forganization\x18\x01 \x01(\tR\forganization\x128\n" +
-	"\arequest\x18\x02 \x01(\v2\x1e.korvel.v1.ReadAuditLogRequestR\arequestB2Z0korvel.example/korvel/internal/service/servicepbb\x06proto3"
+	"\arequest\x18\x02 \x01(\v2\x1e.korvel.v1.ReadAuditLogRequestR\arequest\"\x89\x01\n" +
+	"\rDirectoryKeys\x12!\n" +
+	"\fsource_index\x18\x01 \x01(\rR\vsourceIndex\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnationB2Z0korvel.example/korvel/internal/service/servicepbb\x06proto3"
 
 var (
 	file_internal_service_servicepb_directory_proto_rawDescOnce sync.Once
@@ -601,7 +678,7 @@ func file_internal_service_servicepb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_service_servicepb_directory_proto_rawDescData
 }
 
-var file_internal_service_servicepb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_service_servicepb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_service_servicepb_directory_proto_goTypes = []any{
 	(*Binding)(nil),                // 0: korvel.service.Binding
 	(*VerifiedSignIn)(nil),         // 1: korvel.service.VerifiedSignIn
@@ -611,20 +688,21 @@ var file_internal_service_servicepb_directory_proto_goTypes = []any{
 	(*ProviderKeys)(nil),           // 5: korvel.service.ProviderKeys
 	(*UserQuery)(nil),              // 6: korvel.service.UserQuery
 	(*AuditQuery)(nil),             // 7: korvel.service.AuditQuery
-	(*v1.FindUsersRequest)(nil),    // 8: korvel.v1.FindUsersRequest
-	(*v1.ReadAuditLogRequest)(nil), // 9: korvel.v1.ReadAuditLogRequest
+	(*DirectoryKeys)(nil),          // 8: korvel.service.DirectoryKeys
+	(*v1.FindUsersRequest)(nil),    // 9: korvel.v1.FindUsersRequest
+	(*v1.ReadAuditLogRequest)(nil), // 10: korvel.v1.ReadAuditLogRequest
 }
 var file_internal_service_servicepb_directory_proto_depIdxs = []int32{
-	0, // 0: korvel.service.VerifiedSignIn.binding:type_name -> korvel.service.Binding
-	4, // 1: korvel.service.LookupResponse.entries:type_name -> korvel.service.DirectoryEntry
-	0, // 2: korvel.service.DirectoryEntry.binding:type_name -> korvel.service.Binding
-	8, // 3: korvel.service.UserQuery.request:type_name -> korvel.v1.FindUsersRequest
-	9, // 4: korvel.service.AuditQuery.request:type_name -> korvel.v1.ReadAuditLogRequest
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: korvel.service.VerifiedSignIn.binding:type_name -> korvel.service.Binding
+	4,  // 1: korvel.service.LookupResponse.entries:type_name -> korvel.service.DirectoryEntry
+	0,  // 2: korvel.service.DirectoryEntry.binding:type_name -> korvel.service.Binding
+	9,  // 3: korvel.service.UserQuery.request:type_name -> korvel.v1.FindUsersRequest
+	10, // 4: korvel.service.AuditQuery.request:type_name -> korvel.v1.ReadAuditLogRequest
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_servicepb_directory_proto_init() }
@@ -638,7 +716,7 @@ func file_internal_service_servicepb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_servicepb_directory_proto_rawDesc), len(file_internal_service_servicepb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

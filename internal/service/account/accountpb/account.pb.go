@@ -1466,6 +1466,7 @@ type Command struct {
 	//	*Command_SaveProviderKeys
 	//	*Command_ReserveSubject
 	//	*Command_SaveDeactivations
+	//	*Command_SaveDirectoryKeys
 	//	*Command_DeleteKeyPackages
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1880,6 +1881,15 @@ func (x *Command) GetSaveDeactivations() *servicepb.LookupResponse {
 	return nil
 }
 
+func (x *Command) GetSaveDirectoryKeys() *servicepb.DirectoryKeys {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SaveDirectoryKeys); ok {
+			return x.SaveDirectoryKeys
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDeleteKeyPackages() *Expiry {
 	if x != nil {
 		if x, ok := x.Body.(*Command_DeleteKeyPackages); ok {
@@ -2037,6 +2047,10 @@ type Command_SaveDeactivations struct {
 	SaveDeactivations *servicepb.LookupResponse `protobuf:"bytes,121,opt,name=save_deactivations,json=saveDeactivations,proto3,oneof"`
 }
 
+type Command_SaveDirectoryKeys struct {
+	SaveDirectoryKeys *servicepb.DirectoryKeys `protobuf:"bytes,123,opt,name=save_directory_keys,json=saveDirectoryKeys,proto3,oneof"`
+}
+
 type Command_DeleteKeyPackages struct {
 	// Of user and key_package_refs: KeyPackages whose credential the account has not issued.
 	DeleteKeyPackages *Expiry `protobuf:"bytes,170,opt,name=delete_key_packages,json=deleteKeyPackages,proto3,oneof"`
@@ -2111,6 +2125,8 @@ func (*Command_SaveProviderKeys) isCommand_Body() {}
 func (*Command_ReserveSubject) isCommand_Body() {}
 
 func (*Command_SaveDeactivations) isCommand_Body() {}
+
+func (*Command_SaveDirectoryKeys) isCommand_Body() {}
 
 func (*Command_DeleteKeyPackages) isCommand_Body() {}
 
@@ -3709,7 +3725,7 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12(\n" +
 	"\x0fsecret_sequence\x18\xa0\x01 \x01(\x04R\x0esecretSequence\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xb4\x15\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\x85\x16\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3760,7 +3776,8 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\x0fconfirm_erasure\x18\xf1\x01 \x01(\fH\x00R\x0econfirmErasure\x12L\n" +
 	"\x12save_provider_keys\x18Q \x01(\v2\x1c.korvel.service.ProviderKeysH\x00R\x10saveProviderKeys\x12B\n" +
 	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubject\x12O\n" +
-	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivations\x12I\n" +
+	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivations\x12O\n" +
+	"\x13save_directory_keys\x18{ \x01(\v2\x1d.korvel.service.DirectoryKeysH\x00R\x11saveDirectoryKeys\x12I\n" +
 	"\x13delete_key_packages\x18\xaa\x01 \x01(\v2\x16.korvel.account.ExpiryH\x00R\x11deleteKeyPackagesB\x06\n" +
 	"\x04body\"\x83\x04\n" +
 	"\x0fInnerTransition\x12)\n" +
@@ -3948,11 +3965,12 @@ var file_internal_service_account_accountpb_account_proto_goTypes = []any{
 	(*servicepb.SetQuotaRequest)(nil),    // 56: korvel.service.SetQuotaRequest
 	(*servicepb.ProviderKeys)(nil),       // 57: korvel.service.ProviderKeys
 	(*servicepb.LookupResponse)(nil),     // 58: korvel.service.LookupResponse
-	(*v1.GetLinkResponse)(nil),           // 59: korvel.v1.GetLinkResponse
-	(*v1.SealedEpoch)(nil),               // 60: korvel.v1.SealedEpoch
-	(*v1.ReviewDecision)(nil),            // 61: korvel.v1.ReviewDecision
-	(*v1.Replacement)(nil),               // 62: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 63: korvel.v1.AuditEntry
+	(*servicepb.DirectoryKeys)(nil),      // 59: korvel.service.DirectoryKeys
+	(*v1.GetLinkResponse)(nil),           // 60: korvel.v1.GetLinkResponse
+	(*v1.SealedEpoch)(nil),               // 61: korvel.v1.SealedEpoch
+	(*v1.ReviewDecision)(nil),            // 62: korvel.v1.ReviewDecision
+	(*v1.Replacement)(nil),               // 63: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 64: korvel.v1.AuditEntry
 }
 var file_internal_service_account_accountpb_account_proto_depIdxs = []int32{
 	38, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
@@ -4004,26 +4022,27 @@ var file_internal_service_account_accountpb_account_proto_depIdxs = []int32{
 	57, // 46: korvel.account.Command.save_provider_keys:type_name -> korvel.service.ProviderKeys
 	38, // 47: korvel.account.Command.reserve_subject:type_name -> korvel.service.Binding
 	58, // 48: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
-	13, // 49: korvel.account.Command.delete_key_packages:type_name -> korvel.account.Expiry
-	7,  // 50: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	59, // 51: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	60, // 52: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
-	15, // 53: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	15, // 54: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	61, // 55: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
-	37, // 56: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	62, // 57: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	26, // 58: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	31, // 59: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	14, // 60: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 61: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	63, // 62: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	12, // 63: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	59, // 49: korvel.account.Command.save_directory_keys:type_name -> korvel.service.DirectoryKeys
+	13, // 50: korvel.account.Command.delete_key_packages:type_name -> korvel.account.Expiry
+	7,  // 51: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	60, // 52: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	61, // 53: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
+	15, // 54: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	15, // 55: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	62, // 56: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
+	37, // 57: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	63, // 58: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	26, // 59: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	31, // 60: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	14, // 61: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 62: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	64, // 63: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	12, // 64: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_account_accountpb_account_proto_init() }
@@ -4067,6 +4086,7 @@ func file_internal_service_account_accountpb_account_proto_init() {
 		(*Command_SaveProviderKeys)(nil),
 		(*Command_ReserveSubject)(nil),
 		(*Command_SaveDeactivations)(nil),
+		(*Command_SaveDirectoryKeys)(nil),
 		(*Command_DeleteKeyPackages)(nil),
 	}
 	type x struct{}

@@ -1022,6 +1022,23 @@ func (m *Command_SaveDeactivations) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_SaveDirectoryKeys) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_SaveDirectoryKeys)(nil)
+	}
+	r := new(Command_SaveDirectoryKeys)
+	if rhs := m.SaveDirectoryKeys; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *servicepb.DirectoryKeys
+		}); ok {
+			r.SaveDirectoryKeys = vtpb.CloneVT()
+		} else {
+			r.SaveDirectoryKeys = proto.Clone(rhs).(*servicepb.DirectoryKeys)
+		}
+	}
+	return r
+}
+
 func (m *Command_DeleteKeyPackages) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_DeleteKeyPackages)(nil)
@@ -3872,6 +3889,39 @@ func (m *Command_SaveDeactivations) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_SaveDirectoryKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SaveDirectoryKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SaveDirectoryKeys != nil {
+		if vtmsg, ok := interface{}(m.SaveDirectoryKeys).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SaveDirectoryKeys)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_PrepareLink) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6426,6 +6476,24 @@ func (m *Command_SaveDeactivations) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.SaveDeactivations)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_SaveDirectoryKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SaveDirectoryKeys != nil {
+		if size, ok := interface{}(m.SaveDirectoryKeys).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SaveDirectoryKeys)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -12091,6 +12159,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TakenUser = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 123:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveDirectoryKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_SaveDirectoryKeys); ok {
+				if unmarshal, ok := interface{}(oneof.SaveDirectoryKeys).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SaveDirectoryKeys); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &servicepb.DirectoryKeys{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Command_SaveDirectoryKeys{SaveDirectoryKeys: v}
+			}
 			iNdEx = postIndex
 		case 140:
 			if wireType != 2 {

@@ -30,16 +30,25 @@ func newShardError(id shard.ID, err error) error {
 func lookUpInAllShards(
 	ctx context.Context, router shard.Router, request *servicepb.LookupRequest,
 ) ([]*servicepb.DirectoryEntry, error) {
-	ids := router.Layout().ListShards(shard.KindAccount)
+	return collectEntries(router.Layout(), func(id shard.ID) (*servicepb.LookupResponse, error) {
+		return lookUp.Call(ctx, router, id, request)
+	})
+}
+
+// collectEntries calls lookUpInShard concurrently for every account shard.
+func collectEntries(
+	layout shard.Layout, lookUpInShard func(shard.ID) (*servicepb.LookupResponse, error),
+) ([]*servicepb.DirectoryEntry, error) {
+	ids := layout.ListShards(shard.KindAccount)
 	entries := make([][]*servicepb.DirectoryEntry, len(ids))
 	var calls errgroup.Group
 	for index, id := range ids {
 		calls.Go(func() error {
-			response, err := lookUp.Call(ctx, router, id, request)
+			response, err := lookUpInShard(id)
 			if err != nil {
 				return newShardError(id, err)
 			}
-			entries[index] = response.Entries
+			entries[index] = response.GetEntries()
 			return nil
 		})
 	}

@@ -1,6 +1,7 @@
 package accountservice
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"strings"
@@ -112,7 +113,7 @@ func advanceClock(duration time.Duration) {
 	synctest.Wait()
 }
 
-// plainTokenVerifier accepts tokens of the form "USER NONCE".
+// plainTokenVerifier accepts tokens of the form "USER NONCE" or "USER=SUBJECT NONCE".
 type plainTokenVerifier struct {
 	organization string
 	notBefore    time.Time
@@ -123,7 +124,10 @@ func (v *plainTokenVerifier) VerifyToken(_ context.Context, token string) (*sign
 	if !found {
 		return nil, signin.ErrInvalidToken
 	}
-	return &signin.Identity{User: user, Subject: user, BindingVersion: 1, Nonce: nonce, Organization: v.organization, NotBefore: v.notBefore}, nil
+	user, subject, _ := strings.Cut(user, "=")
+	return &signin.Identity{
+		User: user, Subject: cmp.Or(subject, user), BindingVersion: 1, Nonce: nonce, Organization: v.organization, NotBefore: v.notBefore,
+	}, nil
 }
 
 // VerifyTokenOfAge also accepts a token with a tab instead of the space, which VerifyToken takes for an expired one.

@@ -13,7 +13,7 @@ const claimNameTimeout = time.Minute
 
 // claimName records that the name in signIn, to which the caller has been renamed, has passed to the caller.
 func (c deviceCall) claimName(ctx context.Context, signIn *servicepb.VerifiedSignIn) error {
-	entries, err := lookUpInAllShards(ctx, c.router, &servicepb.LookupRequest{Name: signIn.Binding.Name})
+	entries, err := c.lookUpInNeededShards(ctx, &servicepb.LookupRequest{Name: signIn.Binding.Name})
 	if err != nil {
 		return err
 	}

@@ -129,6 +129,8 @@ type leader struct {
 	reconciler *reconciler
 	// deactivated wakes runDeactivationCopies.
 	deactivated notifier
+	// restored wakes runKeyCopies.
+	restored notifier
 }
 
 // getLeader returns the state of the term whose context is ctx, or nil if that term has ended.
@@ -139,7 +141,7 @@ func (s *service) getLeader(ctx context.Context) *leader {
 		return nil
 	}
 	if s.leader == nil || s.leader.ctx.Done() != ctx.Done() {
-		s.leader = &leader{ctx, newLeaseTable(ctx, s), newPublisher(s), newReconciler(s), newNotifier()}
+		s.leader = &leader{ctx, newLeaseTable(ctx, s), newPublisher(s), newReconciler(s), newNotifier(), newNotifier()}
 	}
 	return s.leader
 }
@@ -156,7 +158,15 @@ func (s *service) ObserveApplied(results []any) {
 		return
 	}
 	for _, result := range results {
+		if result.(*account.Result).IsNewIncarnation {
+			leader.restored.notify()
+		}
 		for _, change := range result.(*account.Result).Changes {
+			if user, binding := change.User, change.Account.Binding; change.IsRebound { // A revocation must not wait for this.
+				go s.retryUntilSuccess(leader.ctx, "publish directory keys", func() error {
+					return s.publishAccountKeys(leader.ctx, user, binding)
+				})
+			}
 			if change.HasRevocation {
 				leader.leases.changed.notify()
 			}
@@ -191,6 +201,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	loops.Go(func() { s.runSweeps(ctx) })
 	loops.Go(func() { s.runExpiry(ctx) })
 	loops.Go(func() { s.runDeactivationCopies(ctx, leader.deactivated) })
+	loops.Go(func() { s.runKeyCopies(ctx, leader.restored) })
 	loops.Wait()
 }
 
@@ -234,6 +245,10 @@ func (s *service) HandleRequest(request shard.Request) {
 		reserveSubject.ServeInGoroutine(request, s.reserveSubject)
 	case SaveDeactivations.Method:
 		SaveDeactivations.ServeInGoroutine(request, s.saveDeactivations)
+	case saveDirectoryKeys.Method:
+		saveDirectoryKeys.ServeInGoroutine(request, s.saveDirectoryKeys)
+	case selectMissingKeys.Method:
+		selectMissingKeys.ServeInGoroutine(request, newSnapshotHandler(s, account.SelectMissingKeys))
 	case reassignName.Method:
 		reassignName.ServeInGoroutine(request, s.reassignName)
 	case saveProviderKeys.Method:

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/protocol/username"
 	"korvel.example/korvel/internal/service/account"
@@ -123,7 +125,7 @@ func listsUser(entries []*servicepb.DirectoryEntry, user string) bool {
 func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action korvelv1.SignIn_Action) error {
 	name := signIn.Binding.Name
 	request := &servicepb.LookupRequest{Name: name, SubjectDigests: account.ListSubjectDigests(signIn)}
-	entries, err := lookUpInAllShards(c.ctx, c.router, request)
+	entries, err := c.lookUpInNeededShards(c.ctx, request)
 	if err != nil {
 		return err
 	}
@@ -145,8 +147,12 @@ func (c deviceCall) checkOwnAccount(signIn *servicepb.VerifiedSignIn, action kor
 		return nil
 	}
 	if !listsUser(entries, user) {
-		err := c.requestReservation(&servicepb.Binding{SubjectDigest: signIn.Binding.SubjectDigest, Name: user})
-		if err != nil {
+		var calls errgroup.Group
+		calls.Go(func() error {
+			return c.requestReservation(&servicepb.Binding{SubjectDigest: signIn.Binding.SubjectDigest, Name: user})
+		})
+		calls.Go(func() error { return c.publishAccountKeys(c.ctx, user, signIn.Binding) })
+		if err := calls.Wait(); err != nil {
 			return err
 		}
 	}

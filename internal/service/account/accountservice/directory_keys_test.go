@@ -1,0 +1,119 @@
+package accountservice
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/account"
+	"korvel.example/korvel/internal/service/account/accountpb"
+	"korvel.example/korvel/internal/service/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/virtualclient"
+)
+
+const directoryShardCount = 8
+
+func (f *fixture) locateKey(key string) shard.ID {
+	return servicepb.LocateAccount(f.cluster.Router(1).Layout(), key)
+}
+
+func (f *fixture) locateSubject(subject string) shard.ID {
+	return f.locateKey(string(account.ComputeSubjectDigest("", subject)))
+}
+
+// findName returns a name with prefix whose account, folded name and subject are not on the shard id.
+func (f *fixture) findName(prefix string, id shard.ID) string {
+	for number := 0; ; number++ {
+		name := fmt.Sprint(prefix, number)
+		foldedName := account.ListRequestKeys(&servicepb.LookupRequest{Name: name})[0]
+		if !slices.Contains([]shard.ID{f.locateKey(name), f.locateKey(string(foldedName)), f.locateSubject(name)}, id) {
+			return name
+		}
+	}
+}
+
+func (f *fixture) enrolSubject(name, subject string) korvelv1.Error_Code {
+	device := newTestDevice()
+	transition := mustSucceed(virtualclient.CreateInnerGroup(device.key[:16], device.privateKey))
+	input := &servicepb.DeviceRequest{
+		Caller: &servicepb.Caller{User: name, DeviceKey: device.key},
+		Request: &korvelv1.Request{Body: &korvelv1.Request_Enrol{Enrol: &korvelv1.EnrolRequest{
+			SignIn:    buildSignIn(name+"="+subject, korvelv1.SignIn_ENROL, device),
+			GroupInfo: transition.GroupInfo.Marshal(), Credential: buildCredentialRequest(transition),
+		}}},
+	}
+	return mustSucceed(servicepb.ServeDevice.Call(f.Context(), f.cluster.Router(1), f.locateKey(name), input)).GetError().GetCode()
+}
+
+func (f *fixture) isNameAbsent(source shard.ID, name string) bool {
+	keys := account.ListRequestKeys(&servicepb.LookupRequest{Name: name})
+	return (&service{router: f.cluster.Router(2)}).areKeysAbsent(f.Context(), source, keys)
+}
+
+func TestEnrolmentNeedsOnlyTheShardsThatMayHaveItsNameOrSubject(t *testing.T) {
+	runWithAccountShards(t, directoryShardCount, func(f *fixture) {
+		const owner = "Ama"
+		stopped := f.locateKey(owner)
+		subject := f.findName("subject", stopped)
+		requireEqual(f, "the folded name is on the owner's shard", f.locateKey("ama") == stopped, false)
+		requireEqual(f, "the owner's code", f.enrolSubject(owner, subject), 0)
+		advanceClock(time.Minute) // The subject's reservation expires.
+		f.cluster.SetAvailable(stopped, false)
+
+		newcomer, newName := f.findName("newcomer", stopped), f.findName("renamed", stopped)
+		requireEqual(f, "the code of an unrelated user", f.enrolSubject(newcomer, newcomer), 0)
+		requireEqual(f, "the code of the renamed owner", f.enrolSubject(newName, subject), korvelv1.Error_UNAVAILABLE)
+		requireEqual(f, "the code of another spelling", f.enrolSubject("ama", f.findName("other", stopped)), korvelv1.Error_UNAVAILABLE)
+		f.cluster.SetAvailable(stopped, true)
+		requireEqual(f, "the last code of the renamed owner", f.enrolSubject(newName, subject), korvelv1.Error_PERMISSION_DENIED)
+	})
+}
+
+func TestRevocationUnderANewNamePublishesItWithoutWaiting(t *testing.T) {
+	runWithAccountShards(t, directoryShardCount, func(f *fixture) {
+		newName := f.findName("renamed", accountShard)
+		requireEqual(f, "the name is absent at first", f.isNameAbsent(accountShard, newName), true)
+		f.cluster.SetAvailable(f.locateKey(newName), false)
+		signIn := buildSignIn(newName+"="+testUser, korvelv1.SignIn_REVOKE, f.laptop)
+		revocation := &korvelv1.RevokeRequest{DeviceKey: f.laptop.key, SignIn: signIn}
+		f.callService(f.phone, &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: revocation}}, 0)
+		advanceClock(time.Hour)
+		f.cluster.SetAvailable(f.locateKey(newName), true)
+		advanceClock(time.Second)
+		requireEqual(f, "the name is absent at last", f.isNameAbsent(accountShard, newName), false)
+	})
+}
+
+func TestNewLeaderPublishesTheKeysOfExistingAccounts(t *testing.T) {
+	runWithAccountShards(t, 2, func(f *fixture) {
+		var names []string
+		for len(names) <= maxKeysPerCall {
+			name := f.findName(fmt.Sprint("user", len(names), "-"), accountShard)
+			names = append(names, name)
+			replay := &accountpb.Replay{User: name, Outcome: &accountpb.Account{Binding: &servicepb.Binding{Name: name}}}
+			command := &accountpb.Command{Body: &accountpb.Command_Replay{Replay: replay}}
+			mustSucceed(f.cluster.Service(accountShard).(*service).proposeCommand(f.Context(), command))
+		}
+		f.cluster.ChangeLeader(accountShard)
+		advanceClock(time.Second)
+		for _, name := range names {
+			requireEqual(f, name+" is absent", f.isNameAbsent(accountShard, name), false)
+		}
+		requireEqual(f, "an unused name is absent", f.isNameAbsent(accountShard, f.findName("unused", accountShard)), true)
+	})
+}
+
+func TestRolledBackShardConfirmsNoAbsenceUntilItHasANewCopy(t *testing.T) {
+	runWithAccountShards(t, 2, func(f *fixture) {
+		name := f.findName("unused", accountShard)
+		for _, id := range []shard.ID{f.locateKey(name), accountShard} {
+			step := &servicepb.RestoreStep{Kind: servicepb.RestoreStep_BEGIN, Incarnation: 1, IsRolledBack: id != accountShard}
+			mustSucceed(servicepb.Restore.Call(f.Context(), f.cluster.Router(1), id, step))
+			advanceClock(time.Second)
+			requireEqual(f, fmt.Sprint("the absence after the step of ", id), f.isNameAbsent(accountShard, name), id == accountShard)
+		}
+	})
+}
