@@ -87,16 +87,23 @@ func (p prometheus) waitForSeries(timeout time.Duration, query string) {
 	}))
 }
 
-// expectShippedQueries checks that each panel has data, and that each alert has a runbook.
-func (p prometheus) expectShippedQueries() {
+func (p prometheus) listPanelQueries() (queries []string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
 	harness.RequireSuccess(p.t, "decode the dashboard", json.Unmarshal(harness.ReadFile(p.t, dashboardPath), &dashboard))
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			p.waitForSeries(callTimeout, strings.NewReplacer("$__rate_interval", "5m", "$__range", "1h").Replace(target.Expr))
+			queries = append(queries, strings.NewReplacer("$__rate_interval", "5m", "$__range", "1h").Replace(target.Expr))
 		}
+	}
+	return queries
+}
+
+// expectShippedQueries checks that each panel has data, and that each alert has a runbook.
+func (p prometheus) expectShippedQueries() {
+	for _, query := range p.listPanelQueries() {
+		p.waitForSeries(callTimeout, query)
 	}
 	rules := string(harness.ReadFile(p.t, alertsPath))
 	if alertCount, runbookCount := strings.Count(rules, "- alert:"), strings.Count(rules, "runbook:"); alertCount != runbookCount {
@@ -160,6 +167,8 @@ func TestAlertsFireInPrometheus(t *testing.T) {
 	if time.Since(reportTime) < promisedDuration {
 		t.Error("the revocation without a sibling has caused the page")
 	}
+	queries := p.listPanelQueries() // The first two are the share of timely revocations and the longest wait.
+	p.waitForSeries(callTimeout, fmt.Sprintf("(%s) < 1 and (%s) > 60", queries[0], queries[1]))
 	p.waitForSeries(callTimeout, `ALERTS{alertname="KorvelSignInProviderDown",alertstate="firing"}`)
 	p.waitForSeries(callTimeout, `ALERTS{alertname="KorvelReplicasNotRebuilt"}`)
 	p.waitForSeries(callTimeout, fmt.Sprintf(`ALERTS{alertname="KorvelNodeDown",instance=%q} and on () count(ALERTS{alertname="KorvelNodeDown"}) == 1`,
