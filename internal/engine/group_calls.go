@@ -84,7 +84,7 @@ func (d *Device) GetGroup(id GroupID) (GroupState, error) {
 	return g.GetState()
 }
 
-// ListMembers returns the group's users in leaf order, or none while State.NeedsResync is set.
+// ListMembers returns the group's users in leaf order, or none while GroupState.NeedsResync is set.
 func (d *Device) ListMembers(id GroupID) ([]string, error) {
 	g := d.groups.Acquire(id)
 	defer d.groups.Release(g)

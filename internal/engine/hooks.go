@@ -20,7 +20,7 @@ type Hooks struct {
 	DelayInvitedRequest func(ctx context.Context, byteCount int)
 	// HandleRefreshStart is called for each refresh attempt, in the order of their starts. It must not block.
 	HandleRefreshStart func(GroupID)
-	// MaxTransferBytes replaces maxTransferBytes, which only an account with thousands of groups reaches.
+	// MaxTransferBytes replaces the limit of a link's transfer, which only an account with thousands of groups reaches.
 	MaxTransferBytes int
 	// ClientVersion, unless zero, is announced instead of korvelv1.ClientVersion.
 	ClientVersion uint32

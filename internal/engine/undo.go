@@ -41,7 +41,9 @@ func (d *Device) callUndoChanges(ctx context.Context, request *korvelv1.UndoMemb
 func (d *Device) callListMessages(
 	ctx context.Context, request *korvelv1.ListSentMessagesRequest,
 ) (*korvelv1.ListSentMessagesResponse, error) {
-	response, err := d.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListSentMessages{ListSentMessages: request}})
+	response, err := d.session.CallWithPriority(ctx, &korvelv1.Request{
+		Body: &korvelv1.Request_ListSentMessages{ListSentMessages: request},
+	})
 	if err == nil && response.GetSentMessages() == nil {
 		err = fmt.Errorf("%w: no ListSentMessagesResponse", failure.ErrInvalidResponse)
 	}

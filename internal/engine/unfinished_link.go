@@ -39,7 +39,9 @@ func (d *Device) checkAccountListing(ctx context.Context) error {
 		return err
 	}
 	// Only an active device may read the inner group.
-	_, err = d.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
+	_, err = d.session.Call(ctx, &korvelv1.Request{
+		Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}},
+	})
 	if err == nil {
 		return fmt.Errorf("%w: device %s is active; repeat the interrupted command or revoke the device", failure.ErrAlreadyEnrolled, d.ID())
 	} else if failure.HasCode(err, korvelv1.Error_PERMISSION_DENIED) {

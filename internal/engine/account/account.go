@@ -88,11 +88,10 @@ type Account struct {
 	// changed is broadcast after each update.
 	changed concurrency.Signal
 
-	// operationMutex serialises inner commits and reservations. uploadMutex precedes it, and
-	// syncMutex follows it.
+	// operationMutex serialises inner commits and reservations.
 	uploadMutex, operationMutex, syncMutex                              concurrency.ContextMutex
 	followTask, innerTask, reserveTask, keyPackageTask, replacementTask session.Task
-	// missedEpochMutex and missedUploadMutex are held for one page of fetchMissedPage. Only mutex follows them.
+	// missedEpochMutex and missedUploadMutex are held for one page of fetchMissedPage.
 	missedEpochMutex, missedUploadMutex concurrency.ContextMutex
 	missedEpochTask                     session.Task
 	keyringTask                         session.Task
@@ -134,12 +133,12 @@ type Account struct {
 	hasAllUploadsOfEpoch bool
 	// missCount is the number of calls of noteMissedEpoch and noteMissedUpload.
 	missCount uint64
-	// approvalCount is the number of running calls of ApproveLink.
+	// approvalCount is the number of running approvals of links.
 	approvalCount atomic.Int32
 	// hasCheckedEscrowKey is set while the keyring needs no escrowKeyTask. The mutex guards it.
 	hasCheckedEscrowKey bool
 	escrowKeyTask       session.Task
-	// epochsWithoutEscrowKey is nil, or has the credential epochs whose leaves scheduleEscrowKeyUpdate replaces.
+	// epochsWithoutEscrowKey is nil, or has the credential epochs of NeedsEscrowKeyUpdate.
 	epochsWithoutEscrowKey atomic.Pointer[[]uint64]
 }
 
@@ -293,7 +292,9 @@ func (a *Account) Sync(ctx context.Context) error {
 	defer a.syncMutex.Unlock()
 	for a.completedSync <= earlierSyncs {
 		number, knownCount := a.startedSyncs.Add(1), a.GetRevocationCount()
-		response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()}})
+		response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{
+			Body: &korvelv1.Request_SyncAccount{SyncAccount: a.buildSyncRequest()},
+		})
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,9 @@ func (a *Account) ReportDeviceChanges(ctx context.Context) error {
 	if !isNeeded {
 		return nil
 	}
-	response, err := a.session.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}}})
+	response, err := a.session.Call(ctx, &korvelv1.Request{
+		Body: &korvelv1.Request_ListDevices{ListDevices: &korvelv1.ListDevicesRequest{}},
+	})
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,5 @@
 //  4. missedEpochMutex or missedUploadMutex
 //  5. mutex
 //
-// mutex precedes the locks of the refresher, the group table and a replica's view. A transaction of a group must use only
-// the methods that take no lock.
+// mutex precedes the locks of the refresher, the group table and a replica's view.
 package account

@@ -93,7 +93,9 @@ func sealChainKey(key mls.KeyPair, recipients []*storepb.ReplacedLeaf) (sealedKe
 		if err != nil {
 			continue // A sibling's unusable key must not stop the log.
 		}
-		index := slices.IndexFunc(sealedKeys, func(sealed *storepb.SealedKey) bool { return bytes.Equal(sealed.DeviceKey, recipient.DeviceKey) })
+		index := slices.IndexFunc(sealedKeys, func(sealed *storepb.SealedKey) bool {
+			return bytes.Equal(sealed.DeviceKey, recipient.DeviceKey)
+		})
 		if index < 0 {
 			index, sealedKeys = len(sealedKeys), append(sealedKeys, &storepb.SealedKey{DeviceKey: recipient.DeviceKey})
 		}

@@ -140,7 +140,9 @@ func (a *Account) reserveGenerations(ctx context.Context, operationType virtualc
 	if request == nil {
 		return nil
 	}
-	response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_ReserveGenerations{ReserveGenerations: request}})
+	response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{
+		Body: &korvelv1.Request_ReserveGenerations{ReserveGenerations: request},
+	})
 	switch reserved := response.GetGenerationRange(); {
 	case failure.HasCode(err, korvelv1.Error_WRONG_EPOCH, korvelv1.Error_STALE_CREDENTIAL):
 		return a.Sync(ctx)

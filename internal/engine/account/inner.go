@@ -70,7 +70,8 @@ func (c *accountChange) applyInnerCommit(record *korvelv1.AccountRecord) error {
 	if message.Public == nil || message.Public.Epoch < c.inner.Group().Epoch() {
 		// A linked device starts reading before the commit that added it.
 		return nil
-	} else if !bytes.Equal(message.Public.GroupID, c.inner.Group().Context().GroupID) && groupstate.IsLaterIncarnation(record.Sequence, 0) {
+	} else if !bytes.Equal(message.Public.GroupID, c.inner.Group().Context().GroupID) &&
+		groupstate.IsLaterIncarnation(record.Sequence, 0) {
 		// A restore repeats the commits of an inner group that a recovery has replaced. Its RESTORE record follows them,
 		// and shows whether the device is in the account's inner group.
 		return nil
@@ -278,6 +279,7 @@ func (a *Account) prepareInnerCommit(change virtualclient.InnerChange) (request 
 	return request, err
 }
 
+// BuildCredentialRequest asks the issuer to certify epoch with escrowKey.
 func BuildCredentialRequest(epoch *virtualclient.Epoch, escrowKey []byte) *korvelv1.CredentialRequest {
 	return &korvelv1.CredentialRequest{EpochId: epoch.ID(), SigningKey: epoch.SigningPublicKey(), EscrowKey: escrowKey}
 }

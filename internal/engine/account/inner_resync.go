@@ -81,7 +81,9 @@ func (a *Account) sealOwedEpochs() ([]byte, error) {
 
 // resyncInnerGroup makes one attempt to replace the device's inner leaf by external commit.
 func (a *Account) resyncInnerGroup(ctx context.Context) error {
-	response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}}})
+	response, err := a.session.CallWithPriority(ctx, &korvelv1.Request{
+		Body: &korvelv1.Request_GetInnerGroup{GetInnerGroup: &korvelv1.GetInnerGroupRequest{}},
+	})
 	if err != nil {
 		return err
 	}

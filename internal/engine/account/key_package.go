@@ -40,7 +40,9 @@ func (a *Account) uploadKeyPackages(ctx context.Context, count int, includesLast
 	return err
 }
 
-func (a *Account) uploadBatch(ctx context.Context, generation Generation, options virtualclient.KeyPackageOptions, replacesPool bool) error {
+func (a *Account) uploadBatch(
+	ctx context.Context, generation Generation, options virtualclient.KeyPackageOptions, replacesPool bool,
+) error {
 	var request *korvelv1.UploadKeyPackagesRequest
 	now := a.session.Clock().ReadTime()
 	options.Lifetime = mls.NewLifetime(now, mls.DefaultLifetime)

@@ -14,7 +14,7 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// ErrEvictable reports that a revocation has followed prepareLink, or a restore endEvictions.
+// ErrEvictable reports that a revocation or a restore has followed the preparation of a link, which must be repeated.
 var ErrEvictable = errors.New("device: a group may evict the user")
 
 // PrepareJoinRequest returns a new request for a link, or the one that an interrupted attempt may have sent.
@@ -37,7 +37,8 @@ func (a *Account) detectForkedWelcome(record *korvelv1.AccountRecord) {
 	if err != nil || message.Public == nil {
 		return
 	}
-	if joined := a.inner.Group().Context(); !bytes.Equal(joined.GroupID, message.Public.GroupID) || joined.Epoch != message.Public.Epoch+1 {
+	if joined := a.inner.Group().Context(); !bytes.Equal(joined.GroupID, message.Public.GroupID) ||
+		joined.Epoch != message.Public.Epoch+1 {
 		a.skipInnerCommit(record, fmt.Errorf("%w: it leads to epoch %d of group %x", mls.ErrInvalidWelcome, joined.Epoch, joined.GroupID))
 		a.stored.ExpectedInnerGroupId = message.Public.GroupID
 	}
@@ -52,9 +53,14 @@ func (a *Account) BeginApproval() (endApproval func()) {
 // IsApproving reports that the device is linking a sibling. It takes no lock.
 func (a *Account) IsApproving() bool { return a.approvalCount.Load() > 0 }
 
+// AddGroupsFunc adds the state of every group to the transfer for a new sibling.
+type AddGroupsFunc func(context.Context, *virtualclient.Transfer) error
+
 // AddDevice commits the Add of keyPackage, with a transfer that addGroups completes. It returns ErrEvictable once
 // the account's count exceeds revocationCount.
-func (a *Account) AddDevice(ctx context.Context, keyPackage *mls.KeyPackage, revocationCount uint64, addGroups func(context.Context, *virtualclient.Transfer) error) error {
+func (a *Account) AddDevice(
+	ctx context.Context, keyPackage *mls.KeyPackage, revocationCount uint64, addGroups AddGroupsFunc,
+) error {
 	key := keyPackage.Leaf.SignatureKey
 	ctx, cancel := a.withCancelOnRevocation(ctx, revocationCount)
 	defer cancel(nil)
@@ -73,7 +79,9 @@ func (a *Account) AddDevice(ctx context.Context, keyPackage *mls.KeyPackage, rev
 	return nil
 }
 
-func (a *Account) attemptLink(ctx context.Context, keyPackage *mls.KeyPackage, revocationCount uint64, addGroups func(context.Context, *virtualclient.Transfer) error) error {
+func (a *Account) attemptLink(
+	ctx context.Context, keyPackage *mls.KeyPackage, revocationCount uint64, addGroups AddGroupsFunc,
+) error {
 	if err := a.ensureCredential(ctx); err != nil {
 		return err
 	} else if err := a.completeKeyring(ctx); err != nil {

@@ -181,7 +181,8 @@ func (a *Account) fetchMissedPage(
 // fetchMissedEpochs opens the epochs that siblings, or later copies of this store, have sealed for the device.
 func (a *Account) fetchMissedEpochs(ctx context.Context) (err error) {
 	for isDone := false; !isDone && err == nil; {
-		isDone, err = a.fetchMissedPage(ctx, korvelv1.GetMissedSecretsRequest_SEALED_EPOCHS, &a.stored.MissedEpochSequence, a.openSealedEpochs)
+		isDone, err = a.fetchMissedPage(ctx, korvelv1.GetMissedSecretsRequest_SEALED_EPOCHS, &a.stored.MissedEpochSequence,
+			a.openSealedEpochs)
 	}
 	return err
 }

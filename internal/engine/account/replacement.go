@@ -12,8 +12,10 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
-// ScheduleReplacementUpload uploads the Replacement, which other members commit in all groups after a revocation.
-// See journal/replacement.md.
+// After a revocation a sibling uploads one Replacement, which other members commit in all groups. See
+// journal/replacement.md.
+
+// ScheduleReplacementUpload uploads it in the background.
 func (a *Account) ScheduleReplacementUpload() {
 	a.session.ScheduleTask(&a.replacementTask, a.uploadReplacement)
 }

@@ -24,7 +24,8 @@ func (a *Account) RevokeSelf(ctx context.Context) (*korvelv1.RevocationStatus, e
 	a.session.Stop(failure.ErrRevoked)
 	// The lockout can overtake the reply, which waits for the ledger. The refusal of a new session then has the status.
 	for failureCount := 0; err != nil; failureCount++ {
-		if backoff.Sleep(ctx, backoff.ComputeDelay(failureCount+1, statusPollInterval)) != nil || errors.Is(a.session.Err(), failure.ErrClosed) {
+		if backoff.Sleep(ctx, backoff.ComputeDelay(failureCount+1, statusPollInterval)) != nil ||
+			errors.Is(a.session.Err(), failure.ErrClosed) {
 			return nil, fmt.Errorf("%w, but a restore can still reverse that; call Revoke again: %w",
 				failure.ErrRevoked, errors.Join(failure.ErrOutcomeUnknown, context.Cause(ctx)))
 		}

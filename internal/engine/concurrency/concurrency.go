@@ -30,6 +30,7 @@ func (s *Signal) GetChannel() <-chan struct{} {
 	return s.channel
 }
 
+// Broadcast wakes the current waiters.
 func (s *Signal) Broadcast() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -61,6 +62,7 @@ func NewLatch(handleClose func()) (chan struct{}, func()) {
 	})
 }
 
+// IsClosed reports, without waiting, whether latch is closed.
 func IsClosed(latch <-chan struct{}) bool {
 	select {
 	case <-latch:
@@ -87,6 +89,7 @@ type ContextMutex struct {
 	released atomic.Pointer[chan struct{}]
 }
 
+// Lock returns the cause of ctx if that ends first.
 func (m *ContextMutex) Lock(ctx context.Context) error {
 	for {
 		released := m.TryLock()
@@ -110,8 +113,10 @@ func (m *ContextMutex) TryLock() <-chan struct{} {
 	}
 }
 
+// Unlock must follow a successful Lock or TryLock.
 func (m *ContextMutex) Unlock() { close(*m.released.Swap(nil)) }
 
+// WaitForChannel receives once from channel, or returns the cause of ctx.
 func WaitForChannel[T any](ctx context.Context, channel <-chan T) error {
 	select {
 	case <-channel:

@@ -35,6 +35,7 @@ const (
 
 type priorityKey struct{}
 
+// WithPriority returns a context whose work Run queues at level.
 func WithPriority(ctx context.Context, level Priority) context.Context {
 	return context.WithValue(ctx, priorityKey{}, level)
 }
@@ -51,6 +52,7 @@ type Limiter struct {
 	turnCount                uint
 }
 
+// New returns a Limiter with slotCount slots.
 func New(slotCount int) *Limiter {
 	return &Limiter{handoff: make(chan func()), slotCount: slotCount}
 }

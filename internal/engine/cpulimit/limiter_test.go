@@ -19,7 +19,9 @@ func TestLimiterOrdersQueuesWithoutStarvingAny(t *testing.T) {
 	limiter.Submit(PriorityNormal, func() { <-release })
 	var order []Priority
 	var jobs sync.WaitGroup
-	for level, count := range map[Priority]int{PriorityHandshakes: backlogLength, PriorityMessages: backlogLength, PriorityNormal: 1, PriorityRefresh: 1, PriorityRetry: 1} {
+	for level, count := range map[Priority]int{
+		PriorityHandshakes: backlogLength, PriorityMessages: backlogLength, PriorityNormal: 1, PriorityRefresh: 1, PriorityRetry: 1,
+	} {
 		jobs.Add(count)
 		for range count {
 			limiter.Submit(level, func() {

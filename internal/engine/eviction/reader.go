@@ -63,7 +63,7 @@ type exportedEpoch struct {
 }
 
 // ReadEvictedPeriod advances the cursor from the commit that evicted the user to just before joined.
-// The caller holds logMutex. After an error or a restart, the next call continues at the cursor.
+// Calls must not overlap. After an error or a restart, the next call continues at the cursor.
 func (e *Escrow) ReadEvictedPeriod(ctx context.Context, joined *replica.JoinedState) error {
 	if joined.EvictionSequence == 0 {
 		return nil

@@ -111,6 +111,7 @@ func IsUnusable(err error) bool {
 	return errors.Is(err, ErrUnusableJoin) || HasCode(err, korvelv1.Error_NOT_MEMBER, korvelv1.Error_NOT_FOUND, korvelv1.Error_EXPIRED)
 }
 
+// ErrLargeBacklog makes a refresh resync instead of reading the log (P3).
 var ErrLargeBacklog = errors.New("device: the backlog exceeds the fetch limit")
 
 // ErrAccountBehind asks for an account sync before a record is judged unreadable.

@@ -43,7 +43,8 @@ func (f *Follower) SubmitCreation(ctx context.Context) error {
 			return err
 		}
 		joined := &replica.JoinedState{
-			Joined: *created, Sequence: response.GetCommit().GetSequence(), Author: f.deps.Session.User(), UnixMs: f.deps.Session.Clock().ReadTime().UnixMilli(),
+			Joined: *created, Sequence: response.GetCommit().GetSequence(), Author: f.deps.Session.User(),
+			UnixMs: f.deps.Session.Clock().ReadTime().UnixMilli(),
 		}
 		return f.replica.Update(func(t *replica.Transaction) error { return t.AdoptJoin(joined) })
 	})

@@ -55,7 +55,9 @@ type Follower struct {
 }
 
 // Initialize precedes any other use of f.
-func (f *Follower) Initialize(deps *Dependencies, owner Owner, r *replica.Replica, client *groupclient.Client, escrow *eviction.Escrow) {
+func (f *Follower) Initialize(
+	deps *Dependencies, owner Owner, r *replica.Replica, client *groupclient.Client, escrow *eviction.Escrow,
+) {
 	f.deps, f.owner, f.replica, f.client, f.escrow = deps, owner, r, client, escrow
 }
 
@@ -256,7 +258,8 @@ func (f *Follower) sendFetch(ctx context.Context, request *korvelv1.FetchRequest
 		} else if f.replica.GetView().Membership.GetSequence() > view.Membership.GetSequence() {
 			return f.sendFetch(ctx, request.CloneVT())
 		}
-		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", failure.ErrInvalidResponse, f.replica.ID, lastMissing, view.Head)
+		return fmt.Errorf("%w: head of group %s is %d, but sequence %d exists", failure.ErrInvalidResponse, f.replica.ID,
+			lastMissing, view.Head)
 	}
 	return nil
 }

@@ -117,7 +117,9 @@ func (f *Follower) downloadJoin(ctx context.Context, view groupstate.State, minS
 	return response.GetJoin(), err
 }
 
-func (f *Follower) followJoin(ctx context.Context, view groupstate.State, join *korvelv1.GetJoinResponse) (*replica.JoinedState, error) {
+func (f *Follower) followJoin(
+	ctx context.Context, view groupstate.State, join *korvelv1.GetJoinResponse,
+) (*replica.JoinedState, error) {
 	epoch := join.GetTreeEpoch()
 	if join.GetKind() == korvelv1.GetJoinResponse_EXTERNAL_COMMIT {
 		epoch++
@@ -173,9 +175,12 @@ func (f *Follower) followWelcome(ctx context.Context, join *korvelv1.GetJoinResp
 	}
 	inviter := pendingchange.FindInviter(
 		joined.Group.Public(), korvelv1.GetIncarnation(join.Sequence), welcome.GroupInfo.Extensions, welcome.KeyPackageRef())
-	return &replica.JoinedState{Joined: *joined, Author: cmp.Or(inviter, trust.ReadCredential(signer.Credential).User), IsWelcome: true}, nil
+	return &replica.JoinedState{
+		Joined: *joined, Author: cmp.Or(inviter, trust.ReadCredential(signer.Credential).User), IsWelcome: true,
+	}, nil
 }
 
+// ParseWelcome decodes an MLSMessage, which must be a Welcome.
 func ParseWelcome(data []byte) (*mls.Welcome, error) {
 	message, err := mls.ParseMessage(data)
 	if err != nil {

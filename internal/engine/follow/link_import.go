@@ -89,7 +89,9 @@ func (f *Follower) adoptTransferredState(ctx context.Context, transferred *virtu
 }
 
 // importSecrets returns nil if transferred has none.
-func (f *Follower) importSecrets(ctx context.Context, transferred *virtualclient.TransferredGroup, pastEpochs []byte) (*mls.Group, error) {
+func (f *Follower) importSecrets(
+	ctx context.Context, transferred *virtualclient.TransferredGroup, pastEpochs []byte,
+) (*mls.Group, error) {
 	if transferred.Context == nil {
 		return nil, nil
 	}
@@ -109,7 +111,9 @@ func (f *Follower) importSecrets(ctx context.Context, transferred *virtualclient
 
 // verifyTransferredCursor refuses a position that would hide the user's leaf or later records from the device (P3, P7).
 // It limits the other fields of cursor to the log. groupContext is nil for a state without secrets.
-func (f *Follower) verifyTransferredCursor(ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext) error {
+func (f *Follower) verifyTransferredCursor(
+	ctx context.Context, cursor *storepb.TransferredGroup, groupContext *mls.GroupContext,
+) error {
 	limitTransferredRemovals(cursor.SeenRemovals)
 	// This precedes the fetch, which then shows any restore that has brought one of these users back.
 	remainingUsers, err := f.client.ListRemainingUsers(ctx, cursor.SeenRemovals)

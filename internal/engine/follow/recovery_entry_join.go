@@ -58,7 +58,9 @@ type recoverySearch struct {
 
 // findEntry returns nil if no entry works. With allowsAbridged it also uses pushed commits, which lack the service's
 // proposals, and returns ErrCommitAbridged if one does not apply.
-func (s *recoverySearch) findEntry(ctx context.Context, state *replica.RecoveryState, allowsAbridged bool) (*replica.JoinedState, error) {
+func (s *recoverySearch) findEntry(
+	ctx context.Context, state *replica.RecoveryState, allowsAbridged bool,
+) (*replica.JoinedState, error) {
 	f := s.follower
 	for s.tree = state.Follower; ; {
 		epoch := s.tree.Public().Epoch()
@@ -67,7 +69,8 @@ func (s *recoverySearch) findEntry(ctx context.Context, state *replica.RecoveryS
 			pushed = f.replica.ListPushedCommits(epoch)
 		}
 		response, err := f.client.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetRecovery{GetRecovery: &korvelv1.GetRecoveryRequest{
-			KeyEpoch: state.Key.GetEpoch(), AfterSequence: s.afterSequence, FirstEpoch: epoch + uint64(len(pushed)), AllowAbridged: allowsAbridged,
+			KeyEpoch: state.Key.GetEpoch(), AfterSequence: s.afterSequence, FirstEpoch: epoch + uint64(len(pushed)),
+			AllowAbridged: allowsAbridged,
 		}}})
 		reply := response.GetRecovery()
 		if err != nil {
@@ -129,7 +132,8 @@ func (s *recoverySearch) applyCommits(ctx context.Context, commits []*korvelv1.R
 func (s *recoverySearch) openEntry(state *replica.RecoveryState, reply *korvelv1.GetRecoveryResponse) (*replica.JoinedState, error) {
 	f, commit := s.follower, s.lastCommit
 	if commit.Sequence != reply.Sequence {
-		return nil, fmt.Errorf("%w: the entry is at sequence %d, but its commit at %d", failure.ErrUnusableJoin, reply.Sequence, commit.Sequence)
+		return nil, fmt.Errorf("%w: the entry is at sequence %d, but its commit at %d", failure.ErrUnusableJoin, reply.Sequence,
+			commit.Sequence)
 	}
 	recovered, err := s.tree.RecoverGroup(mls.KeyPair{Private: state.Key.GetPrivateKey(), Public: state.Key.GetPublicKey()}, reply.Entry)
 	if err != nil {

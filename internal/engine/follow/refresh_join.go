@@ -42,7 +42,9 @@ func (f *Follower) findEarliestJoin(ctx context.Context, view groupstate.State) 
 
 // findRefresh returns the state at the first usable refresh above knownCount before endSequence, or nil. It tries one
 // for each revocation count, so a stolen sibling cannot make it download many trees.
-func (f *Follower) findRefresh(ctx context.Context, view groupstate.State, endSequence, knownCount uint64) (*replica.JoinedState, error) {
+func (f *Follower) findRefresh(
+	ctx context.Context, view groupstate.State, endSequence, knownCount uint64,
+) (*replica.JoinedState, error) {
 	var serviceProposals [][]byte
 	for records, err := range f.client.FetchPages(ctx, &korvelv1.FetchRequest{AfterSequence: view.Sequence}, endSequence) {
 		if err != nil {
@@ -101,7 +103,9 @@ func (f *Follower) readRefreshCount(record *korvelv1.Record) uint64 {
 	return 0
 }
 
-func (f *Follower) followRefresh(ctx context.Context, record *korvelv1.Record, serviceProposals [][]byte) (*replica.JoinedState, error) {
+func (f *Follower) followRefresh(
+	ctx context.Context, record *korvelv1.Record, serviceProposals [][]byte,
+) (*replica.JoinedState, error) {
 	before, err := f.client.DownloadEpoch(ctx, record.Epoch)
 	if err != nil {
 		return nil, err

@@ -55,6 +55,7 @@ var errLostJoin = fmt.Errorf("%w: a restore has lost it", failure.ErrUnusableJoi
 
 const estimatedRecordBytes = 2 << 10
 
+// ForegroundFetchBytes is the size of a fetch for which a call of the application waits.
 const ForegroundFetchBytes = 1 << 20
 
 // FetchPages yields the records between request.AfterSequence and endSequence, both exclusive. An error is last.
@@ -99,6 +100,7 @@ func (c *Client) FetchRecordAt(ctx context.Context, sequence uint64) (*korvelv1.
 	return nil, err
 }
 
+// BuildRemovalQueries splits seen, the sequence of each user's removal, into requests within the service's limits.
 func BuildRemovalQueries(seen map[string]uint64) (requests []*korvelv1.LeaseRepairRequest) {
 	var batch map[string]uint64
 	nameBytes := 0

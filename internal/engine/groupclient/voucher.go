@@ -19,7 +19,9 @@ import (
 // leader may get the new issuer key later than the device.
 func (c *Client) FetchTreeHash(ctx context.Context, epoch uint64) ([]byte, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		response, err := c.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_GetVoucher{GetVoucher: &korvelv1.GetVoucherRequest{Epoch: epoch}}})
+		response, err := c.Call(ctx, &korvelv1.Request{
+			Body: &korvelv1.Request_GetVoucher{GetVoucher: &korvelv1.GetVoucherRequest{Epoch: epoch}},
+		})
 		if failure.IsUnusable(err) {
 			return nil, nil
 		} else if err != nil {

@@ -37,7 +37,8 @@ func (t *Table) ReplaceStaleLeaves(ctx context.Context) error {
 	})
 	return concurrency.RunParallel(ctx, len(groups), concurrency.MaxParallelCalls, func(ctx context.Context, index int) error {
 		err := groups[index].Sync(ctx)
-		if err != nil && (ctx.Err() != nil || failure.IsTransient(err) || failure.IsAny(err, failure.ErrRevoked, failure.ErrDeactivated, failure.ErrQuotaExceeded)) {
+		if err != nil && (ctx.Err() != nil || failure.IsTransient(err) ||
+			failure.IsAny(err, failure.ErrRevoked, failure.ErrDeactivated, failure.ErrQuotaExceeded)) {
 			return fmt.Errorf("the account is recovered, but the device has not joined group %s; "+
 				"keep the store, and either repeat the recovery or open the device: %w", groups[index].ID, err)
 		}

@@ -13,6 +13,7 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
+// Load adds the groups of source with their progress and index entries, but without their secrets.
 func (t *Table) Load(source store.Store) error {
 	scan := func(prefix string, load func(*outergroup.Group, []byte) error) error {
 		return source.Scan(prefix, func(key string, value []byte) error {

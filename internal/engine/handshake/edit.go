@@ -73,7 +73,8 @@ func (b Builder) carryEdits(
 			removed = append(removed, proposal.Removed)
 		}
 	}
-	options.Proposals, options.AuthenticatedData = append(options.Proposals, batch.Proposals...), pendingchange.EncodeCarried(batch.Changes)
+	options.Proposals, options.AuthenticatedData = append(options.Proposals, batch.Proposals...),
+		pendingchange.EncodeCarried(batch.Changes)
 	if len(removed) < len(batch.Proposals) {
 		options.Welcome.Extensions = mls.Extensions{{Type: pendingchange.ExtensionCarriedChanges, Data: options.AuthenticatedData}}
 	}

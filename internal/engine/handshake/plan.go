@@ -53,6 +53,7 @@ func (p Plan) IsEdit() bool {
 	return !p.NeedsPath && len(p.Add)+len(p.Remove) <= pendingchange.MaxEditUsers && !slices.ContainsFunc(p.Remove, p.AddsUser)
 }
 
+// AddsUser reports whether p has a KeyPackage of user.
 func (p Plan) AddsUser(user string) bool {
 	return slices.ContainsFunc(p.Add, func(keyPackage *mls.KeyPackage) bool { return pendingchange.ReadUser(keyPackage.Leaf) == user })
 }

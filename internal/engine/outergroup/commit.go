@@ -128,7 +128,9 @@ func computeConflictDelay(conflict *korvelv1.Conflict, attemptCount int) time.Du
 }
 
 // attemptCommit submits plan once, on the local state. conflict is the previous attempt's.
-func (g *Group) attemptCommit(ctx context.Context, plan handshake.Plan, conflict *korvelv1.Conflict) (result attemptResult, err error) {
+func (g *Group) attemptCommit(
+	ctx context.Context, plan handshake.Plan, conflict *korvelv1.Conflict,
+) (result attemptResult, err error) {
 	attempt := func(generation account.Generation) error {
 		var prepared *handshake.Submission
 		err := g.Compute(ctx, func(t *replica.Transaction) (err error) {

@@ -67,7 +67,9 @@ func (o replicaOwner) HandleDiscardedState() {
 }
 
 func (o replicaOwner) HandleRestore(sequence uint64) {
-	o.group.pool.session.ScheduleTask(&session.Task{}, func(ctx context.Context) error { return o.group.repeatLostRemovals(ctx, sequence) })
+	o.group.pool.session.ScheduleTask(&session.Task{}, func(ctx context.Context) error {
+		return o.group.repeatLostRemovals(ctx, sequence)
+	})
 }
 
 func (o replicaOwner) HandleCarriedEdit(nonce []byte, record *korvelv1.Record) {

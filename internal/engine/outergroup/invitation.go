@@ -29,7 +29,8 @@ func (g *Group) acceptInvitation(invitation *korvelv1.CommitInvitation) {
 			return
 		}
 		ctx = session.WithUrgency(ctx)
-	} else if g.pool.config.SelfUpdateInterval < 0 && !invitation.IsConfirmation && !invitation.IsRepair { // It is a self-update, brought forward.
+	} else if g.pool.config.SelfUpdateInterval < 0 && !invitation.IsConfirmation && !invitation.IsRepair {
+		// It is a self-update, brought forward.
 		return
 	}
 	c.Spawn(func() { g.answerInvitation(ctx, invitation) })

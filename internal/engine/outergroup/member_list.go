@@ -39,7 +39,8 @@ func (g *Group) listReadersBefore(deadline time.Time, mayCatchUp bool) ([]string
 		case err != nil:
 		case evidence.GetEpoch() <= epoch:
 			evictedUsers = evidence.GetFirstEpochs()
-		case mayCatchUp && g.Follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes) == nil && g.Follower.CatchUp(ctx) == nil && g.GetView().IsActive():
+		case mayCatchUp && g.Follower.FetchRecords(ctx, groupclient.ForegroundFetchBytes) == nil &&
+			g.Follower.CatchUp(ctx) == nil && g.GetView().IsActive():
 			return g.listReadersBefore(deadline, false)
 		default:
 			maps.Copy(evictedUsers, evidence.FirstEpochs)

@@ -152,7 +152,8 @@ func (g *Group) claimAndCommit(
 ) (api.Position, error) {
 	users = deleteDuplicates(slices.Clone(users), func(user string) string { return user })
 	if len(users) == 0 || len(users) >= korvelv1.MaxGroupMembers {
-		return api.Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", failure.ErrInvalidArgument, len(users), korvelv1.MaxGroupMembers-1)
+		return api.Position{}, fmt.Errorf("%w: %d users, expected 1 to %d", failure.ErrInvalidArgument, len(users),
+			korvelv1.MaxGroupMembers-1)
 	}
 	change.Add = make([]*KeyPackage, len(users))
 	claimCounts := make([]int, len(users))

@@ -7,9 +7,6 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// A device verifies the ciphertexts of its siblings' update paths, and tells the service. If one of those siblings is
-// revoked later, the group needs no repair for them. See journal/group-repair.md.
-
 // reportVerifiedEpochs is the background work of groupstate.Report.
 func (g *Group) reportVerifiedEpochs(ctx context.Context) error {
 	if g.GetView().UnreportedEpoch == 0 {

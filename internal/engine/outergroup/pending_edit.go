@@ -35,7 +35,8 @@ func (g *Group) commitEdit(ctx context.Context, plan handshake.Plan) (api.Positi
 	position, err := g.submitUntilAccepted(ctx, plan, g.EnsureCurrent)
 	if carried := edit.Position.Load(); carried != nil { // A later commit may have caused err.
 		return *carried, nil
-	} else if edit.BaseSequence.Load() == 0 || !failure.IsAny(err, failure.ErrNotMember, failure.ErrAlreadyMember, failure.ErrKeyPackageRejected) {
+	} else if edit.BaseSequence.Load() == 0 ||
+		!failure.IsAny(err, failure.ErrNotMember, failure.ErrAlreadyMember, failure.ErrKeyPackageRejected) {
 		return position, err
 	}
 	position, searchErr := g.findCarryingCommit(ctx, edit)

@@ -14,7 +14,9 @@ import (
 
 // commitWholeRepair does in one commit all that reply asks for, if that includes recovery entries and claimed has every
 // user. Otherwise, or after a failure that concerns a replacement, it returns false.
-func (g *Group) commitWholeRepair(ctx context.Context, reply *korvelv1.LeaseRepairResponse, claimed []handshake.Replacement) (isDone bool, _ error) {
+func (g *Group) commitWholeRepair(
+	ctx context.Context, reply *korvelv1.LeaseRepairResponse, claimed []handshake.Replacement,
+) (isDone bool, _ error) {
 	if reply.GetRecoveryKeys() == nil || len(claimed) < len(reply.UnjoinedUsers) {
 		return false, nil
 	}

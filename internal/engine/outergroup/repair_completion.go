@@ -132,7 +132,8 @@ func (g *Group) queryUnjoinedUsers(
 
 // restoreUnjoinedUsers is one round of replacements. It evicts the users whose KeyPackage is missing or refused.
 func (g *Group) restoreUnjoinedUsers(
-	ctx context.Context, repair groupstate.PendingRepair, leaves []handshake.Replacement, reply *korvelv1.LeaseRepairResponse, roundIndex int,
+	ctx context.Context, repair groupstate.PendingRepair, leaves []handshake.Replacement, reply *korvelv1.LeaseRepairResponse,
+	roundIndex int,
 ) error {
 	if err := backoff.Sleep(ctx, backoff.ComputeDelay(roundIndex, minRepairPollInterval)); err != nil {
 		return err

@@ -50,7 +50,9 @@ func (g *Group) listLeaves(ctx context.Context) (leaves []handshake.Replacement,
 	return leaves, err
 }
 
-func (g *Group) selectUnchangedLeaves(ctx context.Context, leaves []handshake.Replacement) (unchanged []handshake.Replacement, err error) {
+func (g *Group) selectUnchangedLeaves(
+	ctx context.Context, leaves []handshake.Replacement,
+) (unchanged []handshake.Replacement, err error) {
 	err = g.Compute(ctx, func(t *replica.Transaction) (err error) {
 		unchanged, _, err = g.newBuilder(t).SelectReplacements(leaves)
 		return err
@@ -103,7 +105,8 @@ func (g *Group) commitReplacements(ctx context.Context, replacements []handshake
 		switch {
 		case err == nil || errors.Is(err, handshake.ErrNothingToReplace):
 			return nil
-		case ctx.Err() != nil || failure.IsTransient(err) || failure.IsAny(err, failure.ErrNotMember, failure.ErrOffline, failure.ErrQuotaExceeded):
+		case ctx.Err() != nil || failure.IsTransient(err) ||
+			failure.IsAny(err, failure.ErrNotMember, failure.ErrOffline, failure.ErrQuotaExceeded):
 			return err
 		case index >= 0:
 			replacements = slices.Delete(replacements, index, index+1)

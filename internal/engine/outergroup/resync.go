@@ -33,7 +33,9 @@ func (g *Group) attemptResyncFrom(ctx context.Context, base replica.ResyncBase) 
 			Pruned: true, CompressTree: true, Reserve: view.IsStale(generation.RevocationCount),
 		}
 		request.BaseEpoch, request.BaseTreeHash = base.Epoch, base.TreeHash
-		response, err := g.client.Call(transport.WithPriority(ctx), &korvelv1.Request{Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request}})
+		response, err := g.client.Call(transport.WithPriority(ctx), &korvelv1.Request{
+			Body: &korvelv1.Request_GetGroupInfo{GetGroupInfo: request},
+		})
 		// A sibling may have refreshed the leaf meanwhile.
 		if err != nil || request.Reserve && !g.GetView().IsStale(generation.RevocationCount) {
 			return err

@@ -114,7 +114,8 @@ func (m *outgoingMessage) sendUntilAccepted(ctx context.Context) (api.Position, 
 				return api.Position{}, err
 			}
 		}
-		if errors.Is(err, failure.ErrOutcomeUnknown) || !isOutdatedMessage(err) && !failure.IsAny(err, replica.ErrNotActive, handshake.ErrStateChanged) {
+		if errors.Is(err, failure.ErrOutcomeUnknown) ||
+			!isOutdatedMessage(err) && !failure.IsAny(err, replica.ErrNotActive, handshake.ErrStateChanged) {
 			return position, err
 		}
 		if attemptCount == 1 {
@@ -227,7 +228,9 @@ func (m *outgoingMessage) encryptRequest(keyLimit int) (request *korvelv1.SendRe
 			m.wrapEpoch = max(epoch, 1)
 			m.lengthenCommitPause()
 		}
-		request = &korvelv1.SendRequest{Message: message, GenerationId: generationID, AfterSequence: t.Sequence, SenderTag: m.group.pool.senderTag}
+		request = &korvelv1.SendRequest{
+			Message: message, GenerationId: generationID, AfterSequence: t.Sequence, SenderTag: m.group.pool.senderTag,
+		}
 		return nil
 	})
 	return request, epoch, err

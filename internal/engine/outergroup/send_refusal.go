@@ -80,7 +80,8 @@ func (g *Group) callSend(ctx context.Context, request *korvelv1.SendRequest, epo
 			outdatedCount++
 		}
 		// The message's own refusal is final, and these are not.
-		if err != nil && !errors.Is(err, failure.ErrNotMember) && !failure.HasCode(err, korvelv1.Error_NOT_FOUND) && !isOutdatedMessage(err) {
+		if err != nil && !errors.Is(err, failure.ErrNotMember) && !failure.HasCode(err, korvelv1.Error_NOT_FOUND) &&
+			!isOutdatedMessage(err) {
 			return nil, failure.MarkOutcomeUnknown(err)
 		}
 	}

@@ -143,7 +143,8 @@ func (t *Transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return nil
 	case failure.IsTransient(err) || errors.Is(err, ErrVoucherPending):
 		return err
-	case failure.IsAny(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome) && !isAccountCurrent:
+	case failure.IsAny(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome) &&
+		!isAccountCurrent:
 		return failure.ErrAccountBehind
 	case record.Abridgement != nil && !isDefectOfBothForms(err):
 		t.replica.dequeueRecord(record)
@@ -164,7 +165,8 @@ func (t *Transaction) applyCommit(record *korvelv1.Record, isAccountCurrent bool
 		return nil
 	case failure.IsAny(err, virtualclient.ErrUnknownEpoch, virtualclient.ErrGenerationConsumed, mls.ErrMissingProposal,
 		virtualclient.ErrUnknownKeyPackage, mls.ErrInvalidWelcome):
-		t.replica.pool.config.Logger.Warn("secrets of a commit are unavailable", "group", t.replica.ID, "sequence", record.Sequence, "error", err)
+		t.replica.pool.config.Logger.Warn("secrets of a commit are unavailable",
+			"group", t.replica.ID, "sequence", record.Sequence, "error", err)
 		t.loseSecrets(0)
 	default:
 		t.replica.pool.config.Logger.Warn("malformed commit", "group", t.replica.ID, "sequence", record.Sequence, "error", err)

@@ -62,8 +62,9 @@ func (t *Transaction) reportAuthoredChanges(epoch uint64, record *korvelv1.Recor
 
 // findChangeAuthor returns the Sender with which the transaction has reported the change of user in record.
 func (t *Transaction) findChangeAuthor(record *korvelv1.Record, user string) string {
+	isOfUser := func(change inbox.MemberChange) bool { return change.User == user }
 	for _, event := range t.events {
-		if event.Sequence == record.Sequence && slices.ContainsFunc(event.Changes, func(c inbox.MemberChange) bool { return c.User == user }) {
+		if event.Sequence == record.Sequence && slices.ContainsFunc(event.Changes, isOfUser) {
 			return event.Sender
 		}
 	}
@@ -91,7 +92,8 @@ func (t *Transaction) reportCancellations(previous *mls.PublicGroup, record *kor
 		return
 	}
 	// A commit with a cancellation carries no other member's edit, so it has at most one event.
-	if count := len(t.events); count == 0 || t.events[count-1].Kind != inbox.EventMembersChanged || t.events[count-1].Sequence != record.Sequence {
+	if count := len(t.events); count == 0 || t.events[count-1].Kind != inbox.EventMembersChanged ||
+		t.events[count-1].Sequence != record.Sequence {
 		t.addEvent(inbox.EventMembersChanged, record, nil).Sender = trust.ReadCredential(summary.CommitterLeaf.Credential).User
 	}
 	event := &t.events[len(t.events)-1]

@@ -7,6 +7,9 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
+// A device verifies the ciphertexts of its siblings' update paths, and tells the service. If one of those siblings is
+// revoked later, the group needs no repair for them. See journal/group-repair.md.
+
 // verifyUpdatePath precedes the adoption of processed, the result of the commit in record.
 func (t *Transaction) verifyUpdatePath(record *korvelv1.Record, processed virtualclient.Processed, hasWrongExternalKey bool) {
 	summary, epoch := processed.Summary, processed.Group.Epoch()
@@ -29,7 +32,8 @@ func (t *Transaction) verifyUpdatePath(record *korvelv1.Record, processed virtua
 		err = t.replica.pool.keyring.VerifyCommit(t.mls, commit, processed)
 	}
 	if err != nil {
-		t.replica.pool.config.Logger.Info("a sibling's commit is not verified", "group", t.replica.ID, "sequence", record.Sequence, "error", err)
+		t.replica.pool.config.Logger.Info("a sibling's commit is not verified",
+			"group", t.replica.ID, "sequence", record.Sequence, "error", err)
 		return
 	}
 	t.AddVerifiedEpoch(epoch)
@@ -37,7 +41,7 @@ func (t *Transaction) verifyUpdatePath(record *korvelv1.Record, processed virtua
 }
 
 // startLeafReport tells the service that the device holds the keys of the own leaf. Messages pass a user's seal only if
-// each surviving device has. A device reports after a Welcome or an Update, and by reportVerifiedEpochs after a sibling's
+// each surviving device has. A device reports after a Welcome or an Update, and by groupstate.Report after a sibling's
 // commit or its link. It reports a refreshed leaf at the first wrapped message, which spares a revocation a write in
 // each group. A lost report only costs time.
 func (t *Transaction) startLeafReport() {

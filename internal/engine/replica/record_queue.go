@@ -146,8 +146,10 @@ func (r *Replica) GetQueuedSequence() uint64 {
 	return max(r.view.Sequence, r.queue.describe(r.view.Sequence).LastSequence)
 }
 
+// HasQueueCapacity reports whether a download may start.
 func (p *Pool) HasQueueCapacity() bool { return p.queuedBytes.Load() <= downloadThresholdBytes }
 
+// IsQueueHalfFull reports that the queue must be applied before it gets more records.
 func (r *Replica) IsQueueHalfFull() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

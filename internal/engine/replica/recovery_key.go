@@ -32,6 +32,7 @@ func newMissingRecoveryKey(joinEpoch uint64) *storepb.RecoveryKey {
 	return &storepb.RecoveryKey{Epoch: max(joinEpoch, 1) - 1}
 }
 
+// HasRecoveryKey reports whether a recovery entry could serve the device.
 func (t *Transaction) HasRecoveryKey() bool {
 	return t.earlierRecoveryKey == nil || len(t.earlierRecoveryKey.PrivateKey) > 0
 }
@@ -47,6 +48,7 @@ func (t *Transaction) recordWrongExternalKey(earlierKey *storepb.RecoveryKey) {
 	t.earlierRecoveryKey = earlierKey
 	if rand.N(t.MemberCount) < externalKeyRepairerCount {
 		t.replica.pool.config.Logger.Warn("GroupInfo has a wrong external_pub", "group", t.replica.ID, "epoch", t.Epoch)
-		t.RepairTime = t.computeDueTime(backoff.DrawJitter(ProposalDelayPerMember * time.Duration(min(t.MemberCount, externalKeyRepairerCount))))
+		maxDelay := ProposalDelayPerMember * time.Duration(min(t.MemberCount, externalKeyRepairerCount))
+		t.RepairTime = t.computeDueTime(backoff.DrawJitter(maxDelay))
 	}
 }

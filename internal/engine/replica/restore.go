@@ -61,7 +61,7 @@ func (t *Transaction) applyRestore(record *korvelv1.Record, restore *korvelv1.Re
 		t.RollBack(record.Epoch)
 		return
 	}
-	// With repairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
+	// With RepairTime set, the device commits before it sends, so it uses no key of a sibling's lost message.
 	window := restoredCommitWindow
 	if restore.HasRemovedLeaves {
 		window = t.scaleByMembers(ProposalDelayPerMember)
@@ -99,10 +99,11 @@ func (t *Transaction) enterIncarnation(previous groupstate.Progress) {
 
 // mayAwaitRebuild reports a join or resync after a restore. Neither shows whether the rebuild has finished.
 func (t *Transaction) mayAwaitRebuild(previous groupstate.Progress) bool {
-	return t.IsActive() && groupstate.IsLaterIncarnation(t.Sequence, 0) && (!previous.IsActive() || groupstate.IsLaterIncarnation(t.Sequence, previous.Sequence))
+	return t.IsActive() && groupstate.IsLaterIncarnation(t.Sequence, 0) &&
+		(!previous.IsActive() || groupstate.IsLaterIncarnation(t.Sequence, previous.Sequence))
 }
 
-// reportLostJoin covers the entry of buildLostMembership, whose sequence starts no incarnation.
+// reportLostJoin covers the entry that the account makes for a lost membership, whose sequence starts no incarnation.
 func (t *Transaction) reportLostJoin(entry *korvelv1.Membership) {
 	if entry != nil && entry.JoinSequence == 0 && !groupstate.IsLaterIncarnation(entry.Sequence, t.Sequence) {
 		t.addEvent(inbox.EventRestored, &korvelv1.Record{Sequence: entry.Sequence}, nil)

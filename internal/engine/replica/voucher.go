@@ -10,8 +10,12 @@ import (
 	"korvel.example/korvel/virtualclient"
 )
 
+// Anybody can sign with a distrusted issuer key. So a leaf with such a credential enters the device's state only in a
+// tree that the service has accepted, and for which a trusted key vouches. That includes the device's own commits,
+// whose acceptance a gateway can fake. See journal/issuer-distrust.md.
+
 var (
-	// ErrVoucherPending asks for fetchPendingVoucher before the next record is applied.
+	// ErrVoucherPending asks for SetVouchedTree before the next record is applied.
 	ErrVoucherPending = errors.New("device: a voucher must precede the commit")
 	ErrUnvouchedTree  = errors.New("device: the tree has a leaf of a distrusted issuer key, and is not the service's")
 )

@@ -10,7 +10,9 @@ import (
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
-// ErrWrapTableMissing asks for fetchMissingWrapTable before the next record is applied.
+// A sealed group stores a message under a second layer, which excludes the revoked devices (P8). See docs/seals.md.
+
+// ErrWrapTableMissing asks for SetWrapTable before the next record is applied.
 var ErrWrapTableMissing = errors.New("device: the record refers to the table of an earlier one")
 
 // WrapTable is the latest table that a reader of the log has seen. It is not stored.

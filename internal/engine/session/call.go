@@ -59,6 +59,7 @@ func (s *Session) CallGroup(ctx context.Context, id []byte, request *korvelv1.Re
 	return s.Call(ctx, request)
 }
 
+// CallSubscribe is Call for a SubscribeRequest.
 func (s *Session) CallSubscribe(ctx context.Context, request *korvelv1.SubscribeRequest) (*korvelv1.SubscribeResponse, error) {
 	response, err := s.Call(ctx, &korvelv1.Request{Body: &korvelv1.Request_Subscribe{Subscribe: request}})
 	return response.GetSubscribe(), err
@@ -107,6 +108,7 @@ func WithUrgency(ctx context.Context) context.Context {
 // maxRoundTrip is assumed until a call has been faster.
 const maxRoundTrip = 5 * time.Second
 
+// GetRoundTrip returns the duration of the connection's fastest call.
 func (s *Session) GetRoundTrip() time.Duration {
 	if c := s.connection.Load(); c != nil {
 		return time.Duration(c.minCallTime.Load())

@@ -26,6 +26,7 @@ func (c *Clock) setTime(unixMs, retentionClockMs int64) {
 	c.sample.Store(&clockSample{time.UnixMilli(unixMs), time.UnixMilli(cmp.Or(retentionClockMs, unixMs)), time.Now()})
 }
 
+// IsSet reports that the device has authenticated at least once.
 func (c *Clock) IsSet() bool { return c.sample.Load() != nil }
 
 // ReadTime returns the device's own time before the first authentication.

@@ -87,6 +87,7 @@ func (s *Session) KeepReceipt(receipt *korvelv1.HistoryReceipt, isOfGroup bool) 
 	}
 	h.receipts = next[:min(len(next), korvelv1.MaxHistoryReceipts)]
 	if s.writer != nil {
-		s.writer.Enqueue([]store.Change{persist.EncodeChange(historyReceiptsKey, &korvelv1.AuthenticateRequest{HistoryReceipts: h.receipts})})
+		stored := &korvelv1.AuthenticateRequest{HistoryReceipts: h.receipts}
+		s.writer.Enqueue([]store.Change{persist.EncodeChange(historyReceiptsKey, stored)})
 	}
 }

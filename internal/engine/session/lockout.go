@@ -13,7 +13,9 @@ const lockoutKey = "lockout"
 
 const erasedLockoutName = "erased"
 
-var lockoutErrors = map[string]error{"revoked": failure.ErrRevoked, "deactivated": failure.ErrDeactivated, erasedLockoutName: failure.ErrErased}
+var lockoutErrors = map[string]error{
+	"revoked": failure.ErrRevoked, "deactivated": failure.ErrDeactivated, erasedLockoutName: failure.ErrErased,
+}
 
 // saveLockout makes every later Open fail, even offline, if cause is a lockout. It does not block.
 func (s *Session) saveLockout(cause error) {

@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/platform/backoff"
 )
 
+// MaxRetryDelay bounds the backoff of background work.
 const MaxRetryDelay = 5 * time.Second
 
 // Task is background work that runs in at most one goroutine, and in none while idle.

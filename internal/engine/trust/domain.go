@@ -96,6 +96,7 @@ func (t *Domain) TrustIssuers(addedKeys []ed25519.PublicKey) error {
 	return nil
 }
 
+// VerifyCredential returns the credential in identity if a trusted issuer has certified signingKey with it.
 func (t *Domain) VerifyCredential(identity, signingKey []byte) (*credential.Credential, error) {
 	keySet := t.keySet.Load()
 	if keySet == nil {
@@ -113,6 +114,7 @@ func (t *Domain) validateLeaf(leaf, previous *mls.LeafNode) error {
 	return credential.CheckSuccessor(ReadCredential(previous.Credential), next)
 }
 
+// IsDistrusted reports that the credential in identity has the signature of a distrusted issuer key.
 func (t *Domain) IsDistrusted(identity []byte) bool {
 	return t.keySet.Load().IsDistrusted(identity)
 }
