@@ -29,7 +29,7 @@ const (
 	idleNiceIncrement = 15
 	// idleCoreCount saves waking further threads for each record. See journal/one-machine.md.
 	idleCoreCount = 1
-	// idleInboxDelay keeps the siblings from saturating the disk that they share with each other and a local cluster.
+	// idleInboxDelay saves a write of the store for each event.
 	idleInboxDelay = time.Second
 )
 
@@ -222,7 +222,8 @@ func (r *revocation) startSibling(ctx context.Context, s *siblingDevice) error {
 }
 
 func (r *revocation) setIdleResources(ctx context.Context) {
-	r.setSiblingResources(ctx, sibling.Resources{CoreCount: idleCoreCount, InboxDelay: idleInboxDelay}, idleNiceIncrement)
+	resources := sibling.Resources{CoreCount: idleCoreCount, InboxDelay: idleInboxDelay, BuffersWrites: true}
+	r.setSiblingResources(ctx, resources, idleNiceIncrement)
 }
 
 func (r *revocation) setFullResources(ctx context.Context) {

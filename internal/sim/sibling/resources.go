@@ -15,15 +15,17 @@ import (
 type Resources struct {
 	// CoreCount replaces Config.CoreCount.
 	CoreCount int
-	// InboxDelay follows each pass over the inbox, and so limits the rate of disk synchronisations.
+	// InboxDelay follows each pass over the inbox, and so limits the rate of the store's writes.
 	InboxDelay time.Duration
+	// BuffersWrites keeps those writes in memory. The process must not be killed meanwhile.
+	BuffersWrites bool
 }
 
 // SetResources applies resources to the process.
 func (s *Service) SetResources(resources Resources, _ *bool) error {
 	runtime.GOMAXPROCS(resources.CoreCount)
 	s.inboxDelay.Store(int64(resources.InboxDelay))
-	return nil
+	return s.store.setBuffering(resources.BuffersWrites)
 }
 
 // delayedInbox sleeps after each acknowledgement, unless ctx has ended.
