@@ -7,7 +7,7 @@
 //     shard's state, so every replica and snapshot has it.
 //  2. The leader's archive writer copies each entry to a chunk.
 //  3. The service calls [WaitForReplication] before it acknowledges the change. After a change that needs no
-//     entry but must not be lost unnoticed, it calls [WaitForCheckpoint].
+//     entry but must not be lost unnoticed, it calls [AdvanceCheckpoint].
 //
 // The shard's position rises with each entry, and once a second while other commands are applied. A leader that finds
 // another history in the archive fences the shard. A restore and a forced recovery set the same fence. Package restore

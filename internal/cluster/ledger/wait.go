@@ -16,7 +16,9 @@ const waitTimeout = nodeCallTimeout
 // WaitForReplication returns once no restore can lose the entries that replica has applied. After waitTimeout it returns
 // shard.ErrOutcomeUnknown.
 func WaitForReplication(ctx context.Context, replica shard.Replica) error {
-	return callArchival(ctx, replica, (*archival).waitForLastEntry)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	return WaitForReplicationInBackground(ctx, replica)
 }
 
 // StartReplication stores the entries that replica has applied as soon as WaitForReplication does, but does not block.
@@ -24,16 +26,32 @@ func StartReplication(ctx context.Context, replica shard.Replica) {
 	go func() { _ = WaitForReplication(ctx, replica) }() // The archive's writer continues after a timeout.
 }
 
-// WaitForCheckpoint returns once the archive would reveal the loss of any command that the shard has committed, even of one
-// without an entry. It has the timeout of WaitForReplication.
-func WaitForCheckpoint(ctx context.Context, replica shard.Replica) error {
-	return callArchival(ctx, replica, func(current *archival, ctx context.Context) error {
-		status, err := current.guard.executeTick(ctx, &ledgerpb.Tick{IsCheckpoint: true})
+// WaitForReplicationInBackground is WaitForReplication without the timeout, for a task that nobody repeats. A repetition
+// would wait for later entries, so on a busy shard with a slow archive none would succeed.
+func WaitForReplicationInBackground(ctx context.Context, replica shard.Replica) error {
+	return callArchival(ctx, replica, (*archival).waitForLastEntry)
+}
+
+// AdvanceCheckpoint is called with position 0, and then with its own result until isArchived. The archive would then
+// reveal the loss of any command that the shard had committed before the first call, even of one without an entry.
+// Each call has the timeout of WaitForReplication, and a repeated one waits for the same position.
+func AdvanceCheckpoint(ctx context.Context, replica shard.Replica, position uint64) (_ uint64, isArchived bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	isNew := false
+	err := callArchival(ctx, replica, func(current *archival, ctx context.Context) error {
+		status, err := current.guard.readStatus()
 		if err != nil {
-			return err
+			return errLeadershipEnded
+		} else if isNew = position == 0 || position > status.State.Position; !isNew {
+			return current.waitForPosition(ctx, position)
 		}
-		return current.waitForPosition(ctx, status.State.Position)
+		status, err = current.guard.executeTick(ctx, &ledgerpb.Tick{IsCheckpoint: true})
+		position = status.GetState().GetPosition()
+		sendSignal(current.guard.archiveRequests)
+		return err
 	})
+	return position, err == nil && !isNew, err
 }
 
 func callArchival(ctx context.Context, replica shard.Replica, wait func(*archival, context.Context) error) error {
@@ -45,7 +63,5 @@ func callArchival(ctx context.Context, replica shard.Replica, wait func(*archiva
 	if current == nil {
 		return errLeadershipEnded
 	}
-	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
-	defer cancel()
 	return wait(current, ctx)
 }

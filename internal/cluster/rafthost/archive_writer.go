@@ -17,8 +17,8 @@ const (
 	archiveRefreshTicks = 10
 	// maxHeadAge keeps the head of an idle shard from expiring.
 	maxHeadAge = 24 * time.Hour
-	// From archiveLagTicks of lag, the status reports it and the node counts as impaired. A leader waits as
-	// long again before it hands over, so that the other nodes have noticed an outage that they share.
+	// From archiveLagTicks of lag, the status reports it. A node whose writer is stuck for that long counts as impaired.
+	// A leader waits as long again before it hands over, so that the other nodes have noticed an outage that they share.
 	archiveLagTicks = 50
 	// archiveImpairmentTicks is how long that lasts, because only a leader can find that its writes still fail.
 	archiveImpairmentTicks = 600
@@ -45,6 +45,8 @@ type archiveProgress struct {
 	startTime time.Time
 	// currentTime is the latest time at which the archive was known to be current. It is nil at first.
 	currentTime atomic.Pointer[time.Time]
+	// stepTime is the end of the latest successful Refresh, Append or confirmation. It is nil at first.
+	stepTime atomic.Pointer[time.Time]
 	// failure is the error of the latest attempt.
 	failure      atomic.Pointer[error]
 	markRequests chan markRequest
@@ -60,6 +62,19 @@ func (p *archiveProgress) getLag() time.Duration {
 func (r *replica) isArchiveBehind(l *leadership, tickCount int) bool {
 	return l != nil && l.archiveProgress.getLag() > time.Duration(tickCount)*r.host.config.TickInterval
 }
+
+// isArchiveWriterStuck is false for a writer that is behind only because each request is slow. A successor would
+// probably be as slow, and would start again.
+func (r *replica) isArchiveWriterStuck(l *leadership, tickCount int) bool {
+	if !r.isArchiveBehind(l, tickCount) {
+		return false
+	}
+	stepTime := l.archiveProgress.stepTime.Load()
+	return stepTime == nil || l.archiveProgress.failure.Load() != nil ||
+		time.Since(*stepTime) > time.Duration(tickCount)*r.host.config.TickInterval
+}
+
+func (p *archiveProgress) recordStep() { p.stepTime.Store(new(time.Now())) }
 
 func (r *replica) explainArchiveWait() string {
 	l := r.leadership.Load()
@@ -153,6 +168,7 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 		if err := w.Refresh(ctx); err != nil {
 			return false, err
 		}
+		l.archiveProgress.recordStep()
 		w.refreshTime = time.Now().Add(archiveRefreshTicks * r.host.config.TickInterval)
 	}
 	head, next := w.GetHead(), w.GetHead().NewSuccessor()
@@ -197,7 +213,9 @@ func (w *archiveWriter) extendChain(ctx context.Context) (hasWritten bool, err e
 	if next.Term = l.term; hasWritten {
 		if err := w.Append(ctx, next); err != nil {
 			return false, err
-		} else if err := w.confirmHead(ctx); err != nil {
+		}
+		l.archiveProgress.recordStep()
+		if err := w.confirmHead(ctx); err != nil {
 			return false, err
 		}
 	}
@@ -217,6 +235,7 @@ func (w *archiveWriter) confirmHead(ctx context.Context) (err error) {
 		err = w.replica.confirmArchivedObject(ctx, archivedObject{Chunk: head.GetLink()})
 		if err == nil {
 			w.confirmedHead = head
+			w.leadership.archiveProgress.recordStep()
 		}
 	}
 	w.replica.hasSharedArchive.Store(err == nil)

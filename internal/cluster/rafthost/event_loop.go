@@ -184,7 +184,7 @@ func (h *Host) tickReplicas() {
 	hasArchiveFailure := h.loop.tickCount < h.loop.archiveImpairmentEndTick
 	for _, r := range h.getReplicas() {
 		hasArchiveFailure = hasArchiveFailure || r.raft != nil && r.archiveFailure != nil
-		if r.isArchiveBehind(r.leadership.Load(), archiveLagTicks) {
+		if r.isArchiveWriterStuck(r.leadership.Load(), archiveLagTicks) {
 			h.loop.archiveImpairmentEndTick = h.loop.tickCount + archiveImpairmentTicks
 		}
 		isCongested = r.checkApplierLag() || isCongested

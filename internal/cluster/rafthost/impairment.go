@@ -77,7 +77,7 @@ func (set impairments) isWithin(other impairments) bool { return set&^other == 0
 // transferIfImpaired reports whether it started a transfer to a voter with fewer impairments.
 func (r *replica) transferIfImpaired(l *leadership) bool {
 	own := r.getImpairments()
-	if !r.isArchiveBehind(l, 2*archiveLagTicks) {
+	if !r.isArchiveWriterStuck(l, 2*archiveLagTicks) {
 		own &^= impairmentArchive
 	}
 	return own != 0 && r.transferToAnyVoter(l, func(f *follower) bool {

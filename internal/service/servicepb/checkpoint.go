@@ -2,5 +2,6 @@ package servicepb
 
 import "korvel.example/korvel/internal/cluster/traffic"
 
-// Checkpoint returns once a group shard's ledger would reveal the loss of any command that the shard has committed.
-var Checkpoint = NewStub[Empty, Empty](FirstServiceMethod + 13).WithClass(traffic.Revocation)
+// Checkpoint is repeated with its own reply until that has IsArchived. A group shard's ledger would then reveal the loss
+// of any command that the shard had committed before the first call.
+var Checkpoint = NewStub[LedgerCheckpoint, LedgerCheckpoint](FirstServiceMethod + 13).WithClass(traffic.Revocation)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -53,23 +52,20 @@ func (s *Store) CreateFramed(ctx context.Context, key string, data []byte) error
 
 // ReadFrames returns the frames that hold byteCount bytes from frame firstIndex on. That range must end with a frame
 // or with the object. It fails as Get does.
-func (s *Store) ReadFrames(ctx context.Context, key string, firstIndex, byteCount int) (frames [][]byte, err error) {
+func (s *Store) ReadFrames(ctx context.Context, key string, firstIndex, byteCount int) ([][]byte, error) {
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
 	storedBytes := byteCount + (byteCount+FrameBytes-1)/FrameBytes*(storedFrameBytes-FrameBytes)
-	err = s.retryOperation(ctx, "get "+key, func(timeout time.Duration) error {
-		ctx, cancel := s.createAttemptContext(ctx, timeout)
-		defer cancel()
+	return retryQuery(ctx, s, "get "+key, 0, func(ctx context.Context) ([][]byte, error) {
 		sealed, err := s.backend.GetRange(ctx, key, firstIndex*storedFrameBytes, storedBytes)
-		if err == nil && len(sealed) != storedBytes {
-			err = ErrCorrupted
-		} else if err == nil {
-			frames, err = framedFormat{s.cipher}.openFrames(key, firstIndex, sealed)
+		if err != nil {
+			return nil, err
+		} else if len(sealed) != storedBytes {
+			return nil, ErrCorrupted
 		}
-		return err
+		return framedFormat{s.cipher}.openFrames(key, firstIndex, sealed)
 	})
-	return frames, err
 }
 
 // VerifyFramed returns nil if key durably has the content expected. It fails as Get does, or with ErrExists.
@@ -77,8 +73,8 @@ func (s *Store) VerifyFramed(ctx context.Context, key string, expected []byte) e
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	return s.retryOperation(ctx, "verify "+key, func(timeout time.Duration) error {
-		actual, err := s.readObject(ctx, key, timeout, framedFormat{s.cipher})
+	return s.retryOperation(ctx, "verify "+key, 0, func(ctx context.Context) error {
+		actual, err := s.readObject(ctx, key, framedFormat{s.cipher})
 		switch {
 		case err != nil || bytes.Equal(actual, expected):
 			return err

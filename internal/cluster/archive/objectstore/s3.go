@@ -85,8 +85,8 @@ func NewS3(config S3Config) (*S3, error) {
 	return backend, nil
 }
 
-// Close closes the idle connections.
-func (b *S3) Close() { b.transport.CloseIdleConnections() }
+// CloseIdleConnections leaves the backend usable.
+func (b *S3) CloseIdleConnections() { b.transport.CloseIdleConnections() }
 
 // PutIfAbsent implements Backend.
 func (b *S3) PutIfAbsent(ctx context.Context, key string, data []byte) error {
@@ -153,7 +153,7 @@ func (b *S3) List(ctx context.Context, prefix, after string, limit int) (keys []
 // silenced one connection, such as a lost NAT entry, has probably silenced them too.
 func (b *S3) handleError(err error) error {
 	if errors.Is(err, context.DeadlineExceeded) {
-		b.transport.CloseIdleConnections()
+		b.CloseIdleConnections()
 	}
 	apiError, isAPIError := errors.AsType[smithy.APIError](err)
 	if !isAPIError {

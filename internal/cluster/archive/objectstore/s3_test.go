@@ -30,7 +30,7 @@ func newS3Store(t *testing.T, config S3Config) *Store {
 	t.Helper()
 	backend, err := NewS3(config)
 	requireError(t, err, nil)
-	t.Cleanup(backend.Close)
+	t.Cleanup(backend.CloseIdleConnections)
 	return newTestStore(t, backend)
 }
 

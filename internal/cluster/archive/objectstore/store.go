@@ -15,8 +15,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"korvel.example/korvel/internal/platform/backoff"
 )
 
 const (
@@ -26,17 +24,11 @@ const (
 	MaxListedKeys = 1000
 	// ProbeKey is the object that [Store.Probe] writes.
 	ProbeKey = "probe"
-	// CallTimeout is the sum of the timeouts of a read's attempts.
-	CallTimeout = defaultTimeout<<attemptCount - defaultTimeout
 
 	maxKeyBytes      = 255
-	attemptCount     = 4
 	deletionPageKeys = 256
-	// defaultTimeout bounds the first attempt. Each later attempt has twice the timeout of the one before.
-	defaultTimeout = 2 * time.Second
 	// minUploadBytesPerSecond extends the timeout of a write by its size.
 	minUploadBytesPerSecond = 1 << 20
-	firstRetryDelay         = 20 * time.Millisecond
 )
 
 var (
@@ -101,13 +93,6 @@ func (s *Store) ForBulk() *Store {
 // bulkKey marks the context of a call of a bulk view.
 type bulkKey struct{}
 
-func (s *Store) createAttemptContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if s.isBulk {
-		ctx = context.WithValue(ctx, bulkKey{}, true)
-	}
-	return context.WithTimeout(ctx, timeout)
-}
-
 // Create returns nil if key durably has the content data, whether this call or another has written it. A writer
 // that must know that it was the first therefore includes a nonce. It returns ErrExists if key has other content,
 // together with ErrCorrupted if that is unreadable. After any other error the object may exist, or appear later:
@@ -124,16 +109,13 @@ func (s *Store) createObject(ctx context.Context, key string, data []byte, forma
 	}
 	sealed := format.sealObject(key, data)
 	uploadDuration := time.Duration(len(sealed)) * time.Second / minUploadBytesPerSecond
-	return s.retryOperation(ctx, "create "+key, func(timeout time.Duration) error {
-		timeout += uploadDuration
-		putCtx, cancel := s.createAttemptContext(ctx, timeout)
-		defer cancel()
-		putErr := s.backend.PutIfAbsent(putCtx, key, sealed)
+	return s.retryOperation(ctx, "create "+key, uploadDuration, func(ctx context.Context) error {
+		putErr := s.backend.PutIfAbsent(ctx, key, sealed)
 		if putErr == nil {
 			return nil
 		}
 		// The reply may be lost, and some servers close the connection of a race's loser instead of answering.
-		stored, err := s.readObject(ctx, key, timeout, format)
+		stored, err := s.readObject(ctx, key, format)
 		switch {
 		case err == nil && bytes.Equal(stored, data):
 			return nil
@@ -149,32 +131,26 @@ func (s *Store) createObject(ctx context.Context, key string, data []byte, forma
 }
 
 // Get returns the content of key, ErrNotFound, ErrCorrupted, or the error of an unavailable backend.
-func (s *Store) Get(ctx context.Context, key string) (data []byte, err error) {
+func (s *Store) Get(ctx context.Context, key string) ([]byte, error) {
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
-	err = s.retryOperation(ctx, "get "+key, func(timeout time.Duration) (err error) {
-		data, err = s.readObject(ctx, key, timeout, s.cipher)
-		return err
+	return retryQuery(ctx, s, "get "+key, 0, func(ctx context.Context) ([]byte, error) {
+		return s.readObject(ctx, key, s.cipher)
 	})
-	return data, err
 }
 
 // List returns, in byte order, the first limit keys that start with prefix and are greater than after.
 // Fewer than limit keys mean that no more exist. prefix is empty or ends with '/'.
-func (s *Store) List(ctx context.Context, prefix, after string, limit int) (keys []string, err error) {
+func (s *Store) List(ctx context.Context, prefix, after string, limit int) ([]string, error) {
 	if parent, hasSlash := strings.CutSuffix(prefix, "/"); prefix != "" && (!hasSlash || validateKey(parent) != nil) {
 		return nil, fmt.Errorf("archive: prefix %q must be empty, or a key followed by a slash", prefix)
 	} else if limit < 1 || limit > MaxListedKeys {
 		return nil, fmt.Errorf("archive: limit %d is not between 1 and %d", limit, MaxListedKeys)
 	}
-	err = s.retryOperation(ctx, "list "+prefix, func(timeout time.Duration) (err error) {
-		ctx, cancel := s.createAttemptContext(ctx, timeout)
-		defer cancel()
-		keys, err = s.backend.List(ctx, prefix, after, limit)
-		return err
+	return retryQuery(ctx, s, "list "+prefix, 0, func(ctx context.Context) ([]string, error) {
+		return s.backend.List(ctx, prefix, after, limit)
 	})
-	return keys, err
 }
 
 // Delete removes key if it exists.
@@ -182,11 +158,7 @@ func (s *Store) Delete(ctx context.Context, key string) error {
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	return s.retryOperation(ctx, "delete "+key, func(timeout time.Duration) error {
-		ctx, cancel := s.createAttemptContext(ctx, timeout)
-		defer cancel()
-		return s.backend.Delete(ctx, key)
-	})
+	return s.retryOperation(ctx, "delete "+key, 0, func(ctx context.Context) error { return s.backend.Delete(ctx, key) })
 }
 
 // DeleteKeys deletes the keys under prefix that are between after and before, exclusively. An empty bound is none.
@@ -226,33 +198,12 @@ func (s *Store) Probe(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) readObject(ctx context.Context, key string, timeout time.Duration, format objectFormat) ([]byte, error) {
-	ctx, cancel := s.createAttemptContext(ctx, timeout)
-	defer cancel()
+func (s *Store) readObject(ctx context.Context, key string, format objectFormat) ([]byte, error) {
 	sealed, err := s.backend.Get(ctx, key)
 	if err != nil {
 		return nil, err
 	}
 	return format.openObject(key, sealed)
-}
-
-// retryOperation calls attempt until its result is final, attemptCount attempts have failed, or ctx ends.
-func (s *Store) retryOperation(ctx context.Context, name string, attempt func(timeout time.Duration) error) error {
-	for index := 0; ; index++ {
-		err := attempt(s.timeout << index)
-		if err == nil {
-			return nil
-		} else if isFinal(err) || index == attemptCount-1 || backoff.Sleep(ctx, firstRetryDelay<<index) != nil {
-			return fmt.Errorf("archive: %s: %w", name, err)
-		}
-	}
-}
-
-// IsLost reports whether err, from a read, shows that the backend works and has no intact object.
-func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupted) }
-
-func isFinal(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrCorrupted) || errors.Is(err, ErrFull)
 }
 
 func validateKey(key string) error {

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/test/bubble"
 )
 
@@ -212,6 +214,35 @@ func TestStalledDirectoryTimesOut(t *testing.T) {
 		requireError(t, err, context.DeadlineExceeded)
 		if elapsed := time.Since(start).Truncate(time.Second); elapsed != 30*time.Second {
 			t.Fatalf("Get returned after %v, expected 30 s", elapsed)
+		}
+	})
+}
+
+// slowBackend delays the replies of the calls that Create and Get make.
+type slowBackend struct {
+	Memory
+	latency time.Duration
+}
+
+func (b *slowBackend) PutIfAbsent(ctx context.Context, key string, data []byte) error {
+	err := b.Memory.PutIfAbsent(ctx, key, data)
+	return cmp.Or(backoff.Sleep(ctx, b.latency), err)
+}
+
+func (b *slowBackend) Get(ctx context.Context, key string) ([]byte, error) {
+	data, err := b.Memory.Get(ctx, key)
+	return data, cmp.Or(backoff.Sleep(ctx, b.latency), err)
+}
+
+func TestSlowBackendCostsOnlyItsLatency(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		for _, latency := range []time.Duration{2100 * time.Millisecond, 20 * time.Second} {
+			store, start := newTestStore(t, &slowBackend{latency: latency}), time.Now()
+			requireError(t, store.Create(t.Context(), "a", []byte("kept")), nil)
+			requireContent(t, store, "a", "kept")
+			if elapsed := time.Since(start); elapsed != 2*latency {
+				t.Errorf("Create and Get took %v, expected %v", elapsed, 2*latency)
+			}
 		}
 	})
 }

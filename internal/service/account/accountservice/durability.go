@@ -15,14 +15,9 @@ import (
 func (s sealer) confirmDurability(ctx context.Context, revocationCount uint64, groupShards map[shard.ID]bool) error {
 	var calls sync.WaitGroup
 	for id := range groupShards {
-		calls.Go(func() {
-			s.retryUntilSuccess(ctx, "wait for a group shard's ledger", func() error {
-				_, err := servicepb.Checkpoint.Call(ctx, s.router, id, &servicepb.Empty{})
-				return err
-			})
-		})
+		calls.Go(func() { s.waitForCheckpoint(ctx, id) })
 	}
-	s.retryUntilSuccess(ctx, "wait for the ledger", func() error { return ledger.WaitForReplication(ctx, s.replica) })
+	s.retryUntilSuccess(ctx, "wait for the ledger", func() error { return ledger.WaitForReplicationInBackground(ctx, s.replica) })
 	calls.Wait()
 	if ctx.Err() == nil {
 		s.retryUntilSuccess(ctx, "record durability", func() error {
@@ -32,4 +27,18 @@ func (s sealer) confirmDurability(ctx context.Context, revocationCount uint64, g
 		})
 	}
 	return ctx.Err()
+}
+
+// waitForCheckpoint returns early only if ctx ends.
+func (s sealer) waitForCheckpoint(ctx context.Context, id shard.ID) {
+	checkpoint := &servicepb.LedgerCheckpoint{}
+	for !checkpoint.IsArchived && ctx.Err() == nil {
+		s.retryUntilSuccess(ctx, "wait for a group shard's ledger", func() error {
+			reply, err := servicepb.Checkpoint.Call(ctx, s.router, id, checkpoint)
+			if err == nil {
+				checkpoint = reply
+			}
+			return err
+		})
+	}
 }

@@ -158,7 +158,7 @@ func (g groupStub) HandleRequest(request shard.Request) {
 		if g.isLedgerStalled.Load() {
 			request.Reply(nil, shard.ErrOutcomeUnknown)
 		} else {
-			request.Reply(nil, nil)
+			request.Reply((&servicepb.LedgerCheckpoint{IsArchived: true}).MarshalVT())
 		}
 		return
 	case servicepb.MethodSeal:

@@ -41,6 +41,9 @@ func (s *service) undoChanges(ctx context.Context, query *servicepb.ChangeQuery)
 	return result, ledger.WaitForReplication(ctx, s.replica)
 }
 
-func (s *service) waitForCheckpoint(ctx context.Context, _ *servicepb.Empty) (*servicepb.Empty, error) {
-	return &servicepb.Empty{}, ledger.WaitForCheckpoint(ctx, s.replica)
+func (s *service) waitForCheckpoint(
+	ctx context.Context, request *servicepb.LedgerCheckpoint,
+) (*servicepb.LedgerCheckpoint, error) {
+	position, isArchived, err := ledger.AdvanceCheckpoint(ctx, s.replica, request.Position)
+	return &servicepb.LedgerCheckpoint{Position: position, IsArchived: isArchived}, err
 }
