@@ -4,6 +4,7 @@ package operator
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -27,9 +28,11 @@ type bucket struct {
 	// While losesReplies is set, the proxy closes the connection after every second successful write.
 	losesReplies atomic.Bool
 	writeCount   atomic.Int64
+	// While isDown is set, the proxy closes each connection. Otherwise, while isSilent is set, it answers no request.
+	isDown, isSilent atomic.Bool
 }
 
-func startClusterWithBucket(t *testing.T) (*cluster, *bucket) {
+func startClusterWithBucket(t *testing.T, extraConfig string) (*cluster, *bucket) {
 	b := &bucket{Server: miniotest.Start(t), t: t}
 	t.Setenv("AWS_ACCESS_KEY_ID", miniotest.AccessKeyID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", miniotest.SecretAccessKey)
@@ -44,13 +47,23 @@ func startClusterWithBucket(t *testing.T) (*cluster, *bucket) {
 		}
 		return nil
 	}
-	server := httptest.NewServer(proxy)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if b.isDown.Load() {
+			panic(http.ErrAbortHandler)
+		} else if b.isSilent.Load() {
+			_, _ = io.Copy(io.Discard, request.Body) // The server notices a closed connection only after the body.
+			<-request.Context().Done()
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
 	t.Cleanup(server.Close)
 	b.objects, err = objectstore.NewS3(objectstore.S3Config{
 		Endpoint: b.Endpoint, Bucket: miniotest.Bucket, Prefix: "prod", AccessKeyID: miniotest.AccessKeyID, SecretAccessKey: miniotest.SecretAccessKey,
 	})
 	harness.RequireSuccess(t, "open the bucket", err)
-	return startCluster(t, clusterOptions{shardCount: 1, archiveURL: server.URL + "/" + miniotest.Bucket + "/prod"}), b
+	archiveURL := server.URL + "/" + miniotest.Bucket + "/prod"
+	return startCluster(t, clusterOptions{shardCount: 1, archiveURL: archiveURL, extraConfig: extraConfig}), b
 }
 
 // damageHead returns the key of the account shard's last chunk.
@@ -67,7 +80,7 @@ func (b *bucket) damageHead(damage func([]byte) []byte) string {
 
 // P7, P9. Each fault of the bucket is followed by a revocation and a message. All machines are then lost.
 func TestFaultBucketFaultsLoseNothing(t *testing.T) {
-	c, b := startClusterWithBucket(t)
+	c, b := startClusterWithBucket(t, "")
 	ama, bob := c.enrolUser("ama", "phone"), c.enrolUser("bob", "phone")
 	group, texts := ama.createGroup("bob"), []string{"first"}
 	bob.expectMessage(group, ama.sendMessages(group, texts...)[0])
