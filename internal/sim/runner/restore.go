@@ -68,6 +68,10 @@ func (i *injector) waitForEarlierReports(ctx context.Context, restoreOffset time
 		for _, t := range r.thefts {
 			if leadTime := restoreOffset - t.getReportOffset(); leadTime > 0 && waitForClose(ctx, t.reported) {
 				sleepUntil(ctx, t.reportTime.Add(leadTime))
+				if t.ReportedBy == workload.ReportedBySibling {
+					// A restore may lose a report before its acknowledgement, and only the administrator repeats one.
+					waitForClose(ctx, t.acknowledged)
+				}
 			}
 		}
 	}
