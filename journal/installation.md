@@ -14,3 +14,8 @@ In Kubernetes, one StatefulSet for all nodes would roll by itself, but its pods 
 With one for each node, a new image would restart all at once, so they use `OnDelete`.
 
 The test replaces ssh and systemd with scripts. Neither real one has run the script.
+
+## Following the guide
+A script ran the guide's commands on four nodes in three zones, with MinIO and Keycloak 26.5.6. It imported the generated realm, to which it added only users and a policy for reusable one-time codes,
+and it started and signalled the nodes itself. Enrolments and links with a second factor, the help desk's revocation, the operator's revocation while Keycloak was stopped, a new node,
+a zone's maintenance, all four rotations and a move of all addresses needed no edit of a node's files. No message was lost.
