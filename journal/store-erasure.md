@@ -36,3 +36,14 @@ The wrong guess was that the notice would simply arrive with the lockout. The re
 
 The key is deleted before the confirmation is sent, from a copy in memory. A crash between the two leaves the state `PENDING`, which errs on the safe side.
 A confirmed erasure still has its notice, so a restored backup of the store is erased too.
+
+## What stays in a browser's files
+
+The npm package's `erase` cleared its tables and replaced the key. A search of the profile for that key and for 200 entries' names showed that this was not enough:
+
+| Method | Chromium 156 | Firefox ESR |
+|---|---|---|
+| Clear the tables | The key and every entry stay in LevelDB's log | Names stay in the database file |
+| `deleteDatabase` | The key and the entries move to a table file, and stay | Nothing stays |
+| That twice, or after deleting a temporary database to force a compaction | The same | Nothing stays |
+| **A storage bucket for each store where the browser has them, and otherwise `deleteDatabase`** | Nothing stays | Nothing stays |

@@ -39,29 +39,44 @@ function buildPrefixRange(prefix) {
   return IDBKeyRange.bound(prefix, end, false, true);
 }
 
+// Chromium keeps a deleted database in its files, unless that had a storage bucket of its own. Firefox has no buckets, and
+// deletes a database's files. A database from before a browser had buckets stays where it is.
+async function selectBucketName(name) {
+  if (!navigator.storageBuckets || (await indexedDB.databases()).some((existing) => existing.name === name)) return undefined;
+  const digest = new BigUint64Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(name)));
+  return `korvel-${digest[0]}-${digest[1]}`; // A bucket's name has at most 64 digits, lower-case letters and hyphens.
+}
+
 // Keys and values are Uint8Arrays. The caller holds the database's Web Lock.
 export class Database {
   #connection;
+  #bucketName;
   #encryptionKey;
 
   async open(name) {
-    const request = indexedDB.open(name, 1);
+    this.#bucketName = await selectBucketName(name);
+    const bucket = this.#bucketName && (await navigator.storageBuckets.open(this.#bucketName, { persisted: true }));
+    const request = (bucket?.indexedDB ?? indexedDB).open(name, 1);
     request.onupgradeneeded = () => {
       for (const table of [KEY_TABLE, ...ENCRYPTED_TABLES]) request.result.createObjectStore(table);
     };
     this.#connection = await waitForRequest(request);
     this.#encryptionKey = await waitForRequest(this.#beginRead(KEY_TABLE).get(0));
-    if (!this.#encryptionKey) await this.erase();
-  }
-
-  // Deletes every entry and replaces the encryption key.
-  async erase() {
+    if (this.#encryptionKey) return;
     const key = await crypto.subtle.generateKey({ name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
     await runTransaction(this.#connection, [KEY_TABLE, ...ENCRYPTED_TABLES], (transaction) => {
       for (const table of ENCRYPTED_TABLES) transaction.objectStore(table).clear();
       transaction.objectStore(KEY_TABLE).put(key, 0);
     });
     this.#encryptionKey = key;
+  }
+
+  // Replaces the database by an empty one. Clearing its tables would leave the key and the values in the browser's files.
+  async erase() {
+    const { name } = this.#connection;
+    this.#connection.close();
+    await (this.#bucketName ? navigator.storageBuckets.delete(this.#bucketName) : waitForRequest(indexedDB.deleteDatabase(name)));
+    await this.open(name);
   }
 
   // Returns undefined if key is absent.

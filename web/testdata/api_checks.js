@@ -44,7 +44,12 @@ export async function runChecks() {
   requireEqual((await device.sendWithKey(group, "secret text", "k")).sequence, sequence);
   requireEqual(String(await session.listItems("a/")), "a/1,secret text,a/2,");
 
-  const database = await readResult(indexedDB.open("korvel:default"));
+  const openDatabase = async () => {
+    const [bucketName] = (await navigator.storageBuckets?.keys()) ?? [];
+    const factory = bucketName ? (await navigator.storageBuckets.open(bucketName)).indexedDB : indexedDB;
+    return readResult(factory.open("korvel:default"));
+  };
+  let database = await openDatabase();
   const readTable = (table) => readResult(database.transaction(table).objectStore(table).getAll());
   const readRecords = async () => [...(await readTable("device")), ...(await readTable("application"))];
   requireEqual((await readTable("key"))[0].extractable, false);
@@ -60,6 +65,8 @@ export async function runChecks() {
   session = await openSession(config);
   requireEqual(Number((await receiveEvent(await session.openDevice(), "gap")).groupId), 0);
 
+  database.close();
   await session.erase();
+  database = await openDatabase();
   requireEqual((await readRecords()).length, 0);
 }
