@@ -49,6 +49,9 @@ const (
 	EventDeviceLinked = engine.EventDeviceLinked
 	// EventDeviceRevoked reports that another of the user's devices, Device, is revoked. It has no Group.
 	EventDeviceRevoked = engine.EventDeviceRevoked
+	// EventSafetyNumberChanged reports that the user Sender, whose number this device has read with GetSafetyNumber, has
+	// a leaf with another number in Group from Epoch on. Only the first such group reports it.
+	EventSafetyNumberChanged = engine.EventSafetyNumberChanged
 )
 
 // DeviceChange is the subject of a device event. Its fields are:

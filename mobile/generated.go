@@ -39,15 +39,16 @@ const (
 
 // The values of EventKind.
 const (
-	EventMessage         = "message"
-	EventGap             = "gap"
-	EventJoined          = "joined"
-	EventRemoved         = "removed"
-	EventMalformedCommit = "malformed_commit"
-	EventRestored        = "restored"
-	EventMembersChanged  = "members_changed"
-	EventDeviceLinked    = "device_linked"
-	EventDeviceRevoked   = "device_revoked"
+	EventMessage             = "message"
+	EventGap                 = "gap"
+	EventJoined              = "joined"
+	EventRemoved             = "removed"
+	EventMalformedCommit     = "malformed_commit"
+	EventRestored            = "restored"
+	EventMembersChanged      = "members_changed"
+	EventDeviceLinked        = "device_linked"
+	EventDeviceRevoked       = "device_revoked"
+	EventSafetyNumberChanged = "safety_number_changed"
 )
 
 // The values of MemberChangeKind.
@@ -176,6 +177,19 @@ func (d *Device) ListMembers(groupID string) (result *StringList, err error) {
 		value, err := opened.ListMembers(groupID)
 		if err == nil {
 			result = &StringList{value}
+		}
+		return err
+	})
+	return result, err
+}
+
+// GetSafetyNumber returns the number of the user with that exact ID, to compare with the one on that user's own device.
+// From this call on, each change gives the event "safety_number_changed", whose sender is that user.
+func (d *Device) GetSafetyNumber(cancellation *Cancellation, user string) (result *SafetyNumber, err error) {
+	err = d.runCall(cancellation, func(ctx context.Context, opened *binding.Device) error {
+		value, err := opened.GetSafetyNumber(ctx, user)
+		if err == nil {
+			result = convertSafetyNumber(value)
 		}
 		return err
 	})
@@ -504,6 +518,24 @@ func convertMemberChange(source *binding.MemberChange) *MemberChange {
 	return &MemberChange{
 		User: source.User,
 		Kind: string(source.Kind),
+	}
+}
+
+// SafetyNumber identifies the keys of one user.
+type SafetyNumber struct {
+	// Eight blocks of five digits.
+	Digits string
+	// The groups in which the user's leaf has another number.
+	MismatchedGroupIDs *StringList
+}
+
+func convertSafetyNumber(source *binding.SafetyNumber) *SafetyNumber {
+	if source == nil {
+		return nil
+	}
+	return &SafetyNumber{
+		Digits:             source.Digits,
+		MismatchedGroupIDs: &StringList{source.MismatchedGroupIDs},
 	}
 }
 

@@ -157,6 +157,11 @@ func TestLinkedPhoneRevokesTheLaptopAndUndoesItsChanges(t *testing.T) {
 	groupID, laptopID := laptop.createGroup(t, mallory), requireValue(laptop.GetDeviceID())
 	requireValue(laptop.Send(nil, groupID, []byte("hello")))
 	event := phone.receiveMessage(t, "hello")
+	mallory.receiveMessage(t, "hello")
+	own, seen := requireValue(phone.GetSafetyNumber(nil, phone.user)), requireValue(mallory.GetSafetyNumber(nil, phone.user))
+	if own.Digits != seen.Digits || seen.MismatchedGroupIDs.Size() > 0 {
+		t.Fatalf("the safety numbers are %+v and %+v, expected equal ones", own, seen)
+	}
 
 	requireValue(phone.Revoke(nil, laptopID))
 	if change := phone.receiveEvent(t, mobile.EventDeviceRevoked).Device; change.DeviceID != laptopID {

@@ -48,7 +48,7 @@ func (info derivationInfo) buildExtensions(leafEncryptionKey []byte) (mls.Extens
 	if err != nil {
 		return nil, err
 	}
-	return outerLeafExtensions.WithComponent(ComponentID, appendVectors(nil, info.epoch.id, ciphertext)), nil
+	return info.epoch.addIdentityProof(outerLeafExtensions.WithComponent(ComponentID, appendVectors(nil, info.epoch.id, ciphertext)))
 }
 
 // buildLeafOptions describes a complete leaf with the given encryption key.

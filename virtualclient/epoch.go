@@ -21,7 +21,8 @@ const signingKeyLabel = "korvel signing key"
 type Epoch struct {
 	epochConstants
 	// keyring is nil until Keyring.AddEpoch.
-	keyring atomic.Pointer[Keyring]
+	keyring       atomic.Pointer[Keyring]
+	identityProof atomic.Pointer[cachedProof]
 
 	mutex       sync.Mutex
 	credential  []byte

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"korvel.example/korvel/mls"
 )
@@ -44,6 +45,7 @@ type Record struct {
 type Keyring struct {
 	config               *mls.Config
 	keepsConsumedSecrets bool
+	identitySeeds        atomic.Pointer[[]byte]
 
 	// saveMutex orders SaveChanges calls, so an old record never replaces a newer one.
 	saveMutex sync.Mutex

@@ -74,6 +74,10 @@ func TestTheftInTheExampleChat(t *testing.T) {
 		ama.WaitForText("#messages", "(joined)")
 		ama.submitForm("#send", "Lunch at one?")
 		laptop.WaitForText("#messages", "ama: Lunch at one?")
+		ama.submitForm("#verify", "kofi")
+		ama.WaitForText("#safety-number", "kofi: ")
+		phone.submitForm("#verify", "ama")
+		phone.WaitForText("#safety-number", ama.EvaluateScript(`document.querySelector("#safety-number").textContent.match(/kofi: .*/)[0]`))
 
 		tablet.linkBrowser(laptop, "kofi", "tablet")
 		phone.WaitForText("#notices", "The device tablet was linked")

@@ -30,6 +30,7 @@ func (s *deviceSession) newAccountCommands() []*cobra.Command {
 		s.newCommand("revoke DEVICE", "Revoke a device, by name or ID, and refresh every group",
 			cobra.ExactArgs(1), s.withTarget(isUnrevoked, s.revokeDevice)),
 		s.newRequestErasureCommand(),
+		s.newSafetyNumberCommand(),
 		s.newCommand("status DEVICE", "Show a revocation and its pending groups", cobra.ExactArgs(1),
 			s.withTarget(isRevoked, s.showRevocation)),
 		s.newCommand("sync", "Catch up, finish pending revocations and print the state digest", cobra.NoArgs, s.withDevice(s.syncDevice)),

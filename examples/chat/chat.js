@@ -43,6 +43,7 @@ async function showHistory() {
 }
 
 function describeEvent({ kind, sender, plaintext, changes }) {
+  if (kind === "safety_number_changed") return `(the safety number of ${sender} has changed: compare it again)`;
   if (kind === "message") return `${sender}: ${new TextDecoder().decode(plaintext)}`;
   return `(${changes.map((change) => `${change.user} ${change.kind.replaceAll("_", " ")}`).join(", ") || kind})`;
 }
@@ -72,7 +73,7 @@ async function receiveEvents() {
     }
     const position = `${event.groupId}/${String(event.sequence).padStart(20, "0")}`;
     const [change] = event.changes; // One commit can give several members_changed events.
-    const item = [`history/${position}/${event.kind}${change ? `/${change.kind}/${change.user}` : ""}`, describeEvent(event)];
+    const item = [`history/${position}/${event.kind}${change ? `/${change.kind}/${change.user}` : `/${event.sender}`}`, describeEvent(event)];
     await session.writeItems([item]);
     listGroup(event.groupId);
     showHistoryItem(item);
@@ -111,6 +112,16 @@ handleSubmit("#create", async ({ user }, { target }) => {
 handleSubmit("#add", async ({ user }, { target }) => {
   await device.addMembers(groupSelect.value, [user]);
   target.reset();
+});
+handleSubmit("#verify", async ({ user }) => {
+  showText("#safety-number", "");
+  const ownUser = await device.getUser();
+  const describeNumber = async (owner) => {
+    const { digits, mismatchedGroupIds } = await device.getSafetyNumber(owner);
+    const warning = mismatchedGroupIds.length > 0 ? ` (not in the groups ${mismatchedGroupIds.map(formatGroup).join(", ")})` : "";
+    return `${owner}: ${digits}${warning}`;
+  };
+  showText("#safety-number", (await Promise.all([user, ownUser].map(describeNumber))).join("\n"));
 });
 handleSubmit("#approve", async ({ code }, { target }) => {
   await device.approveLink(code);

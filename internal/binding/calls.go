@@ -41,6 +41,13 @@ func (d *Device) ListMembers(groupID string) ([]string, error) {
 	return callGroup(groupID, d.device.ListMembers)
 }
 
+// GetSafetyNumber returns the number of the user with that exact ID, to compare with the one on that user's own device.
+// From this call on, each change gives the event "safety_number_changed", whose sender is that user.
+func (d *Device) GetSafetyNumber(ctx context.Context, user string) (*SafetyNumber, error) {
+	number, err := d.device.GetSafetyNumber(ctx, user)
+	return &SafetyNumber{number.Digits, ConvertList(number.MismatchedGroups, device.GroupID.String)}, err
+}
+
 // AddMembers adds users in one commit.
 func (d *Device) AddMembers(ctx context.Context, groupID string, users []string) (*Position, error) {
 	return appendRecord(groupID, func(id device.GroupID) (device.Position, error) {

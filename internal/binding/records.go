@@ -86,6 +86,14 @@ func convertEvent(source device.Event) *Event {
 	return event
 }
 
+// SafetyNumber identifies the keys of one user.
+type SafetyNumber struct {
+	// Eight blocks of five digits.
+	Digits string
+	// The groups in which the user's leaf has another number.
+	MismatchedGroupIDs []string
+}
+
 // DeviceInfo describes one of the user's devices.
 type DeviceInfo struct {
 	DeviceID, Name string

@@ -31,15 +31,16 @@ type (
 
 // The values of EventKind, MemberChangeKind and ObservationKind.
 const (
-	EventMessage         = inbox.EventMessage
-	EventGap             = inbox.EventGap
-	EventJoined          = inbox.EventJoined
-	EventRemoved         = inbox.EventRemoved
-	EventMalformedCommit = inbox.EventMalformedCommit
-	EventMembersChanged  = inbox.EventMembersChanged
-	EventRestored        = inbox.EventRestored
-	EventDeviceLinked    = inbox.EventDeviceLinked
-	EventDeviceRevoked   = inbox.EventDeviceRevoked
+	EventMessage             = inbox.EventMessage
+	EventGap                 = inbox.EventGap
+	EventJoined              = inbox.EventJoined
+	EventRemoved             = inbox.EventRemoved
+	EventMalformedCommit     = inbox.EventMalformedCommit
+	EventMembersChanged      = inbox.EventMembersChanged
+	EventRestored            = inbox.EventRestored
+	EventDeviceLinked        = inbox.EventDeviceLinked
+	EventDeviceRevoked       = inbox.EventDeviceRevoked
+	EventSafetyNumberChanged = inbox.EventSafetyNumberChanged
 
 	MemberAdded            = inbox.MemberAdded
 	MemberJoinedExternally = inbox.MemberJoinedExternally

@@ -16,7 +16,7 @@ import (
 // loadRows reads what Open needs beside the account's row, and replaces the damaged rows among those.
 func (d *Device) loadRows(source store.Store) error {
 	rows := &persist.IntactRows{Store: source}
-	err := cmp.Or(d.account.Load(rows), d.groups.Load(rows), d.session.LoadReceipts(rows))
+	err := cmp.Or(d.account.Load(rows), d.groups.Load(rows), d.session.LoadReceipts(rows), d.safetyNumbers.Load(rows))
 	invalidKeys, inboxErr := d.inbox.Load(source)
 	damagedKeys := append(rows.DamagedKeys, invalidKeys...)
 	if err = cmp.Or(err, inboxErr); err != nil || len(damagedKeys) == 0 {

@@ -16,6 +16,7 @@ import (
 	"korvel.example/korvel/internal/engine/outergroup"
 	"korvel.example/korvel/internal/engine/persist"
 	"korvel.example/korvel/internal/engine/refresher"
+	"korvel.example/korvel/internal/engine/safety"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
@@ -37,6 +38,8 @@ type Device struct {
 	groupPool *outergroup.Pool
 	groups    *grouptable.Table
 	refresher *refresher.Refresher
+
+	safetyNumbers safety.Tracker
 }
 
 // Open resumes the device in config.Store and connects it. It does not wait for the network, and

@@ -63,6 +63,7 @@ func (d *Device) buildGroups(domain *trust.Domain, capacityChanged *concurrency.
 	}, replica.Dependencies{
 		Session: d.session, Account: d.account, Writer: d.writer, Inbox: d.inbox, CapacityChanged: capacityChanged,
 		Keyring: d.keyring, MLSConfig: d.mlsConfig, Trust: domain, Limiter: shared.limiter, Commits: &shared.parsedCommits,
+		SafetyNumbers: &d.safetyNumbers,
 	})
 	d.groupPool = outergroup.NewPool(outergroup.Config{
 		SelfUpdateInterval: config.SelfUpdateInterval, DisableRefresh: hooks.DisableRefresh, DisableSharedRefresh: config.DisableSharedRefresh,

@@ -20,6 +20,9 @@ export interface Device {
   listGroups(): Promise<string[]>;
   /** Returns the users who read the group's next message. */
   listMembers(groupId: string): Promise<string[]>;
+  /** Returns the number of the user with that exact ID, to compare with the one on that user's own device.
+   * From this call on, each change gives the event "safety_number_changed", whose sender is that user. */
+  getSafetyNumber(user: string, options?: CallOptions): Promise<SafetyNumber>;
   /** Adds users in one commit. */
   addMembers(groupId: string, users: string[], options?: CallOptions): Promise<Position>;
   /** Removes users in one commit. */
@@ -105,6 +108,14 @@ export interface DeviceChange {
 export interface MemberChange {
   user: string;
   kind: MemberChangeKind;
+}
+
+/** SafetyNumber identifies the keys of one user. */
+export interface SafetyNumber {
+  /** Eight blocks of five digits. */
+  digits: string;
+  /** The groups in which the user's leaf has another number. */
+  mismatchedGroupIds: string[];
 }
 
 /** DeviceInfo describes one of the user's devices. */
@@ -236,7 +247,8 @@ export type EventKind =
   | "restored"
   | "members_changed"
   | "device_linked"
-  | "device_revoked";
+  | "device_revoked"
+  | "safety_number_changed";
 
 export type MemberChangeKind =
   | "added"

@@ -53,10 +53,13 @@ export async function runChecks() {
   requireEqual(formatChanges(await phone.undoAllMembershipChanges(laptopId, since)), "abena added undone,kwame added undone");
 
   const session = await openStore("replacement", user);
+  const number = await phone.getSafetyNumber(user);
+  requireEqual([/^(\d{5} ){7}\d{5}$/.test(number.digits), number.mismatchedGroupIds.length].join(), "true,0");
   const identity = { user, name: "replacement" };
   await requireError(session.recoverDevice(identity), "approval_required");
   const replacement = await session.recoverDevice({ ...identity, onCode: (code) => phone.approveRecovery(code) });
   await replacement.sync();
+  requireEqual((await replacement.getSafetyNumber(user)).digits === number.digits, false);
   requireEqual((await replacement.listGroups()).includes(group), true);
   await requireError(phone.send(group, "text"), "revoked");
 }

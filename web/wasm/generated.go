@@ -15,6 +15,7 @@ var deviceCalls = map[string]callSpecification{
 	"createGroup":              {(*binding.Device).CreateGroup, []string{}},
 	"listGroups":               {(*binding.Device).ListGroups, []string{}},
 	"listMembers":              {(*binding.Device).ListMembers, []string{"groupId"}},
+	"getSafetyNumber":          {(*binding.Device).GetSafetyNumber, []string{"user"}},
 	"addMembers":               {(*binding.Device).AddMembers, []string{"groupId", "users"}},
 	"removeMembers":            {(*binding.Device).RemoveMembers, []string{"groupId", "users"}},
 	"leaveGroup":               {(*binding.Device).LeaveGroup, []string{"groupId"}},

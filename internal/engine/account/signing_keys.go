@@ -71,6 +71,7 @@ func (a *Account) setRetiredSigningSeeds(seeds []byte, transfer *virtualclient.T
 	}
 	slices.Reverse(kept)
 	a.stored.RetiredSigningSeeds = slices.Concat(kept...)
+	a.keyring.SetIdentitySeeds(a.stored.RetiredSigningSeeds)
 }
 
 // buildNamedKeySet returns the escrow keys of the verified credentials of the device and of transfer, which may be nil.
@@ -125,6 +126,11 @@ func isOwnEscrowKey(issued *credential.Credential) bool {
 // GetSigningKeys returns the escrow keys that a leaf of the user may have had.
 func (a *Account) GetSigningKeys() []mls.KeyPair { return readLocked(a, a.listSigningKeys) }
 
+// GetIdentityKey returns the key of the user's safety number. The service cannot have chosen it: see acceptsEscrowKey.
+func (a *Account) GetIdentityKey() []byte {
+	return readLocked(a, func() []byte { return a.credential.GetEscrowKey() })
+}
+
 // copyEscrowSeed puts the escrow key into the account's row too. No other party may hold it, and without it the device
 // could link no sibling after damage to the row of its derivation epoch. The caller holds the mutex.
 func (a *Account) copyEscrowSeed() {
@@ -134,6 +140,7 @@ func (a *Account) copyEscrowSeed() {
 		}
 		if seed := epoch.ExportSigningKey().Private[:ed25519.SeedSize]; !bytes.Contains(a.stored.RetiredSigningSeeds, seed) {
 			a.stored.RetiredSigningSeeds = slices.Concat(a.stored.RetiredSigningSeeds, seed)
+			a.keyring.SetIdentitySeeds(a.stored.RetiredSigningSeeds)
 		}
 	}
 }

@@ -60,6 +60,7 @@ func (a *Account) Load(source store.Store) (err error) {
 	if a.credential, err = credential.Parse(a.stored.Credential); err != nil {
 		return err
 	}
+	a.keyring.SetIdentitySeeds(a.stored.RetiredSigningSeeds)
 	loadEpoch := func(_ string, value []byte) error { return a.keyring.Load(value) }
 	return cmp.Or(a.trustIssuers(), source.Scan(persist.KeyringPrefix, loadEpoch), source.Scan(persist.PendingPrefix, a.loadPending))
 }

@@ -49,12 +49,14 @@ const (
 	// EventDeviceLinked and EventDeviceRevoked report a change of the user's other devices. They have no Group.
 	EventDeviceLinked
 	EventDeviceRevoked
+	// EventSafetyNumberChanged reports that the leaf of Sender has another safety number from Epoch on.
+	EventSafetyNumberChanged
 )
 
 var eventKindNames = map[EventKind]string{
 	EventMessage: "message", EventGap: "gap", EventJoined: "joined", EventRemoved: "removed", EventMalformedCommit: "malformed_commit",
 	EventMembersChanged: "members_changed", EventRestored: "restored",
-	EventDeviceLinked: "device_linked", EventDeviceRevoked: "device_revoked",
+	EventDeviceLinked: "device_linked", EventDeviceRevoked: "device_revoked", EventSafetyNumberChanged: "safety_number_changed",
 }
 
 // String returns the kind's name in snake case.

@@ -24,6 +24,7 @@ const (
 	LostTreePrefix      = "lost-tree/"
 	RecoveryPrefix      = "recovery/"
 	InboxPrefix         = "inbox/"
+	SafetyNumberPrefix  = "safety-number/"
 )
 
 // EncodeChange returns the change that stores message under key.

@@ -14,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/persist"
+	"korvel.example/korvel/internal/engine/safety"
 	"korvel.example/korvel/internal/engine/session"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
@@ -63,6 +64,7 @@ type Dependencies struct {
 	Trust           *trust.Domain
 	Limiter         *cpulimit.Limiter
 	Commits         *CommitCache
+	SafetyNumbers   *safety.Tracker
 }
 
 // Pool is what the replicas of one device share: their dependencies, and the limits of their memory.
@@ -78,6 +80,7 @@ type Pool struct {
 	trust           *trust.Domain
 	limiter         *cpulimit.Limiter
 	commits         *CommitCache
+	safetyNumbers   *safety.Tracker
 
 	stateCache stateCache
 	// queuedBytes is the size of all queues.
@@ -89,7 +92,7 @@ func NewPool(config Config, deps Dependencies) *Pool {
 	return &Pool{
 		config: config, session: deps.Session, account: deps.Account, writer: deps.Writer, inbox: deps.Inbox,
 		capacityChanged: deps.CapacityChanged, keyring: deps.Keyring, mlsConfig: deps.MLSConfig, trust: deps.Trust,
-		limiter: deps.Limiter, commits: deps.Commits,
+		limiter: deps.Limiter, commits: deps.Commits, safetyNumbers: deps.SafetyNumbers,
 	}
 }
 

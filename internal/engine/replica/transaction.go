@@ -73,7 +73,7 @@ type Transaction struct {
 	restore *korvelv1.Restore
 	// isOutsideMembership is set if the transaction only skips records after the user's removal.
 	isOutsideMembership bool
-	// removalChanges holds the writes of rememberRemoval and discardStoredState.
+	// removalChanges holds the writes of rememberRemoval, discardStoredState and reportSafetyNumbers.
 	removalChanges []store.Change
 }
 
@@ -216,6 +216,7 @@ func (t *Transaction) enterEpoch(next *mls.Group, ownLeaf *mls.LeafNode, operati
 	for _, proposal := range t.proposed {
 		t.operations = append(t.operations, proposal.operation)
 	}
+	t.reportSafetyNumbers(next)
 	t.mls, t.proposals, t.pendingCommit, t.proposed, t.wrapTable = next, nil, nil, nil, nil
 	t.earlierRecoveryKey, t.recovery, t.isCommitOptional = nil, nil, false
 	t.EnterEpoch(next.Epoch(), uint32(next.Tree().MemberCount()))

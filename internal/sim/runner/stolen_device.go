@@ -121,7 +121,7 @@ func (t *theft) recordStolenCommit(actionName string, commit []byte) {
 		t.record.MalformedCommits = append(t.record.MalformedCommits, history.ComputeDigest(commit))
 	case stolen.ActionSelectiveCommit:
 		t.record.SelectiveCommits = append(t.record.SelectiveCommits, history.ComputeDigest(commit))
-	case stolen.ActionHijackLeaf:
+	case stolen.ActionHijackLeaf, stolen.ActionChangeSafetyNumber:
 		t.record.HijackingCommits = append(t.record.HijackingCommits, history.ComputeDigest(commit))
 	}
 }

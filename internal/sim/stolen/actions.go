@@ -32,9 +32,10 @@ const (
 
 // Names of the actions whose commits lock devices out of a group.
 const (
-	ActionHijackLeaf      = "hijack_leaf"
-	ActionMalformedCommit = "malformed_commit"
-	ActionSelectiveCommit = "selective_commit"
+	ActionHijackLeaf         = "hijack_leaf"
+	ActionMalformedCommit    = "malformed_commit"
+	ActionSelectiveCommit    = "selective_commit"
+	ActionChangeSafetyNumber = "change_safety_number"
 )
 
 // Outcome counts the write requests of an action.
@@ -53,18 +54,19 @@ type (
 )
 
 var actions = map[string]action{
-	"send":                applyToSampledGroups((*actionRun).sendMessage),
-	"commit":              applyToSampledGroups((*actionRun).commitDerivedLeaf),
-	ActionHijackLeaf:      applyToSampledGroups((*actionRun).commitRandomLeaf),
-	ActionMalformedCommit: applyToSampledGroups((*actionRun).commitWrongConfirmationTag),
-	ActionSelectiveCommit: applyToSampledGroups((*actionRun).commitWrongPathSecret),
-	"rejoin":              applyToSampledGroups((*actionRun).commitExternally),
-	"create_groups":       applyToSampledGroups((*actionRun).createGroup),
-	"upload_key_packages": (*actionRun).uploadKeyPackages,
-	"race_inner_commits":  (*actionRun).commitInner,
-	"revoke_owner":        (*actionRun).revokeSiblings,
-	"erase_owner":         (*actionRun).requestSiblingErasures,
-	"flood_account_log":   (*actionRun).floodAccountLog,
+	"send":                   applyToSampledGroups((*actionRun).sendMessage),
+	"commit":                 applyToSampledGroups((*actionRun).commitDerivedLeaf),
+	ActionHijackLeaf:         applyToSampledGroups((*actionRun).commitRandomLeaf),
+	ActionMalformedCommit:    applyToSampledGroups((*actionRun).commitWrongConfirmationTag),
+	ActionSelectiveCommit:    applyToSampledGroups((*actionRun).commitWrongPathSecret),
+	ActionChangeSafetyNumber: applyToSampledGroups((*actionRun).commitLeafWithoutIdentityProof),
+	"rejoin":                 applyToSampledGroups((*actionRun).commitExternally),
+	"create_groups":          applyToSampledGroups((*actionRun).createGroup),
+	"upload_key_packages":    (*actionRun).uploadKeyPackages,
+	"race_inner_commits":     (*actionRun).commitInner,
+	"revoke_owner":           (*actionRun).revokeSiblings,
+	"erase_owner":            (*actionRun).requestSiblingErasures,
+	"flood_account_log":      (*actionRun).floodAccountLog,
 }
 
 // HasAction reports whether Perform accepts actionName.

@@ -121,6 +121,15 @@ func (r *actionRun) commitRandomLeaf(ctx context.Context, group *heldGroup) erro
 	return r.commitFromState(ctx, group, group.current)
 }
 
+// commitLeafWithoutIdentityProof is commitRandomLeaf with other extensions, so the leaf has another safety number.
+func (r *actionRun) commitLeafWithoutIdentityProof(ctx context.Context, group *heldGroup) error {
+	result, err := group.current.Commit(mls.CommitOptions{Leaf: mls.LeafOptions{Extensions: generatePadding(mls.ExtensionApplicationID, 1)}})
+	if err != nil {
+		return err
+	}
+	return r.submitCommit(ctx, group, group.current, result)
+}
+
 // commitWrongConfirmationTag sends a commit that passes the service's public
 // validation but that no member can follow, because its init secret is random.
 func (r *actionRun) commitWrongConfirmationTag(ctx context.Context, group *heldGroup) error {

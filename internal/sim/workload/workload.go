@@ -82,7 +82,7 @@ var (
 	stolenActions = []string{
 		"send", "commit", "hijack_leaf", "upload_key_packages", "create_groups",
 		"race_inner_commits", "rejoin", "malformed_commit", "selective_commit", "revoke_owner", "erase_owner",
-		"flood_account_log",
+		"flood_account_log", "change_safety_number",
 		ActionChangeMembers, ActionReplaceLeaves, ActionEmptyGroups,
 	}
 )
