@@ -28,3 +28,7 @@ func TestInvalidInputAbortAndStorage(t *testing.T) {
 func TestTheftReviewAndRecovery(t *testing.T) {
 	runInEachBrowser(t, func(p chatPage) { p.runChecks("theft_checks.js") })
 }
+
+func TestItemsFollowTheCallsOrderAndOutliveALockout(t *testing.T) {
+	runInEachBrowser(t, func(p chatPage) { p.runChecks("item_checks.js") })
+}

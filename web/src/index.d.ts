@@ -46,7 +46,7 @@ export interface Session {
    * approval and signs in again. Without onCode it then rejects with "approval_required".
    */
   recoverDevice(options: NewDeviceOptions & { onCode?(code: string): void }): Promise<Device>;
-  /** Stores the application's own data, encrypted, atomically and durably. A null value deletes its key. */
+  /** Stores the application's own data, encrypted, atomically, durably and in the order of the calls. A null value deletes its key. */
   writeItems(items: [key: string, value: string | null][]): Promise<void>;
   /** Returns the items whose keys start with prefix, in the order of their UTF-8 keys. */
   listItems(prefix?: string): Promise<[key: string, value: string][]>;

@@ -10,6 +10,8 @@ const goCalls = new Map();
 const signIns = new Map();
 let lastSignInId = 0;
 let isClosing = false;
+// Encryptions can finish in any order, so each write of items waits for the previous one.
+let lastItemWrite = Promise.resolve();
 
 const host = (globalThis.korvelHost = {
   database,
@@ -88,11 +90,14 @@ const workerMethods = {
   close: stopDevice,
   async erase(callId) {
     await stopDevice(callId).catch(() => {}); // State that failed to save is about to be deleted.
+    await lastItemWrite;
     await database.erase().catch(throwStorageError);
   },
   async writeItems(_, [items]) {
     const changes = items.map(([key, value]) => [encodeText(key), value === null ? null : encodeText(value)]);
-    await database.writeChanges(APPLICATION_TABLE, changes).catch(throwStorageError);
+    const write = lastItemWrite.then(() => database.writeChanges(APPLICATION_TABLE, changes));
+    lastItemWrite = write.catch(() => {});
+    await write.catch(throwStorageError);
   },
   async listItems(_, [prefix]) {
     const entries = await database.scanPrefix(APPLICATION_TABLE, encodeText(prefix)).catch(throwStorageError);

@@ -62,8 +62,9 @@ func (s databaseStore) Write(changes []store.Change) error {
 	return err
 }
 
-// Erase implements store.Eraser. It also deletes the application's items and replaces the encryption key.
-func (s databaseStore) Erase() error {
+// EraseWithApplicationData also deletes the application's items and replaces the encryption key. store.Erase, which an
+// unsigned refusal can cause on a full disk, must keep them.
+func (s databaseStore) EraseWithApplicationData() error {
 	_, err := s.callMethod("erase")
 	return err
 }

@@ -54,9 +54,18 @@ func (s *Session) watchForErasure(cause error) {
 	c.erasureWatcher.Start(config, func(err error) { s.config.Logger.Warn("erasure failed", "error", err) })
 }
 
+// applicationDataEraser is a store that also holds the application's data, as that of a browser does.
+type applicationDataEraser interface {
+	EraseWithApplicationData() error
+}
+
 // EraseOnRequest deletes everything in source, and makes CheckLockout return ErrErased.
 func EraseOnRequest(source store.Store) error {
-	if err := store.Erase(source); err != nil {
+	eraseStore := func() error { return store.Erase(source) }
+	if eraser, isEraser := source.(applicationDataEraser); isEraser {
+		eraseStore = eraser.EraseWithApplicationData
+	}
+	if err := eraseStore(); err != nil {
 		return fmt.Errorf("%w: erasing the store on request: %w", failure.ErrStorage, err)
 	}
 	// Without this row, Open returns ErrNotEnrolled instead of ErrErased.
