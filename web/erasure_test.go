@@ -34,10 +34,12 @@ func TestErasureLeavesNothingInTheBrowsersFiles(t *testing.T) {
 	directory := filepath.Join(siteDirectory, "tmp")
 	requireValue(0, installSite())
 	requireValue(0, os.MkdirAll(directory, 0o700))
-	t.Setenv("TMPDIR", directory)
-	t.Setenv("GOTMPDIR", directory)
+	for _, variable := range []string{"TMPDIR", "GOTMPDIR"} { // t.Setenv would refuse the parallel subtests.
+		previous := os.Getenv(variable)
+		requireValue(0, os.Setenv(variable, directory))
+		t.Cleanup(func() { requireValue(0, os.Setenv(variable, previous)) })
+	}
 	browsertest.RunInEachBrowser(t, func(t *testing.T, openPage browsertest.OpenFunc) {
-		t.Parallel()
 		p := startChatPage(t, openPage)
 		p.runChecks("erasure_checks.js")
 		name := requireValue(hex.DecodeString(p.EvaluateScript("entryName")))
