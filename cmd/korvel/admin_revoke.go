@@ -46,11 +46,6 @@ func (s *adminSession) newRevokeCommand() *cobra.Command {
 	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}",
 		"Revoke devices, by name or ID, and wait until they are locked out and no restore can reverse that", parseTargets,
 		func(ctx context.Context, _ []string) (err error) {
-			if path != "" {
-				if ctx, err = s.beginJob(ctx); err != nil {
-					return err
-				}
-			}
 			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
 				return s.revokeTarget(ctx, target, selectKey)
 			})

@@ -16,7 +16,6 @@ import (
 	"korvel.example/korvel/internal/service/admin"
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/service/signin"
-	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
@@ -87,18 +86,6 @@ func newSignInError(err error) error {
 		err = fmt.Errorf(`%w. Meanwhile an operator can revoke with "korvel admin revoke --operator-config"`, err)
 	}
 	return adminError{err, adminExitDenied}
-}
-
-// beginJob returns a context whose revocations need no further sign-in, however long they take.
-func (s *adminSession) beginJob(ctx context.Context) (context.Context, error) {
-	if s.operatorConfigPath != "" {
-		return ctx, nil
-	}
-	job, err := s.client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})
-	if err != nil {
-		return nil, err
-	}
-	return admin.AttachJob(ctx, job), nil
 }
 
 // operatorConnection gives the calls of an admin.OperatorConnection retries and exit codes.

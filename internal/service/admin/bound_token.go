@@ -112,8 +112,6 @@ func checkTokenBinding(identity *signin.Identity, proof *servicepb.Administrator
 	} else if isDeviceNonce(identity.Nonce) {
 		return status.Errorf(codes.Unauthenticated,
 			"%s: claim nonce has 43 base64url digits, which bind the token to an action on a device", staleSignInPrefix)
-	} else if _, isJob := request.(*korvelv1.BeginRevocationJobRequest); isJob { // Each of its revocations is signed.
-		return nil
 	}
 	signed, err := readSignedRequest(identity.Nonce, proof)
 	if err == nil && signed != nil && !coversRequest(signed, request) {

@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/service/admin"
 	"korvel.example/korvel/internal/service/signin"
@@ -38,7 +35,6 @@ func TestOldSignInOnlyReads(t *testing.T) {
 	client, ctx, target := korvelgrpc.NewAdminClient(dialNode(t)), newAgedContext(t, 2*maxSignInAge), enrolRevocationTarget(t, user)
 	for name, err := range map[string]error{
 		"RevokeDevice":          selectError(client.RevokeDevice(ctx, target)),
-		"BeginRevocationJob":    selectError(client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})),
 		"DecideReview":          selectError(client.DecideReview(ctx, &korvelv1.DecideReviewRequest{User: user, DeviceKey: target.DeviceKey})),
 		"UndoMembershipChanges": selectError(client.UndoMembershipChanges(ctx, &korvelv1.UndoMembershipChangesRequest{User: user})),
 		"ApproveRecovery":       selectError(client.ApproveRecovery(ctx, &korvelv1.ApproveAccountRecoveryRequest{User: user})),
@@ -52,38 +48,6 @@ func TestOldSignInOnlyReads(t *testing.T) {
 	if err != nil || summary.Deactivated || len(summary.Revocations) > 0 {
 		t.Errorf("GetAccount returned %v, %v, expected an unchanged account", summary, err)
 	}
-}
-
-func TestJobIsCheckedOnceAndOnlyRevokes(t *testing.T) {
-	client, target := korvelgrpc.NewAdminClient(dialNode(t)), enrolRevocationTarget(t, "job")
-	otherNode, err := grpc.NewClient("passthrough:///"+shared.Cluster.ClientAddresses()[2], grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(shared.Cluster.ClientTLSConfig())))
-	requireNoError(t, err)
-	defer otherNode.Close()
-	var ctx context.Context
-	var job *korvelv1.RevocationJob
-	for margin := 2 * time.Second; job == nil; margin *= 2 { // A slow machine needs a larger margin.
-		ctx = newAgedContext(t, maxSignInAge-margin)
-		if job, err = client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{}); !admin.IsStaleSignIn(err) {
-			requireNoError(t, err)
-		}
-	}
-	for ; !admin.IsStaleSignIn(err); time.Sleep(50 * time.Millisecond) {
-		requireNoError(t, err)
-		_, err = client.BeginRevocationJob(ctx, &korvelv1.BeginRevocationJobRequest{})
-	}
-	jobContext, forgedJob := admin.AttachJob(ctx, job), &korvelv1.RevocationJob{Grant: job.Grant[:len(job.Grant)-8] + "AAAAAAAA"}
-	for name, err := range map[string]error{
-		"another token":  selectError(client.RevokeDevice(admin.AttachJob(newAgedContext(t, 2*maxSignInAge), job), target)),
-		"a forged grant": selectError(client.RevokeDevice(admin.AttachJob(ctx, forgedJob), target)),
-		"a further job":  selectError(client.BeginRevocationJob(jobContext, &korvelv1.BeginRevocationJobRequest{})),
-		"a deactivation": selectError(client.DeactivateAccount(jobContext, &korvelv1.DeactivateAccountRequest{User: target.User})),
-	} {
-		if !admin.IsStaleSignIn(err) {
-			t.Errorf("%s returned %v, expected a refusal of the sign-in's age", name, err)
-		}
-	}
-	requireNoError(t, selectError(korvelgrpc.NewAdminClient(otherNode).RevokeDevice(jobContext, target)))
 }
 
 func testOldSignInIsRepeated(p consolePage) {

@@ -25,8 +25,6 @@ import (
 type Config struct {
 	Router shard.Router
 	Authenticator
-	// BeginJob calls Authenticator.BeginJob on a data node.
-	BeginJob         func(ctx context.Context, idToken string) (grant string, _ error)
 	GetClusterStatus func(context.Context) cluster.Status
 	Metrics          prometheus.Gatherers
 }
@@ -99,9 +97,6 @@ func readProof(ctx context.Context) *servicepb.AdministratorProof {
 	proof := &servicepb.AdministratorProof{}
 	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) == 1 && strings.HasPrefix(values[0], "Bearer ") {
 		proof.IdToken = strings.TrimPrefix(values[0], "Bearer ")
-	}
-	if values := metadata.ValueFromIncomingContext(ctx, jobMetadataKey); len(values) == 1 {
-		proof.JobGrant = values[0]
 	}
 	if values := metadata.ValueFromIncomingContext(ctx, signedRequestMetadataKey); len(values) == 1 {
 		proof.SignedRequest = []byte(values[0])

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"fmt"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 	"korvel.example/korvel/internal/cluster"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/engine"
-	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/service/account/accountservice"
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -72,9 +69,7 @@ func TestCompromisedGateway(t *testing.T) {
 func testGatewayIsNoAdministrator(g compromisedGateway) {
 	const administrator = signin.DevelopmentAdministrator
 	deviceKey := new(enrolUser(g.ctx, g.T, g.Fixture, "ama").ID())[:]
-	identity := mustSucceed(pki.LoadIdentity(filepath.Dir(g.Cluster.Nodes()[1].ConfigPath)))
 	oldToken, token := mustSucceed(g.Cluster.IssueAgedToken(administrator, 10*time.Minute)), mustSucceed(g.Cluster.IssueAgedToken(administrator, 0))
-	ownGrant := mustSucceed(identity.SignGrant(fmt.Sprintf("revocation job %x", sha256.Sum256([]byte(oldToken))), time.Now().Add(time.Hour)))
 	revocation := &korvelv1.Request{Body: &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: deviceKey}}}
 	approval := &korvelv1.ApproveRecoveryRequest{KeyFingerprint: korvelv1.ComputeKeyFingerprint("ama", deviceKey)}
 	buildRequest := func(request *korvelv1.Request, proof *servicepb.AdministratorProof) *servicepb.DeviceRequest {
@@ -83,7 +78,7 @@ func testGatewayIsNoAdministrator(g compromisedGateway) {
 	for _, request := range []*korvelv1.Request{{Body: &korvelv1.Request_ApproveRecovery{ApproveRecovery: approval}}, revocation, nil} {
 		for name, proof := range map[string]*servicepb.AdministratorProof{
 			"no token": nil, "a user's token": {IdToken: mustSucceed(g.Cluster.IssueAgedToken("kofi", 0))},
-			"an old sign-in": {IdToken: oldToken}, "the gateway's own grant": {IdToken: oldToken, JobGrant: ownGrant},
+			"an old sign-in": {IdToken: oldToken},
 		} {
 			g.expectCode(fmt.Sprintf("%T with %s", request.GetBody(), name), buildRequest(request, proof), korvelv1.Error_PERMISSION_DENIED)
 		}

@@ -269,10 +269,10 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		EvictionDelay: policy.EvictionDelay.Duration, Metrics: n.accountMetrics, Logger: n.logger,
 		ReadTime: n.clock.readTime, ObtainTime: n.clock.obtainTime,
 		ChallengeKey:              n.secrets.Load().keys.DeriveStorageKey("sign-in challenges"),
-		AuthenticateAdministrator: n.buildAuthenticator().AuthenticateForAccount,
+		AuthenticateAdministrator: admin.Authenticator{SignIn: n.signIn}.AuthenticateForAccount,
 	}
 	groups := groupservice.Config{
-		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom,
+		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom, IsOnline: publisher.IsOnline,
 		IssuerKeys: &n.secrets, SenderKey: n.secrets.Load().keys.Sender, Publish: publisher.PublishGroupEvents,
 		SignVoucher: n.secrets.SignVoucher, RequestIssuerKeys: n.requestIssuerPoll,
 		SegmentAge: n.config.Storage.SegmentAge.Duration, MaxSealWait: 3 * policy.SiblingTimeout.Duration,
@@ -328,11 +328,10 @@ func (n *node) startServers(listener net.Listener) error {
 		Zone: n.member.GetZone(), ClientAddress: n.config.GetClientAddress(), IsGatewayOnly: n.config.GatewayOnly,
 		MaxPushDelay: cmp.Or(n.config.Service.MaxPushDelay.Duration, defaultMaxPushDelay), Retention: n.config.Service.Retention.Duration,
 	})
-	n.serveJobs()
 	n.server = gateway.NewServer(n.gateway, listener, n.secrets.newClientTLSConfig())
 	healthpb.RegisterHealthServer(n.server.GRPC, healthServer{node: n})
 	adminServer := admin.NewServer(admin.Config{Router: n.member.Router(), GetClusterStatus: n.member.GetStatus,
-		Authenticator: n.buildAuthenticator(), BeginJob: n.beginJob, Metrics: prometheus.Gatherers{n.buildRegistry()}})
+		Authenticator: admin.Authenticator{SignIn: n.signIn}, Metrics: prometheus.Gatherers{n.buildRegistry()}})
 	korvelgrpc.RegisterAdminServer(n.server.GRPC, adminServer)
 	reflection.Register(n.server.GRPC)
 	go n.server.Serve()

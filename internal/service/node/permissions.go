@@ -38,7 +38,7 @@ var rolePermissions = map[pki.Role]cluster.Permissions{
 			shard.KindAccount: slices.Concat(deliveryMethods, gatewayAccountMethods, helpDeskMethods),
 			shard.KindGroup:   slices.Concat(deliveryMethods, gatewayGroupMethods),
 		},
-		NodeMethods: []shard.Method{servicepb.NodeMethodRetainUsers, servicepb.NodeMethodGetMetrics, nodeMethodGetIssuerList, nodeMethodBeginJob},
+		NodeMethods: []shard.Method{servicepb.NodeMethodRetainUsers, servicepb.NodeMethodGetMetrics, nodeMethodGetIssuerList},
 	},
 	pki.RoleOperator: {
 		ShardMethods: map[shard.Kind][]shard.Method{

@@ -46,7 +46,6 @@ func testGatewayReusesNoToken(g compromisedGateway) {
 	}
 	code := korvelv1.FormatRecoveryCode("yaw", korvelv1.ComputeKeyFingerprint("yaw", victimKey))
 	forwardCall(g, calls, token, gateway.GetAccount, &korvelv1.GetAccountRequest{User: "abena"})
-	forwardCall(g, calls, token, gateway.BeginRevocationJob, &korvelv1.BeginRevocationJobRequest{})
 	forwardCall(g, calls, token, gateway.RevokeDevice, &korvelv1.RevokeDeviceRequest{User: "yaw", DeviceKey: lostKey})
 	forwardCall(g, calls, token, gateway.UndoMembershipChanges,
 		&korvelv1.UndoMembershipChangesRequest{User: "yaw", DeviceKey: lostKey, GroupIds: [][]byte{make([]byte, korvelv1.GroupIDBytes)}})

@@ -35,6 +35,8 @@ const (
 	MethodReportGateway
 	MethodOffer
 	MethodReportUnattended
+	MethodRevocationBatch
+	MethodSelectOfflineGroups
 
 	// FirstServiceMethod is the lowest value for a method that a service defines for itself.
 	FirstServiceMethod shard.Method = 32
@@ -62,6 +64,10 @@ var (
 	ResolveJoins = NewStub[ResolveJoinRequest, MembershipReports](MethodResolveJoin).WithClass(traffic.Revocation)
 	Seal         = NewStub[SealRequest, Empty](MethodSeal).WithClass(traffic.Revocation)
 	Evict        = NewStub[EvictRequest, Empty](MethodEvict).WithClass(traffic.Revocation)
+
+	ApplyRevocationBatch = NewStub[RevocationBatch, Empty](MethodRevocationBatch).WithClass(traffic.Revocation)
+	// SelectOfflineGroups returns those of the groups in which no member has a connected device.
+	SelectOfflineGroups = NewStub[GroupIDs, GroupIDs](MethodSelectOfflineGroups)
 )
 
 // Message is a pointer to the generated message type T.

@@ -71,7 +71,7 @@ func (x ExpediteResponse_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExpediteResponse_Verdict.Descriptor instead.
 func (ExpediteResponse_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Caller is the identity that a gateway authenticated.
@@ -99,8 +99,10 @@ type Caller struct {
 	// The highest revocation count at which the device is known to have been active. A revoked device's
 	// revocation_count can include its own revocation, and this cannot.
 	ActiveRevocationCount uint64 `protobuf:"varint,13,opt,name=active_revocation_count,json=activeRevocationCount,proto3" json:"active_revocation_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Only for an administrator: the korvel.v1.RevocationJob that makes the request.
+	JobId         string `protobuf:"bytes,38,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -224,6 +226,13 @@ func (x *Caller) GetActiveRevocationCount() uint64 {
 	return 0
 }
 
+func (x *Caller) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
 type DeviceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Caller  *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -307,8 +316,6 @@ func (x *DeviceRequest) GetAdministratorProof() *AdministratorProof {
 type AdministratorProof struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	IdToken string                 `protobuf:"bytes,1,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
-	// As in korvel.v1.RevocationJob, if the call has one.
-	JobGrant string `protobuf:"bytes,2,opt,name=job_grant,json=jobGrant,proto3" json:"job_grant,omitempty"`
 	// The call's metadata "korvel-request-bin", if it has one.
 	SignedRequest []byte `protobuf:"bytes,3,opt,name=signed_request,json=signedRequest,proto3" json:"signed_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -348,13 +355,6 @@ func (*AdministratorProof) Descriptor() ([]byte, []int) {
 func (x *AdministratorProof) GetIdToken() string {
 	if x != nil {
 		return x.IdToken
-	}
-	return ""
-}
-
-func (x *AdministratorProof) GetJobGrant() string {
-	if x != nil {
-		return x.JobGrant
 	}
 	return ""
 }
@@ -1161,6 +1161,114 @@ func (x *OfferRequest) GetGroupIds() [][]byte {
 	return nil
 }
 
+// RevocationBatch holds the requests of many users of revocation jobs for one group shard, which handles its fields in
+// order. Each account shard has one batch in flight to it, and repeats a failed one. Any other revocation calls Seal,
+// Evict and Offer, and must not wait behind the batches.
+type RevocationBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A seal without device_keys is of a user who keeps no device. The same or a later batch evicts that user.
+	Seals         []*SealRequest  `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
+	Evictions     []*EvictRequest `protobuf:"bytes,2,rep,name=evictions,proto3" json:"evictions,omitempty"`
+	Offers        []*OfferRequest `protobuf:"bytes,3,rep,name=offers,proto3" json:"offers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationBatch) Reset() {
+	*x = RevocationBatch{}
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationBatch) ProtoMessage() {}
+
+func (x *RevocationBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationBatch.ProtoReflect.Descriptor instead.
+func (*RevocationBatch) Descriptor() ([]byte, []int) {
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RevocationBatch) GetSeals() []*SealRequest {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *RevocationBatch) GetEvictions() []*EvictRequest {
+	if x != nil {
+		return x.Evictions
+	}
+	return nil
+}
+
+func (x *RevocationBatch) GetOffers() []*OfferRequest {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+type GroupIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupIds      [][]byte               `protobuf:"bytes,1,rep,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupIDs) Reset() {
+	*x = GroupIDs{}
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupIDs) ProtoMessage() {}
+
+func (x *GroupIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupIDs.ProtoReflect.Descriptor instead.
+func (*GroupIDs) Descriptor() ([]byte, []int) {
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GroupIDs) GetGroupIds() [][]byte {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
 // UnattendedGroups lists groups in which no other member commits the Replacement of user.
 type UnattendedGroups struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1172,7 +1280,7 @@ type UnattendedGroups struct {
 
 func (x *UnattendedGroups) Reset() {
 	*x = UnattendedGroups{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1292,7 @@ func (x *UnattendedGroups) String() string {
 func (*UnattendedGroups) ProtoMessage() {}
 
 func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[14]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1305,7 @@ func (x *UnattendedGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnattendedGroups.ProtoReflect.Descriptor instead.
 func (*UnattendedGroups) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnattendedGroups) GetUser() string {
@@ -1229,7 +1337,7 @@ type ExpediteRequest struct {
 
 func (x *ExpediteRequest) Reset() {
 	*x = ExpediteRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1349,7 @@ func (x *ExpediteRequest) String() string {
 func (*ExpediteRequest) ProtoMessage() {}
 
 func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[15]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1362,7 @@ func (x *ExpediteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteRequest.ProtoReflect.Descriptor instead.
 func (*ExpediteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExpediteRequest) GetGroupId() []byte {
@@ -1295,7 +1403,7 @@ type ExpediteResponse struct {
 
 func (x *ExpediteResponse) Reset() {
 	*x = ExpediteResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1415,7 @@ func (x *ExpediteResponse) String() string {
 func (*ExpediteResponse) ProtoMessage() {}
 
 func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[16]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1428,7 @@ func (x *ExpediteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpediteResponse.ProtoReflect.Descriptor instead.
 func (*ExpediteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpediteResponse) GetVerdicts() []ExpediteResponse_Verdict {
@@ -1351,7 +1459,7 @@ type GroupEvent struct {
 
 func (x *GroupEvent) Reset() {
 	*x = GroupEvent{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1471,7 @@ func (x *GroupEvent) String() string {
 func (*GroupEvent) ProtoMessage() {}
 
 func (x *GroupEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[17]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1484,7 @@ func (x *GroupEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEvent.ProtoReflect.Descriptor instead.
 func (*GroupEvent) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupEvent) GetGroupId() []byte {
@@ -1442,7 +1550,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1562,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[18]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1575,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseRequest) GetGatewayId() uint64 {
@@ -1503,7 +1611,7 @@ type RevokedDevice struct {
 
 func (x *RevokedDevice) Reset() {
 	*x = RevokedDevice{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1623,7 @@ func (x *RevokedDevice) String() string {
 func (*RevokedDevice) ProtoMessage() {}
 
 func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[19]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1636,7 @@ func (x *RevokedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedDevice.ProtoReflect.Descriptor instead.
 func (*RevokedDevice) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokedDevice) GetUser() string {
@@ -1572,7 +1680,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1692,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[20]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1705,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseGrant) GetCursor() uint64 {
@@ -1651,7 +1759,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1771,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[21]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1784,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeviceState) GetError() *v1.Error {
@@ -1752,7 +1860,7 @@ type HeadsRequest struct {
 
 func (x *HeadsRequest) Reset() {
 	*x = HeadsRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1872,7 @@ func (x *HeadsRequest) String() string {
 func (*HeadsRequest) ProtoMessage() {}
 
 func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[22]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1885,7 @@ func (x *HeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsRequest.ProtoReflect.Descriptor instead.
 func (*HeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeadsRequest) GetUsers() []string {
@@ -1823,7 +1931,7 @@ type HeadsResponse struct {
 
 func (x *HeadsResponse) Reset() {
 	*x = HeadsResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1943,7 @@ func (x *HeadsResponse) String() string {
 func (*HeadsResponse) ProtoMessage() {}
 
 func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[23]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1956,7 @@ func (x *HeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadsResponse.ProtoReflect.Descriptor instead.
 func (*HeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeadsResponse) GetAccounts() []*v1.AccountUpdate {
@@ -1888,7 +1996,7 @@ type RenewalRequest struct {
 
 func (x *RenewalRequest) Reset() {
 	*x = RenewalRequest{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2008,7 @@ func (x *RenewalRequest) String() string {
 func (*RenewalRequest) ProtoMessage() {}
 
 func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[24]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2021,7 @@ func (x *RenewalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalRequest.ProtoReflect.Descriptor instead.
 func (*RenewalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RenewalRequest) GetShardId() uint32 {
@@ -1931,7 +2039,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2051,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[25]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2064,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{27}
 }
 
 // ChunkedResponse is an encoded korvel.v1.Response: the concatenation of its chunks.
@@ -1969,7 +2077,7 @@ type ChunkedResponse struct {
 
 func (x *ChunkedResponse) Reset() {
 	*x = ChunkedResponse{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2089,7 @@ func (x *ChunkedResponse) String() string {
 func (*ChunkedResponse) ProtoMessage() {}
 
 func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[26]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2102,7 @@ func (x *ChunkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkedResponse.ProtoReflect.Descriptor instead.
 func (*ChunkedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{26}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChunkedResponse) GetChunks() []*Chunk {
@@ -2015,7 +2123,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2135,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_servicepb_service_proto_msgTypes[27]
+	mi := &file_internal_service_servicepb_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2148,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{27}
+	return file_internal_service_servicepb_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2061,7 +2169,7 @@ var File_internal_service_servicepb_service_proto protoreflect.FileDescriptor
 
 const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\n" +
-	"(internal/service/servicepb/service.proto\x12\x0ekorvel.service\x1a&internal/service/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xb6\x04\n" +
+	"(internal/service/servicepb/service.proto\x12\x0ekorvel.service\x1a&internal/service/servicepb/quota.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a\x1bproto/korvel/v1/error.proto\x1a\x1bproto/korvel/v1/group.proto\x1a!proto/korvel/v1/replacement.proto\"\xcd\x04\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -2078,18 +2186,18 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x10history_receipts\x182 \x03(\v2\x19.korvel.v1.HistoryReceiptR\x0fhistoryReceipts\x12)\n" +
 	"\x10account_sequence\x183 \x01(\x04R\x0faccountSequence\x122\n" +
 	"\x14erasure_confirmation\x18\x8c\x01 \x01(\fR\x13erasureConfirmation\x126\n" +
-	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\"\x91\x02\n" +
+	"\x17active_revocation_count\x18\r \x01(\x04R\x15activeRevocationCount\x12\x15\n" +
+	"\x06job_id\x18& \x01(\tR\x05jobId\"\x91\x02\n" +
 	"\rDeviceRequest\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.korvel.service.CallerR\x06caller\x12,\n" +
 	"\arequest\x18\x02 \x01(\v2\x12.korvel.v1.RequestR\arequest\x12+\n" +
 	"\x11organization_hash\x18= \x01(\rR\x10organizationHash\x12\x1f\n" +
 	"\vlog_receipt\x18< \x01(\fR\n" +
 	"logReceipt\x12T\n" +
-	"\x13administrator_proof\x18\xaa\x01 \x01(\v2\".korvel.service.AdministratorProofR\x12administratorProof\"s\n" +
+	"\x13administrator_proof\x18\xaa\x01 \x01(\v2\".korvel.service.AdministratorProofR\x12administratorProof\"\\\n" +
 	"\x12AdministratorProof\x12\x19\n" +
-	"\bid_token\x18\x01 \x01(\tR\aidToken\x12\x1b\n" +
-	"\tjob_grant\x18\x02 \x01(\tR\bjobGrant\x12%\n" +
-	"\x0esigned_request\x18\x03 \x01(\fR\rsignedRequest\"s\n" +
+	"\bid_token\x18\x01 \x01(\tR\aidToken\x12%\n" +
+	"\x0esigned_request\x18\x03 \x01(\fR\rsignedRequestJ\x04\b\x02\x10\x03\"s\n" +
 	"\vJoinAttempt\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\fR\agroupId\x12\x14\n" +
@@ -2158,7 +2266,13 @@ const file_internal_service_servicepb_service_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12)\n" +
 	"\x10revocation_count\x18\x02 \x01(\x04R\x0frevocationCount\x128\n" +
 	"\vreplacement\x18\x03 \x01(\v2\x16.korvel.v1.ReplacementR\vreplacement\x12\x1b\n" +
-	"\tgroup_ids\x18\x04 \x03(\fR\bgroupIds\"C\n" +
+	"\tgroup_ids\x18\x04 \x03(\fR\bgroupIds\"\xb6\x01\n" +
+	"\x0fRevocationBatch\x121\n" +
+	"\x05seals\x18\x01 \x03(\v2\x1b.korvel.service.SealRequestR\x05seals\x12:\n" +
+	"\tevictions\x18\x02 \x03(\v2\x1c.korvel.service.EvictRequestR\tevictions\x124\n" +
+	"\x06offers\x18\x03 \x03(\v2\x1c.korvel.service.OfferRequestR\x06offers\"'\n" +
+	"\bGroupIDs\x12\x1b\n" +
+	"\tgroup_ids\x18\x01 \x03(\fR\bgroupIds\"C\n" +
 	"\x10UnattendedGroups\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\fR\bgroupIds\"\x82\x01\n" +
@@ -2244,7 +2358,7 @@ func file_internal_service_servicepb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_service_servicepb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_service_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_service_servicepb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_service_servicepb_service_proto_goTypes = []any{
 	(ExpediteResponse_Verdict)(0), // 0: korvel.service.ExpediteResponse.Verdict
 	(*Caller)(nil),                // 1: korvel.service.Caller
@@ -2261,58 +2375,63 @@ var file_internal_service_servicepb_service_proto_goTypes = []any{
 	(*EvictRequest)(nil),          // 12: korvel.service.EvictRequest
 	(*SealRequest)(nil),           // 13: korvel.service.SealRequest
 	(*OfferRequest)(nil),          // 14: korvel.service.OfferRequest
-	(*UnattendedGroups)(nil),      // 15: korvel.service.UnattendedGroups
-	(*ExpediteRequest)(nil),       // 16: korvel.service.ExpediteRequest
-	(*ExpediteResponse)(nil),      // 17: korvel.service.ExpediteResponse
-	(*GroupEvent)(nil),            // 18: korvel.service.GroupEvent
-	(*LeaseRequest)(nil),          // 19: korvel.service.LeaseRequest
-	(*RevokedDevice)(nil),         // 20: korvel.service.RevokedDevice
-	(*LeaseGrant)(nil),            // 21: korvel.service.LeaseGrant
-	(*DeviceState)(nil),           // 22: korvel.service.DeviceState
-	(*HeadsRequest)(nil),          // 23: korvel.service.HeadsRequest
-	(*HeadsResponse)(nil),         // 24: korvel.service.HeadsResponse
-	(*RenewalRequest)(nil),        // 25: korvel.service.RenewalRequest
-	(*Empty)(nil),                 // 26: korvel.service.Empty
-	(*ChunkedResponse)(nil),       // 27: korvel.service.ChunkedResponse
-	(*Chunk)(nil),                 // 28: korvel.service.Chunk
-	(*v1.HistoryReceipt)(nil),     // 29: korvel.v1.HistoryReceipt
-	(*v1.Request)(nil),            // 30: korvel.v1.Request
-	(*Inviter)(nil),               // 31: korvel.service.Inviter
-	(*v1.Error)(nil),              // 32: korvel.v1.Error
-	(*v1.Membership)(nil),         // 33: korvel.v1.Membership
-	(*v1.Replacement)(nil),        // 34: korvel.v1.Replacement
-	(*v1.Record)(nil),             // 35: korvel.v1.Record
-	(v1.Device_State)(0),          // 36: korvel.v1.Device.State
-	(*v1.AccountUpdate)(nil),      // 37: korvel.v1.AccountUpdate
+	(*RevocationBatch)(nil),       // 15: korvel.service.RevocationBatch
+	(*GroupIDs)(nil),              // 16: korvel.service.GroupIDs
+	(*UnattendedGroups)(nil),      // 17: korvel.service.UnattendedGroups
+	(*ExpediteRequest)(nil),       // 18: korvel.service.ExpediteRequest
+	(*ExpediteResponse)(nil),      // 19: korvel.service.ExpediteResponse
+	(*GroupEvent)(nil),            // 20: korvel.service.GroupEvent
+	(*LeaseRequest)(nil),          // 21: korvel.service.LeaseRequest
+	(*RevokedDevice)(nil),         // 22: korvel.service.RevokedDevice
+	(*LeaseGrant)(nil),            // 23: korvel.service.LeaseGrant
+	(*DeviceState)(nil),           // 24: korvel.service.DeviceState
+	(*HeadsRequest)(nil),          // 25: korvel.service.HeadsRequest
+	(*HeadsResponse)(nil),         // 26: korvel.service.HeadsResponse
+	(*RenewalRequest)(nil),        // 27: korvel.service.RenewalRequest
+	(*Empty)(nil),                 // 28: korvel.service.Empty
+	(*ChunkedResponse)(nil),       // 29: korvel.service.ChunkedResponse
+	(*Chunk)(nil),                 // 30: korvel.service.Chunk
+	(*v1.HistoryReceipt)(nil),     // 31: korvel.v1.HistoryReceipt
+	(*v1.Request)(nil),            // 32: korvel.v1.Request
+	(*Inviter)(nil),               // 33: korvel.service.Inviter
+	(*v1.Error)(nil),              // 34: korvel.v1.Error
+	(*v1.Membership)(nil),         // 35: korvel.v1.Membership
+	(*v1.Replacement)(nil),        // 36: korvel.v1.Replacement
+	(*v1.Record)(nil),             // 37: korvel.v1.Record
+	(v1.Device_State)(0),          // 38: korvel.v1.Device.State
+	(*v1.AccountUpdate)(nil),      // 39: korvel.v1.AccountUpdate
 }
 var file_internal_service_servicepb_service_proto_depIdxs = []int32{
-	29, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
+	31, // 0: korvel.service.Caller.history_receipts:type_name -> korvel.v1.HistoryReceipt
 	1,  // 1: korvel.service.DeviceRequest.caller:type_name -> korvel.service.Caller
-	30, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
+	32, // 2: korvel.service.DeviceRequest.request:type_name -> korvel.v1.Request
 	3,  // 3: korvel.service.DeviceRequest.administrator_proof:type_name -> korvel.service.AdministratorProof
 	4,  // 4: korvel.service.PrepareJoin.attempt:type_name -> korvel.service.JoinAttempt
 	5,  // 5: korvel.service.PrepareJoinRequest.joins:type_name -> korvel.service.PrepareJoin
-	31, // 6: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
-	32, // 7: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
-	33, // 8: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
+	33, // 6: korvel.service.PrepareJoinRequest.inviter:type_name -> korvel.service.Inviter
+	34, // 7: korvel.service.PrepareJoinResponse.error:type_name -> korvel.v1.Error
+	35, // 8: korvel.service.MembershipReport.membership:type_name -> korvel.v1.Membership
 	4,  // 9: korvel.service.MembershipReport.closed_attempt:type_name -> korvel.service.JoinAttempt
 	9,  // 10: korvel.service.MembershipReport.undo:type_name -> korvel.service.UndoReport
 	8,  // 11: korvel.service.MembershipReports.reports:type_name -> korvel.service.MembershipReport
 	4,  // 12: korvel.service.ResolveJoinRequest.attempts:type_name -> korvel.service.JoinAttempt
-	34, // 13: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
-	0,  // 14: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
-	35, // 15: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
-	20, // 16: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
-	32, // 17: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
-	36, // 18: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
-	29, // 19: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
-	37, // 20: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
-	28, // 21: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	36, // 13: korvel.service.OfferRequest.replacement:type_name -> korvel.v1.Replacement
+	13, // 14: korvel.service.RevocationBatch.seals:type_name -> korvel.service.SealRequest
+	12, // 15: korvel.service.RevocationBatch.evictions:type_name -> korvel.service.EvictRequest
+	14, // 16: korvel.service.RevocationBatch.offers:type_name -> korvel.service.OfferRequest
+	0,  // 17: korvel.service.ExpediteResponse.verdicts:type_name -> korvel.service.ExpediteResponse.Verdict
+	37, // 18: korvel.service.GroupEvent.records:type_name -> korvel.v1.Record
+	22, // 19: korvel.service.LeaseGrant.revoked:type_name -> korvel.service.RevokedDevice
+	34, // 20: korvel.service.DeviceState.error:type_name -> korvel.v1.Error
+	38, // 21: korvel.service.DeviceState.state:type_name -> korvel.v1.Device.State
+	31, // 22: korvel.service.DeviceState.history_receipt:type_name -> korvel.v1.HistoryReceipt
+	39, // 23: korvel.service.HeadsResponse.accounts:type_name -> korvel.v1.AccountUpdate
+	30, // 24: korvel.service.ChunkedResponse.chunks:type_name -> korvel.service.Chunk
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_servicepb_service_proto_init() }
@@ -2327,7 +2446,7 @@ func file_internal_service_servicepb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_servicepb_service_proto_rawDesc), len(file_internal_service_servicepb_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1176,7 +1176,9 @@ type RevocationStatus struct {
 	// and every group shard answered.
 	MembershipChangeCount *uint32 `protobuf:"varint,21,opt,name=membership_change_count,json=membershipChangeCount,proto3,oneof" json:"membership_change_count,omitempty"`
 	// Present if count_changes was set. It has at most 100 additions.
-	Review        *Review `protobuf:"bytes,45,opt,name=review,proto3,oneof" json:"review,omitempty"`
+	Review *Review `protobuf:"bytes,45,opt,name=review,proto3,oneof" json:"review,omitempty"`
+	// The RevocationJob that has recorded the revocation, if any.
+	JobId         string `protobuf:"bytes,38,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,13 @@ func (x *RevocationStatus) GetReview() *Review {
 		return x.Review
 	}
 	return nil
+}
+
+func (x *RevocationStatus) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
 }
 
 // Review lists who has access through a revoked device. A revocation ends none of that access.
@@ -3374,7 +3383,7 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x10AWAITING_REFRESH\x10\x02\x12\x13\n" +
 	"\x0fJOIN_UNRESOLVED\x10\x03\x12\x15\n" +
 	"\x11EVICTION_PROPOSED\x10\x04\x12\x11\n" +
-	"\rAWAITING_SEAL\x10\x05\"\xaf\x05\n" +
+	"\rAWAITING_SEAL\x10\x05\"\xc6\x05\n" +
 	"\x10RevocationStatus\x12)\n" +
 	"\x10revocation_count\x18\x01 \x01(\x04R\x0frevocationCount\x12\x1d\n" +
 	"\n" +
@@ -3393,7 +3402,8 @@ const file_proto_korvel_v1_account_proto_rawDesc = "" +
 	"\x0fdelegated_count\x18\f \x01(\rR\x0edelegatedCount\x121\n" +
 	"\x14reopened_incarnation\x18\x14 \x01(\x04R\x13reopenedIncarnation\x12;\n" +
 	"\x17membership_change_count\x18\x15 \x01(\rH\x00R\x15membershipChangeCount\x88\x01\x01\x12.\n" +
-	"\x06review\x18- \x01(\v2\x11.korvel.v1.ReviewH\x01R\x06review\x88\x01\x01B\x1a\n" +
+	"\x06review\x18- \x01(\v2\x11.korvel.v1.ReviewH\x01R\x06review\x88\x01\x01\x12\x15\n" +
+	"\x06job_id\x18& \x01(\tR\x05jobIdB\x1a\n" +
 	"\x18_membership_change_countB\t\n" +
 	"\a_review\"\xa2\x03\n" +
 	"\x06Review\x12\x1d\n" +

@@ -250,6 +250,7 @@ func (m *RevocationStatus) CloneVT() *RevocationStatus {
 	r.DelegatedCount = m.DelegatedCount
 	r.ReopenedIncarnation = m.ReopenedIncarnation
 	r.Review = m.Review.CloneVT()
+	r.JobId = m.JobId
 	if rhs := m.DeviceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1632,6 +1633,15 @@ func (m *RevocationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xea
+	}
+	if len(m.JobId) > 0 {
+		i -= len(m.JobId)
+		copy(dAtA[i:], m.JobId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.JobId)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.MembershipChangeCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MembershipChangeCount))
@@ -3793,6 +3803,10 @@ func (m *RevocationStatus) SizeVT() (n int) {
 	}
 	if m.MembershipChangeCount != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MembershipChangeCount))
+	}
+	l = len(m.JobId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Review != nil {
 		l = m.Review.SizeVT()
@@ -6325,6 +6339,38 @@ func (m *RevocationStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MembershipChangeCount = &v
+		case 38:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JobId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Review", wireType)

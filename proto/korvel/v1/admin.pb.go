@@ -110,7 +110,7 @@ func (x AuditEntry_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditEntry_Action.Descriptor instead.
 func (AuditEntry_Action) EnumDescriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type FindUsersRequest struct {
@@ -526,87 +526,6 @@ func (x *ApproveAccountRecoveryRequest) GetRecoveryCode() string {
 	return ""
 }
 
-type BeginRevocationJobRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BeginRevocationJobRequest) Reset() {
-	*x = BeginRevocationJobRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeginRevocationJobRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeginRevocationJobRequest) ProtoMessage() {}
-
-func (x *BeginRevocationJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeginRevocationJobRequest.ProtoReflect.Descriptor instead.
-func (*BeginRevocationJobRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
-}
-
-type RevocationJob struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The value of the metadata "korvel-job". It is valid for an hour, only with the token that has begun the job.
-	Grant         string `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevocationJob) Reset() {
-	*x = RevocationJob{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevocationJob) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevocationJob) ProtoMessage() {}
-
-func (x *RevocationJob) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevocationJob.ProtoReflect.Descriptor instead.
-func (*RevocationJob) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *RevocationJob) GetGrant() string {
-	if x != nil {
-		return x.Grant
-	}
-	return ""
-}
-
 type RevokeDeviceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -617,7 +536,7 @@ type RevokeDeviceRequest struct {
 
 func (x *RevokeDeviceRequest) Reset() {
 	*x = RevokeDeviceRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +548,7 @@ func (x *RevokeDeviceRequest) String() string {
 func (*RevokeDeviceRequest) ProtoMessage() {}
 
 func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +561,7 @@ func (x *RevokeDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeDeviceRequest.ProtoReflect.Descriptor instead.
 func (*RevokeDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeDeviceRequest) GetUser() string {
@@ -671,7 +590,7 @@ type GetDeviceRevocationRequest struct {
 
 func (x *GetDeviceRevocationRequest) Reset() {
 	*x = GetDeviceRevocationRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +602,7 @@ func (x *GetDeviceRevocationRequest) String() string {
 func (*GetDeviceRevocationRequest) ProtoMessage() {}
 
 func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +615,7 @@ func (x *GetDeviceRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDeviceRevocationRequest.ProtoReflect.Descriptor instead.
 func (*GetDeviceRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetDeviceRevocationRequest) GetUser() string {
@@ -736,7 +655,7 @@ type DeactivateAccountRequest struct {
 
 func (x *DeactivateAccountRequest) Reset() {
 	*x = DeactivateAccountRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +667,7 @@ func (x *DeactivateAccountRequest) String() string {
 func (*DeactivateAccountRequest) ProtoMessage() {}
 
 func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +680,7 @@ func (x *DeactivateAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeactivateAccountRequest.ProtoReflect.Descriptor instead.
 func (*DeactivateAccountRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeactivateAccountRequest) GetUser() string {
@@ -799,13 +718,15 @@ type AuditEntry struct {
 	// organization, to which administrator belongs too.
 	ForeignUser         string `protobuf:"bytes,45,opt,name=foreign_user,json=foreignUser,proto3" json:"foreign_user,omitempty"`
 	ForeignOrganization string `protobuf:"bytes,46,opt,name=foreign_organization,json=foreignOrganization,proto3" json:"foreign_organization,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The RevocationJob that has taken the action, if any.
+	JobId         string `protobuf:"bytes,38,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +738,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +751,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditEntry) GetUnixMs() int64 {
@@ -952,6 +873,13 @@ func (x *AuditEntry) GetForeignOrganization() string {
 	return ""
 }
 
+func (x *AuditEntry) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
 type ReadAuditLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all users.
@@ -966,7 +894,7 @@ type ReadAuditLogRequest struct {
 
 func (x *ReadAuditLogRequest) Reset() {
 	*x = ReadAuditLogRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +906,7 @@ func (x *ReadAuditLogRequest) String() string {
 func (*ReadAuditLogRequest) ProtoMessage() {}
 
 func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +919,7 @@ func (x *ReadAuditLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadAuditLogRequest) GetUser() string {
@@ -1025,7 +953,7 @@ type ReadAuditLogResponse struct {
 
 func (x *ReadAuditLogResponse) Reset() {
 	*x = ReadAuditLogResponse{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +965,7 @@ func (x *ReadAuditLogResponse) String() string {
 func (*ReadAuditLogResponse) ProtoMessage() {}
 
 func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +978,7 @@ func (x *ReadAuditLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadAuditLogResponse) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadAuditLogResponse) GetEntries() []*AuditEntry {
@@ -1070,7 +998,7 @@ type GetNodeMetricsRequest struct {
 
 func (x *GetNodeMetricsRequest) Reset() {
 	*x = GetNodeMetricsRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1010,7 @@ func (x *GetNodeMetricsRequest) String() string {
 func (*GetNodeMetricsRequest) ProtoMessage() {}
 
 func (x *GetNodeMetricsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1023,7 @@ func (x *GetNodeMetricsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeMetricsRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeMetricsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetNodeMetricsRequest) GetNodeId() uint32 {
@@ -1116,7 +1044,7 @@ type NodeMetrics struct {
 
 func (x *NodeMetrics) Reset() {
 	*x = NodeMetrics{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1056,7 @@ func (x *NodeMetrics) String() string {
 func (*NodeMetrics) ProtoMessage() {}
 
 func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1069,7 @@ func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetrics.ProtoReflect.Descriptor instead.
 func (*NodeMetrics) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeMetrics) GetNodeId() uint32 {
@@ -1166,7 +1094,7 @@ type GetClusterHealthRequest struct {
 
 func (x *GetClusterHealthRequest) Reset() {
 	*x = GetClusterHealthRequest{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1106,7 @@ func (x *GetClusterHealthRequest) String() string {
 func (*GetClusterHealthRequest) ProtoMessage() {}
 
 func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[16]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1119,7 @@ func (x *GetClusterHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterHealthRequest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ClusterHealth struct {
@@ -1205,7 +1133,7 @@ type ClusterHealth struct {
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1145,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1158,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterHealth) GetHealthy() bool {
@@ -1272,7 +1200,7 @@ type ClusterHealth_Node struct {
 
 func (x *ClusterHealth_Node) Reset() {
 	*x = ClusterHealth_Node{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1212,7 @@ func (x *ClusterHealth_Node) String() string {
 func (*ClusterHealth_Node) ProtoMessage() {}
 
 func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[19]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1225,7 @@ func (x *ClusterHealth_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Node.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Node) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{17, 0}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *ClusterHealth_Node) GetId() uint32 {
@@ -1376,7 +1304,7 @@ type ClusterHealth_Shard struct {
 
 func (x *ClusterHealth_Shard) Reset() {
 	*x = ClusterHealth_Shard{}
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1316,7 @@ func (x *ClusterHealth_Shard) String() string {
 func (*ClusterHealth_Shard) ProtoMessage() {}
 
 func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_admin_proto_msgTypes[20]
+	mi := &file_proto_korvel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1329,7 @@ func (x *ClusterHealth_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth_Shard.ProtoReflect.Descriptor instead.
 func (*ClusterHealth_Shard) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{17, 1}
+	return file_proto_korvel_v1_admin_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *ClusterHealth_Shard) GetId() string {
@@ -1466,10 +1394,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x19recovery_hold_end_unix_ms\x18P \x01(\x03R\x15recoveryHoldEndUnixMs\"X\n" +
 	"\x1dApproveAccountRecoveryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12#\n" +
-	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"\x1b\n" +
-	"\x19BeginRevocationJobRequest\"%\n" +
-	"\rRevocationJob\x12\x14\n" +
-	"\x05grant\x18\x01 \x01(\tR\x05grant\"H\n" +
+	"\rrecovery_code\x18\x02 \x01(\tR\frecoveryCode\"H\n" +
 	"\x13RevokeDeviceRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
@@ -1481,7 +1406,7 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\flist_pending\x18\x03 \x01(\bR\vlistPending\x12#\n" +
 	"\rcount_changes\x18\x04 \x01(\bR\fcountChanges\".\n" +
 	"\x18DeactivateAccountRequest\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\"\xe2\a\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\"\xf9\a\n" +
 	"\n" +
 	"AuditEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x124\n" +
@@ -1503,7 +1428,8 @@ const file_proto_korvel_v1_admin_proto_rawDesc = "" +
 	"\x11actor_device_name\x18\x10 \x01(\tR\x0factorDeviceName\x12,\n" +
 	"\x12is_name_reassigned\x18\x11 \x01(\bR\x10isNameReassigned\x12!\n" +
 	"\fforeign_user\x18- \x01(\tR\vforeignUser\x121\n" +
-	"\x14foreign_organization\x18. \x01(\tR\x13foreignOrganization\"\xd7\x02\n" +
+	"\x14foreign_organization\x18. \x01(\tR\x13foreignOrganization\x12\x15\n" +
+	"\x06job_id\x18& \x01(\tR\x05jobId\"\xd7\x02\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bENROLLED\x10\x01\x12\x12\n" +
@@ -1572,7 +1498,7 @@ func file_proto_korvel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_korvel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proto_korvel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_proto_korvel_v1_admin_proto_goTypes = []any{
 	(AuditEntry_Action)(0),                // 0: korvel.v1.AuditEntry.Action
 	(*FindUsersRequest)(nil),              // 1: korvel.v1.FindUsersRequest
@@ -1581,33 +1507,31 @@ var file_proto_korvel_v1_admin_proto_goTypes = []any{
 	(*GetAccountRequest)(nil),             // 4: korvel.v1.GetAccountRequest
 	(*AccountSummary)(nil),                // 5: korvel.v1.AccountSummary
 	(*ApproveAccountRecoveryRequest)(nil), // 6: korvel.v1.ApproveAccountRecoveryRequest
-	(*BeginRevocationJobRequest)(nil),     // 7: korvel.v1.BeginRevocationJobRequest
-	(*RevocationJob)(nil),                 // 8: korvel.v1.RevocationJob
-	(*RevokeDeviceRequest)(nil),           // 9: korvel.v1.RevokeDeviceRequest
-	(*GetDeviceRevocationRequest)(nil),    // 10: korvel.v1.GetDeviceRevocationRequest
-	(*DeactivateAccountRequest)(nil),      // 11: korvel.v1.DeactivateAccountRequest
-	(*AuditEntry)(nil),                    // 12: korvel.v1.AuditEntry
-	(*ReadAuditLogRequest)(nil),           // 13: korvel.v1.ReadAuditLogRequest
-	(*ReadAuditLogResponse)(nil),          // 14: korvel.v1.ReadAuditLogResponse
-	(*GetNodeMetricsRequest)(nil),         // 15: korvel.v1.GetNodeMetricsRequest
-	(*NodeMetrics)(nil),                   // 16: korvel.v1.NodeMetrics
-	(*GetClusterHealthRequest)(nil),       // 17: korvel.v1.GetClusterHealthRequest
-	(*ClusterHealth)(nil),                 // 18: korvel.v1.ClusterHealth
-	nil,                                   // 19: korvel.v1.NodeMetrics.ValuesEntry
-	(*ClusterHealth_Node)(nil),            // 20: korvel.v1.ClusterHealth.Node
-	(*ClusterHealth_Shard)(nil),           // 21: korvel.v1.ClusterHealth.Shard
-	(*Device)(nil),                        // 22: korvel.v1.Device
-	(*RevocationStatus)(nil),              // 23: korvel.v1.RevocationStatus
+	(*RevokeDeviceRequest)(nil),           // 7: korvel.v1.RevokeDeviceRequest
+	(*GetDeviceRevocationRequest)(nil),    // 8: korvel.v1.GetDeviceRevocationRequest
+	(*DeactivateAccountRequest)(nil),      // 9: korvel.v1.DeactivateAccountRequest
+	(*AuditEntry)(nil),                    // 10: korvel.v1.AuditEntry
+	(*ReadAuditLogRequest)(nil),           // 11: korvel.v1.ReadAuditLogRequest
+	(*ReadAuditLogResponse)(nil),          // 12: korvel.v1.ReadAuditLogResponse
+	(*GetNodeMetricsRequest)(nil),         // 13: korvel.v1.GetNodeMetricsRequest
+	(*NodeMetrics)(nil),                   // 14: korvel.v1.NodeMetrics
+	(*GetClusterHealthRequest)(nil),       // 15: korvel.v1.GetClusterHealthRequest
+	(*ClusterHealth)(nil),                 // 16: korvel.v1.ClusterHealth
+	nil,                                   // 17: korvel.v1.NodeMetrics.ValuesEntry
+	(*ClusterHealth_Node)(nil),            // 18: korvel.v1.ClusterHealth.Node
+	(*ClusterHealth_Shard)(nil),           // 19: korvel.v1.ClusterHealth.Shard
+	(*Device)(nil),                        // 20: korvel.v1.Device
+	(*RevocationStatus)(nil),              // 21: korvel.v1.RevocationStatus
 }
 var file_proto_korvel_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: korvel.v1.FindUsersResponse.matches:type_name -> korvel.v1.UserMatch
-	22, // 1: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
-	23, // 2: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
+	20, // 1: korvel.v1.AccountSummary.devices:type_name -> korvel.v1.Device
+	21, // 2: korvel.v1.AccountSummary.revocations:type_name -> korvel.v1.RevocationStatus
 	0,  // 3: korvel.v1.AuditEntry.action:type_name -> korvel.v1.AuditEntry.Action
-	12, // 4: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
-	19, // 5: korvel.v1.NodeMetrics.values:type_name -> korvel.v1.NodeMetrics.ValuesEntry
-	20, // 6: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
-	21, // 7: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
+	10, // 4: korvel.v1.ReadAuditLogResponse.entries:type_name -> korvel.v1.AuditEntry
+	17, // 5: korvel.v1.NodeMetrics.values:type_name -> korvel.v1.NodeMetrics.ValuesEntry
+	18, // 6: korvel.v1.ClusterHealth.nodes:type_name -> korvel.v1.ClusterHealth.Node
+	19, // 7: korvel.v1.ClusterHealth.shards:type_name -> korvel.v1.ClusterHealth.Shard
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1627,7 +1551,7 @@ func file_proto_korvel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_admin_proto_rawDesc), len(file_proto_korvel_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,8 @@ type Config struct {
 	// PushToOneMember pushes an update to one connected device, and returns its user. The default, "", means
 	// that there is none.
 	PushToOneMember func(context.Context, shard.ID, *servicepb.MemberPushRequest, time.Duration) (user string)
+	// IsOnline reports whether any gateway has a session of a member of the group. The default is always true.
+	IsOnline func(id shard.ID, groupID string) bool
 	// ExpectRefreshes, if set, is called on the leader before it seals groupCount groups.
 	ExpectRefreshes func(groupCount int)
 	// Retention is the minimum time for which a record is kept.
@@ -167,6 +169,10 @@ func (s *service) HandleRequest(request shard.Request) {
 		servicepb.Seal.ServeInGoroutine(request, s.sealGroups)
 	case servicepb.Checkpoint.Method:
 		servicepb.Checkpoint.ServeInGoroutine(request, s.waitForCheckpoint)
+	case servicepb.MethodRevocationBatch:
+		servicepb.ApplyRevocationBatch.ServeInGoroutine(request, s.applyRevocationBatch)
+	case servicepb.MethodSelectOfflineGroups:
+		servicepb.SelectOfflineGroups.ServeInGoroutine(request, s.selectOfflineGroups)
 	case servicepb.MethodOffer:
 		servicepb.Offer.ServeInGoroutine(request, s.acceptOffer)
 	case servicepb.MethodRestore:

@@ -127,8 +127,11 @@ const (
 	Admin_FindUsers_FullMethodName             = "/korvel.v1.Admin/FindUsers"
 	Admin_GetAccount_FullMethodName            = "/korvel.v1.Admin/GetAccount"
 	Admin_RevokeDevice_FullMethodName          = "/korvel.v1.Admin/RevokeDevice"
-	Admin_BeginRevocationJob_FullMethodName    = "/korvel.v1.Admin/BeginRevocationJob"
 	Admin_GetRevocation_FullMethodName         = "/korvel.v1.Admin/GetRevocation"
+	Admin_ResolveDevices_FullMethodName        = "/korvel.v1.Admin/ResolveDevices"
+	Admin_StartRevocationJob_FullMethodName    = "/korvel.v1.Admin/StartRevocationJob"
+	Admin_GetRevocationJob_FullMethodName      = "/korvel.v1.Admin/GetRevocationJob"
+	Admin_ListRevocationJobs_FullMethodName    = "/korvel.v1.Admin/ListRevocationJobs"
 	Admin_ApproveRecovery_FullMethodName       = "/korvel.v1.Admin/ApproveRecovery"
 	Admin_ListMembershipChanges_FullMethodName = "/korvel.v1.Admin/ListMembershipChanges"
 	Admin_UndoMembershipChanges_FullMethodName = "/korvel.v1.Admin/UndoMembershipChanges"
@@ -148,7 +151,7 @@ const (
 //
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
-// RevokeDevice, BeginRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
+// RevokeDevice, StartRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
 // token with a recent auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with
 // "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
@@ -157,9 +160,13 @@ type AdminClient interface {
 	GetAccount(ctx context.Context, in *v1.GetAccountRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(ctx context.Context, in *v1.RevokeDeviceRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
-	// BeginRevocationJob checks the sign-in's age once, for all the RevokeDevice calls that carry its grant.
-	BeginRevocationJob(ctx context.Context, in *v1.BeginRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error)
 	GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error)
+	// ResolveDevices finds the device of each row, and changes nothing.
+	ResolveDevices(ctx context.Context, in *v1.ResolveDevicesRequest, opts ...grpc.CallOption) (*v1.ResolveDevicesResponse, error)
+	// StartRevocationJob returns once the whole list is replicated. The service then revokes each device, and erases none.
+	StartRevocationJob(ctx context.Context, in *v1.StartRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error)
+	GetRevocationJob(ctx context.Context, in *v1.GetRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error)
+	ListRevocationJobs(ctx context.Context, in *v1.ListRevocationJobsRequest, opts ...grpc.CallOption) (*v1.ListRevocationJobsResponse, error)
 	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
 	ApproveRecovery(ctx context.Context, in *v1.ApproveAccountRecoveryRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
 	ListMembershipChanges(ctx context.Context, in *v1.ListMembershipChangesRequest, opts ...grpc.CallOption) (*v1.ListMembershipChangesResponse, error)
@@ -215,20 +222,50 @@ func (c *adminClient) RevokeDevice(ctx context.Context, in *v1.RevokeDeviceReque
 	return out, nil
 }
 
-func (c *adminClient) BeginRevocationJob(ctx context.Context, in *v1.BeginRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error) {
+func (c *adminClient) GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(v1.RevocationJob)
-	err := c.cc.Invoke(ctx, Admin_BeginRevocationJob_FullMethodName, in, out, cOpts...)
+	out := new(v1.RevocationStatus)
+	err := c.cc.Invoke(ctx, Admin_GetRevocation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *adminClient) GetRevocation(ctx context.Context, in *v1.GetDeviceRevocationRequest, opts ...grpc.CallOption) (*v1.RevocationStatus, error) {
+func (c *adminClient) ResolveDevices(ctx context.Context, in *v1.ResolveDevicesRequest, opts ...grpc.CallOption) (*v1.ResolveDevicesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(v1.RevocationStatus)
-	err := c.cc.Invoke(ctx, Admin_GetRevocation_FullMethodName, in, out, cOpts...)
+	out := new(v1.ResolveDevicesResponse)
+	err := c.cc.Invoke(ctx, Admin_ResolveDevices_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) StartRevocationJob(ctx context.Context, in *v1.StartRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.RevocationJob)
+	err := c.cc.Invoke(ctx, Admin_StartRevocationJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetRevocationJob(ctx context.Context, in *v1.GetRevocationJobRequest, opts ...grpc.CallOption) (*v1.RevocationJob, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.RevocationJob)
+	err := c.cc.Invoke(ctx, Admin_GetRevocationJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListRevocationJobs(ctx context.Context, in *v1.ListRevocationJobsRequest, opts ...grpc.CallOption) (*v1.ListRevocationJobsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.ListRevocationJobsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListRevocationJobs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -351,7 +388,7 @@ func (c *adminClient) GetNodeMetrics(ctx context.Context, in *v1.GetNodeMetricsR
 //
 // Admin is the API for the help desk. Every call carries the metadata
 // "authorization: Bearer TOKEN", where TOKEN is an administrator's OIDC ID token.
-// RevokeDevice, BeginRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
+// RevokeDevice, StartRevocationJob, DecideReview, UndoMembershipChanges, ApproveRecovery and DeactivateAccount need a
 // token with a recent auth_time. Otherwise they fail with UNAUTHENTICATED and a message that starts with
 // "a recent sign-in is required".
 // Every call is idempotent; retry after UNAVAILABLE.
@@ -360,9 +397,13 @@ type AdminServer interface {
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.AccountSummary, error)
 	// RevokeDevice returns once the revocation is recorded, before it is acknowledged.
 	RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error)
-	// BeginRevocationJob checks the sign-in's age once, for all the RevokeDevice calls that carry its grant.
-	BeginRevocationJob(context.Context, *v1.BeginRevocationJobRequest) (*v1.RevocationJob, error)
 	GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error)
+	// ResolveDevices finds the device of each row, and changes nothing.
+	ResolveDevices(context.Context, *v1.ResolveDevicesRequest) (*v1.ResolveDevicesResponse, error)
+	// StartRevocationJob returns once the whole list is replicated. The service then revokes each device, and erases none.
+	StartRevocationJob(context.Context, *v1.StartRevocationJobRequest) (*v1.RevocationJob, error)
+	GetRevocationJob(context.Context, *v1.GetRevocationJobRequest) (*v1.RevocationJob, error)
+	ListRevocationJobs(context.Context, *v1.ListRevocationJobsRequest) (*v1.ListRevocationJobsResponse, error)
 	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
 	ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error)
 	ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error)
@@ -397,11 +438,20 @@ func (UnimplementedAdminServer) GetAccount(context.Context, *v1.GetAccountReques
 func (UnimplementedAdminServer) RevokeDevice(context.Context, *v1.RevokeDeviceRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeDevice not implemented")
 }
-func (UnimplementedAdminServer) BeginRevocationJob(context.Context, *v1.BeginRevocationJobRequest) (*v1.RevocationJob, error) {
-	return nil, status.Error(codes.Unimplemented, "method BeginRevocationJob not implemented")
-}
 func (UnimplementedAdminServer) GetRevocation(context.Context, *v1.GetDeviceRevocationRequest) (*v1.RevocationStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevocation not implemented")
+}
+func (UnimplementedAdminServer) ResolveDevices(context.Context, *v1.ResolveDevicesRequest) (*v1.ResolveDevicesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResolveDevices not implemented")
+}
+func (UnimplementedAdminServer) StartRevocationJob(context.Context, *v1.StartRevocationJobRequest) (*v1.RevocationJob, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartRevocationJob not implemented")
+}
+func (UnimplementedAdminServer) GetRevocationJob(context.Context, *v1.GetRevocationJobRequest) (*v1.RevocationJob, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRevocationJob not implemented")
+}
+func (UnimplementedAdminServer) ListRevocationJobs(context.Context, *v1.ListRevocationJobsRequest) (*v1.ListRevocationJobsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevocationJobs not implemented")
 }
 func (UnimplementedAdminServer) ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApproveRecovery not implemented")
@@ -511,24 +561,6 @@ func _Admin_RevokeDevice_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_BeginRevocationJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(v1.BeginRevocationJobRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).BeginRevocationJob(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_BeginRevocationJob_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).BeginRevocationJob(ctx, req.(*v1.BeginRevocationJobRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Admin_GetRevocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.GetDeviceRevocationRequest)
 	if err := dec(in); err != nil {
@@ -543,6 +575,78 @@ func _Admin_GetRevocation_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).GetRevocation(ctx, req.(*v1.GetDeviceRevocationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ResolveDevices_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ResolveDevicesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ResolveDevices(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ResolveDevices_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ResolveDevices(ctx, req.(*v1.ResolveDevicesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_StartRevocationJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.StartRevocationJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).StartRevocationJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_StartRevocationJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).StartRevocationJob(ctx, req.(*v1.StartRevocationJobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetRevocationJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.GetRevocationJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetRevocationJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetRevocationJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetRevocationJob(ctx, req.(*v1.GetRevocationJobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListRevocationJobs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ListRevocationJobsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListRevocationJobs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListRevocationJobs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListRevocationJobs(ctx, req.(*v1.ListRevocationJobsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -765,12 +869,24 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_RevokeDevice_Handler,
 		},
 		{
-			MethodName: "BeginRevocationJob",
-			Handler:    _Admin_BeginRevocationJob_Handler,
-		},
-		{
 			MethodName: "GetRevocation",
 			Handler:    _Admin_GetRevocation_Handler,
+		},
+		{
+			MethodName: "ResolveDevices",
+			Handler:    _Admin_ResolveDevices_Handler,
+		},
+		{
+			MethodName: "StartRevocationJob",
+			Handler:    _Admin_StartRevocationJob_Handler,
+		},
+		{
+			MethodName: "GetRevocationJob",
+			Handler:    _Admin_GetRevocationJob_Handler,
+		},
+		{
+			MethodName: "ListRevocationJobs",
+			Handler:    _Admin_ListRevocationJobs_Handler,
 		},
 		{
 			MethodName: "ApproveRecovery",

@@ -1,0 +1,51 @@
+# Revoking 80,000 devices as one job
+
+## Problem
+
+`korvel admin revoke --file` was a loop in the client. Each row made three admin calls, each of which asked every account shard whether the administrator
+is deactivated. Each user's sealer then called every group shard twice, once for the seal and once for a ledger checkpoint, which is a log entry too.
+3,000 devices took 98 s to lock out. The loop ended with the command, and an unrelated theft queued behind it.
+
+## Roofline
+
+80,000 devices of 50,000 users have 7.5 million leaves. The default layout has 8 account shards and 16 group shards, with three replicas.
+The unit costs are from [recall.md](recall.md), or estimates.
+
+| Work | Count | Each | Core-seconds | Serial time on one shard |
+|---|---|---|---|---|
+| Apply a revocation, its seal, its durability and an eviction | 230,000 × 3 | 60 µs | 41 | 1.7 s |
+| Read the memberships for the seals | 3 × 7.5 million | 0.7 µs | 16 | 2 s |
+| Apply the seals: one cold member row for each leaf | 7.5 million × 3 | 15 µs | 340 | **7 s** |
+| Apply the groups' reports to the accounts | 7.5 million × 3 | 15 µs | 340 | **14 s** |
+| The list, 55 bytes a device | 4.4 MB × 2 | | | 70 ms at 1 Gbit/s |
+
+So the floor is about 10 s until sealed, and the accounts need 14 s of the 300 until done. The groups' commits bound the rest.
+The per-user calls would add 1.6 million calls and log entries, and 4.8 million with the 48 group shards of 2 million users.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The client sends pages of 1,000 rows | An exit between pages leaves half a list, and nothing shows it. Not built |
+| The receiving node splits the list, and each account shard stores its part | No coordinator, but the part of an unavailable shard is lost. A shard could not check a gateway's part against the administrator's signature. Not built |
+| A new command that revokes many devices | The ledger needs an outcome for each user anyway, and Raft already writes concurrent commands together. Not built |
+| Counters of progress in the job's row | One more write for each step, and wrong after a restore. Not built |
+| **One account shard stores the whole list in one entry. Its leader sends ordinary revocations in batches, and computes the progress from the accounts** | Chosen. Accounts keep no state of the job but its ID in the status and the audit entry |
+
+[recent-sign-in.md](recent-sign-in.md) rejected a job record, because a revocation would depend on a second shard. Any shard may store a job, so it depends on no particular one.
+The signed grant of that entry is deleted.
+
+## Attacks on paper
+
+| Attack | Answer |
+|---|---|
+| The storing shard is down at the start | The next shard is asked after a second. Two copies of a job are harmless, because a revocation is idempotent |
+| Its leader crashes | The next leader sends every batch again. Accounts skip the reported devices without a log entry |
+| Another shard is restored to before its batch | The job ends only when each device is acknowledged, and repeats the batches until then |
+| A gateway edits the list, or reuses the token | The storing shard verifies the signature of the list's digest. Only data nodes may send batches |
+| The file is run again after users have recovered | A name is refused if its device is newer than the file. The job holds keys, never names |
+| The job's seals queue ahead of an unrelated theft's | Each account shard has one bounded batch in flight for each group shard. The theft bypasses those queues, and waits for at most 8 batches of 60 ms |
+| A semaphore bounds the job's sealers, and one group shard is down | Every slot would wait for that shard, and the other groups would stay unsealed. So only reads and proposals take slots, and each group shard has its own queue |
+| A user's second device refreshes before it is revoked too | The list is sorted by user, and a batch ends between users |
+| A surviving phone is switched off | The default eviction after 10 minutes misses the target. A job evicts after 2 minutes, unless a Replacement is uploaded |
+| Polling the progress slows the job | The counts read one or two rows a device. The reasons read every pending leaf, so they are on request |
