@@ -33,7 +33,13 @@ func TestSharedCommitsReplaceFetchesOnlyWhileEnabled(t *testing.T) {
 			state, _ := laggard.GetGroup(group)
 			return state.Epoch > position.Epoch
 		})
-		if count := fetchCount.Load(); (count > 0) != (commitCount == 0) {
+		if commitCount == 0 {
+			// The records of a download precede its response, which Observe follows.
+			h.waitUntil("a fetch is observed", func() bool { return fetchCount.Load() > 0 })
+			continue
+		}
+		laggard.Disconnect() // This ends each call, so Observe has seen them all.
+		if count := fetchCount.Load(); count > 0 {
 			t.Errorf("%d fetches with %d shared commits", count, commitCount)
 		}
 	}
