@@ -65,7 +65,8 @@ func (n *Node) prepareExchangedVolume(host rafthost.HostConfig) error {
 	}
 	switch {
 	case !hasTopology:
-	case record.RestoreUnixMs > stored.RestoreUnixMs && n.isClusterRunning(record.RestoredClusterID):
+	case record.RestoredClusterID != stored.ClusterID && record.RestoreUnixMs > stored.RestoreUnixMs &&
+		n.isClusterRunning(record.RestoredClusterID):
 		// Only a former member joins unaided. For any other node, that cluster may be a trial.
 		directory, err := rafthost.MoveDataAside(host, successorFileName, topologyFileName)
 		n.config.Logger.Warn("the data directory precedes a restore of the cluster, and will be rebuilt", "old_data", directory)

@@ -288,7 +288,11 @@ func (n *Node) serveFindShardPoint(ctx context.Context, id shard.ID, clusterIDs 
 }
 
 func (n *Node) serveClaimChain(ctx context.Context, id shard.ID, _ any) ([]byte, error) {
-	return nil, n.host.ClaimChain(ctx, id)
+	err := n.host.ClaimChain(ctx, id)
+	if err == nil && id == placementShard && n.GetCloneID() == 0 {
+		err = n.raiseRestoreTime()
+	}
+	return nil, err
 }
 
 func getRecoveryTimeout(method peer.Method) time.Duration {

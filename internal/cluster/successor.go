@@ -53,7 +53,8 @@ func (n *Node) isListedAddress(topology *Topology, address string) bool {
 func (n *Node) stopUnlessMoved(address string, restoreUnixMs int64) {
 	current := n.topology.Load()
 	newer, _, _ := n.discoverNodes(n.ctx, n.ListDataNodes(), current.Version)
-	if n.ctx.Err() != nil || !n.isListedAddress(cmp.Or(newer, current), address) {
+	newest := cmp.Or(newer, current)
+	if n.ctx.Err() != nil || newest.RestoreUnixMs >= restoreUnixMs || !n.isListedAddress(newest, address) {
 		return
 	}
 	found := successor{address, time.UnixMilli(restoreUnixMs).UTC()}
@@ -68,6 +69,19 @@ func (n *Node) stopUnlessMoved(address string, restoreUnixMs int64) {
 		}
 	}
 	n.fail(errors.Join(found.buildError(), err))
+}
+
+// raiseRestoreTime makes the cluster the successor of each one that its recovery deposes, even of one that was created
+// later. The node must lead the placement shard.
+func (n *Node) raiseRestoreTime() error {
+	leader := n.placementLeader.Load()
+	if leader == nil {
+		return shard.ErrNotLeader
+	}
+	return leader.updateTopology(func(next *Topology, _ observations) error {
+		next.RestoreUnixMs = max(next.RestoreUnixMs, leader.readTime().UnixMilli())
+		return nil
+	})
 }
 
 func (n *Node) checkSuccessor() error {

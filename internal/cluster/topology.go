@@ -42,7 +42,8 @@ type Topology struct {
 	ClusterVersion shard.Version `json:"cluster_version,omitempty"`
 	// Origin identifies the backup from which the founders were restored, if any.
 	Origin string `json:"origin,omitempty"`
-	// RestoreUnixMs is the time at which a cluster with an Origin was created. It is 0 for a clone, which replaces nothing.
+	// RestoreUnixMs is the time at which a cluster with an Origin was created, or of its latest recovery. It is 0 for a clone,
+	// which replaces nothing.
 	RestoreUnixMs int64 `json:"restore_unix_ms,omitempty"`
 }
 

@@ -18,8 +18,9 @@ type topologyDelta struct {
 	Nodes        map[shard.NodeID]NodeRecord `json:"nodes,omitempty"`
 	RemovedNodes []shard.NodeID              `json:"removed_nodes,omitempty"`
 	Targets      map[shard.ID][]shard.NodeID `json:"targets,omitempty"`
-	// ClusterVersion is set if it has risen.
+	// ClusterVersion and RestoreUnixMs are set if they have risen.
 	ClusterVersion shard.Version `json:"cluster_version,omitempty"`
+	RestoreUnixMs  int64         `json:"restore_unix_ms,omitempty"`
 	baseRevision   uint64
 }
 
@@ -36,6 +37,9 @@ func computeDelta(base, next *Topology) topologyDelta {
 	}
 	if next.GetClusterVersion() > base.GetClusterVersion() {
 		delta.ClusterVersion = next.ClusterVersion
+	}
+	if next.RestoreUnixMs > base.RestoreUnixMs {
+		delta.RestoreUnixMs = next.RestoreUnixMs
 	}
 	for id, record := range next.Nodes {
 		if record != base.Nodes[id] {
@@ -56,7 +60,8 @@ func computeDelta(base, next *Topology) topologyDelta {
 }
 
 func (d topologyDelta) isEmpty() bool {
-	return d.Version == d.BaseVersion+1 && len(d.Nodes)+len(d.RemovedNodes)+len(d.Targets) == 0 && d.ClusterVersion == 0
+	return d.Version == d.BaseVersion+1 && len(d.Nodes)+len(d.RemovedNodes)+len(d.Targets) == 0 &&
+		d.ClusterVersion == 0 && d.RestoreUnixMs == 0
 }
 
 // buildUpdate returns what the reporting node lacks of current. deltas end at current.
@@ -81,6 +86,7 @@ func (u topologyUpdate) applyTo(reported *Topology) *Topology {
 	for _, delta := range u.Deltas {
 		next.Version, next.Revision = delta.Version, delta.Revision
 		next.ClusterVersion = max(next.ClusterVersion, delta.ClusterVersion)
+		next.RestoreUnixMs = max(next.RestoreUnixMs, delta.RestoreUnixMs)
 		maps.Copy(next.Nodes, delta.Nodes)
 		maps.Copy(next.Targets, delta.Targets)
 		for _, id := range delta.RemovedNodes {
