@@ -156,6 +156,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [archive-object-store](archive-object-store.md): The archive needs only create-if-absent, GET and LIST.
 - [archive-confirmation](archive-confirmation.md): A chunk or segment counts once a majority of the voters have read it.
 - [slow-archive](slow-archive.md): No timeout makes archiving start again.
+- [archive-limits](archive-limits.md): Three limits have no fix that keeps serving, and the commit marks stay.
 
 ## Simulation and checking
 
@@ -196,7 +197,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 | Replication and storage | [replication-batching](replication-batching.md), [group-state](group-state.md), [message-storage](message-storage.md), [message-hints](message-hints.md), [join-reads](join-reads.md), [segments](segments.md), [large-state](large-state.md), [server-cpu](server-cpu.md), [server-memory](server-memory.md), [memory-cap](memory-cap.md), [scale-out](scale-out.md) |
 | Keys and rights | [certificate-roles](certificate-roles.md), [issuer-list](issuer-list.md), [issuer-distrust](issuer-distrust.md), [recent-sign-in](recent-sign-in.md), [bound-tokens](bound-tokens.md), [backup-encryption](backup-encryption.md) |
 | Upgrades | [cluster-version](cluster-version.md), [old-log-entries](old-log-entries.md), [cost-of-the-fixes](cost-of-the-fixes.md) |
-| Disks and restores | [old-disks](old-disks.md), [damaged-files](damaged-files.md), [restore](restore.md), [ledger-damage](ledger-damage.md), [history-receipts](history-receipts.md), [log-receipts](log-receipts.md), [witness](witness.md), [archive-chunks](archive-chunks.md), [recover-command](recover-command.md), [archive-object-store](archive-object-store.md), [archive-confirmation](archive-confirmation.md), [slow-archive](slow-archive.md) |
+| Disks and restores | [old-disks](old-disks.md), [damaged-files](damaged-files.md), [restore](restore.md), [ledger-damage](ledger-damage.md), [history-receipts](history-receipts.md), [log-receipts](log-receipts.md), [witness](witness.md), [archive-chunks](archive-chunks.md), [recover-command](recover-command.md), [archive-object-store](archive-object-store.md), [archive-confirmation](archive-confirmation.md), [slow-archive](slow-archive.md), [archive-limits](archive-limits.md) |
 | Simulation and checking | [history-checker](history-checker.md), [checker-coverage](checker-coverage.md), [planted-bugs](planted-bugs.md), [fault-test](fault-test.md), [virtual-time](virtual-time.md), [load-generator](load-generator.md), [population-setup](population-setup.md), [derived-population](derived-population.md), [one-machine](one-machine.md), [multi-machine-runs](multi-machine-runs.md), [peak](peak.md), [where-the-time-goes](where-the-time-goes.md) |
 | Further figures | [baseline](baseline.md), [first-release-figures](first-release-figures.md), [feature-timings](feature-timings.md), [secondary-figures](secondary-figures.md) |
 | Deleted mechanisms | [delegation](delegation.md), [shared-refresh](shared-refresh.md) |

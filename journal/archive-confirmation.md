@@ -14,6 +14,8 @@ After the loss of all nodes the device had access again. A segment had the same 
 **Cost.** One round trip and one read before an acknowledgement, and one read by each follower for each chunk. Enforcement waits for neither.
 A leader whose followers cannot read the archive now acknowledges nothing, even if it can write. It could not have been elected into that state before either.
 
+In virtual time, a revocation in 3,000 groups took 97 ms, and 85 ms with 50 ms added to each write (one run). With 48 groups it took 37 and 75 ms. Reads take no time there.
+
 **Not confirmed:** the objects of the continuous backup. A busy shard writes a chunk each second, whose refusal pauses the backup, and the next leader continues the right one from its log.
 
 **What remains.** If most of a shard's voters switch to the same copy, that copy is the shard's archive, and a recovery from the original is a rollback of the archive. With one replica nobody can confirm.

@@ -40,7 +40,7 @@ The marks had a hole of their own: with all ledger volumes failed or slow, a lea
 | The archive is lost or rolled back with all nodes | No record of the revocation remains, except in devices' receipts, which fence the cluster | `--revoke-all-devices`, which is offered. The command refuses by default wherever any evidence remains |
 | A recovery's clock [repeats the period](bugs/second-restore-reuses-sequences.md) of an earlier one whose archive is lost | The clock is then the only source of a higher incarnation | A random incarnation would not rise, and cursors must |
 
-Each has an expected-failure test.
+Each has an expected-failure test. [Further options](archive-limits.md) fail too.
 
 ## Found by an independent model tester in the first version
 

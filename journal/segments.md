@@ -118,4 +118,6 @@ The first version could only wait for a lost segment, which an independent model
 
 The disk had no room for 20 GB. The second run's sends had a p99 of 12 s, while the nodes wrote 390 MB/s to the shared disk. At two thirds of its rate, the p99 was 47 to 963 ms before this change and 75 to 478 ms after it.
 
+A second attempt at 20 GB, with 1,200 messages of 50 KB a second, stopped at 13.5 GB of segments, before the rebuild, for lack of space: the nodes' states and the backup's latest log took 9 GB more.
+
 Not built: reading a group's next segments in parallel. From a cold leader, a week of a group that is in every segment takes 4,000 requests in series, or two minutes at 30 ms each.
