@@ -63,6 +63,22 @@ func (d *Device) ListGroups() (ids []GroupID) {
 	return d.engine.ListGroups()
 }
 
+// GroupSummary describes a group for a list of conversations. Its fields are:
+//
+//	ID          GroupID
+//	Sequence    uint64   // the last record that the device has applied
+//	Epoch       uint64
+//	MemberCount int      // without evicted users, whom ListMembers includes
+//	SomeMembers []string // up to five of them, possibly the own user
+//	NeedsResync bool     // as in GroupState; the members are then outdated or unset
+type GroupSummary = engine.GroupSummary
+
+// ListGroupSummaries describes the groups of ListGroups. It makes no request, and reads no group's state, except once
+// after an upgrade from release 0.3.0.
+func (d *Device) ListGroupSummaries() ([]GroupSummary, error) {
+	return d.engine.ListGroupSummaries()
+}
+
 // GetGroup returns the local state of a group, with no request.
 func (d *Device) GetGroup(id GroupID) (state GroupState, err error) {
 	return d.engine.GetGroup(id)

@@ -36,6 +36,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [revocation-review](revocation-review.md): The status lists the devices and users that a thief added, until somebody decides.
 - [device-events](device-events.md): Siblings learn of links and revocations by comparing lists, so a flood hides none.
 - [safety-numbers](safety-numbers.md): Each leaf proves that the user's lasting key has signed it, so the issuer cannot impersonate unnoticed.
+- [group-summaries](group-summaries.md): Each group's progress row has a few members, so a list of conversations loads no tree.
 - [store-erasure](store-erasure.md): A revoked device deletes its store on a signed notice, which only a separate request causes.
 - [member-organizations](member-organizations.md): A group records each member's organization.
 - [sent-messages](sent-messages.md): The service lists what a revoked device sent.

@@ -171,6 +171,18 @@ func (d *Device) ListGroups() (result *StringList, err error) {
 	return result, err
 }
 
+// ListGroupSummaries describes each of the user's groups, from local state.
+func (d *Device) ListGroupSummaries() (result *GroupSummaryList, err error) {
+	err = d.runCall(nil, func(ctx context.Context, opened *binding.Device) error {
+		value, err := opened.ListGroupSummaries()
+		if err == nil {
+			result = &GroupSummaryList{binding.ConvertList(value, convertGroupSummary)}
+		}
+		return err
+	})
+	return result, err
+}
+
 // ListMembers returns the users who read the group's next message.
 func (d *Device) ListMembers(groupID string) (result *StringList, err error) {
 	err = d.runCall(nil, func(ctx context.Context, opened *binding.Device) error {
@@ -445,6 +457,33 @@ func convertPosition(source *binding.Position) *Position {
 	return &Position{
 		Sequence: int64(source.Sequence),
 		Epoch:    int64(source.Epoch),
+	}
+}
+
+// GroupSummary describes a group for a list of conversations.
+type GroupSummary struct {
+	GroupID  string
+	Sequence int64
+	Epoch    int64
+	// Without evicted users.
+	MemberCount int64
+	// Up to five members, possibly the own user.
+	SomeMembers *StringList
+	// The device has yet to join, so the members are outdated or unset.
+	NeedsResync bool
+}
+
+func convertGroupSummary(source *binding.GroupSummary) *GroupSummary {
+	if source == nil {
+		return nil
+	}
+	return &GroupSummary{
+		GroupID:     source.GroupID,
+		Sequence:    int64(source.Sequence),
+		Epoch:       int64(source.Epoch),
+		MemberCount: source.MemberCount,
+		SomeMembers: &StringList{source.SomeMembers},
+		NeedsResync: source.NeedsResync,
 	}
 }
 
@@ -757,6 +796,18 @@ func (l *EventList) Size() int { return len(l.items) }
 
 // Get returns the item at index.
 func (l *EventList) Get(index int) (*Event, error) { return getItem(l.items, index) }
+
+// GroupSummaryList is a list. It is not safe for concurrent modification. As an argument, null is an empty list.
+type GroupSummaryList struct{ items []*GroupSummary }
+
+// Add appends item.
+func (l *GroupSummaryList) Add(item *GroupSummary) { l.items = append(l.items, item) }
+
+// Size returns the number of items.
+func (l *GroupSummaryList) Size() int { return len(l.items) }
+
+// Get returns the item at index.
+func (l *GroupSummaryList) Get(index int) (*GroupSummary, error) { return getItem(l.items, index) }
 
 // MemberChangeList is a list. It is not safe for concurrent modification. As an argument, null is an empty list.
 type MemberChangeList struct{ items []*MemberChange }

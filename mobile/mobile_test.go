@@ -158,6 +158,9 @@ func TestLinkedPhoneRevokesTheLaptopAndUndoesItsChanges(t *testing.T) {
 	requireValue(laptop.Send(nil, groupID, []byte("hello")))
 	event := phone.receiveMessage(t, "hello")
 	mallory.receiveMessage(t, "hello")
+	if summary := requireValue(requireValue(phone.ListGroupSummaries()).Get(0)); summary.GroupID != groupID || summary.SomeMembers.Size() != 2 {
+		t.Fatalf("the summary is %+v, expected both members of group %s", summary, groupID)
+	}
 	own, seen := requireValue(phone.GetSafetyNumber(nil, phone.user)), requireValue(mallory.GetSafetyNumber(nil, phone.user))
 	if own.Digits != seen.Digits || seen.MismatchedGroupIDs.Size() > 0 {
 		t.Fatalf("the safety numbers are %+v and %+v, expected equal ones", own, seen)

@@ -54,6 +54,7 @@ func newDeviceCommand() *cobra.Command {
 	flags.DurationVar(&s.timeout, "timeout", 5*time.Minute, "time limit of every command except listen")
 	command.AddCommand(s.newAccountCommands()...)
 	command.AddCommand(s.newGroupCommands()...)
+	command.AddCommand(s.newSummariesCommand())
 	command.AddCommand(s.newChangeCommands()...)
 	return command
 }

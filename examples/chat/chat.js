@@ -5,9 +5,9 @@ import { signIn } from "./sign_in.js";
 import { showDevices } from "./theft.js";
 
 const groupSelect = findElement("#groups");
-const listedGroups = new Set();
+const listedGroups = new Map();
 const shownKeys = new Set();
-let session, device, userName;
+let session, device, userName, groupsTimer;
 
 function startNewDevice() {
   showText("#status", "This browser has no device yet");
@@ -24,8 +24,15 @@ function startNewDevice() {
 }
 
 function listGroup(group) {
-  if (!listedGroups.has(group)) groupSelect.append(new Option(formatGroup(group), group));
-  listedGroups.add(group);
+  if (!listedGroups.has(group)) listedGroups.set(group, groupSelect.appendChild(new Option(formatGroup(group), group)));
+  return listedGroups.get(group);
+}
+
+async function showGroups() {
+  for (const { groupId, someMembers, memberCount } of await device.listGroupSummaries()) {
+    const otherCount = memberCount - someMembers.length;
+    listGroup(groupId).text = `${formatGroup(groupId)} ${someMembers.join(", ")}${otherCount > 0 ? ` and ${otherCount} more` : ""}`;
+  }
 }
 
 function showHistoryItem([key, text]) {
@@ -76,6 +83,10 @@ async function receiveEvents() {
     const item = [`history/${position}/${event.kind}${change ? `/${change.kind}/${change.user}` : `/${event.sender}`}`, describeEvent(event)];
     await session.writeItems([item]);
     listGroup(event.groupId);
+    if (event.kind !== "message") {
+      clearTimeout(groupsTimer); // A link gives an event for each group.
+      groupsTimer = setTimeout(() => showGroups().catch(showError), 100);
+    }
     showHistoryItem(item);
     device.acknowledge([event]).catch(showError);
   }
@@ -137,7 +148,7 @@ async function runChat() {
     return startNewDevice();
   });
   [[, userName]] = await session.listItems("user");
-  (await device.listGroups()).forEach(listGroup);
+  await showGroups();
   await Promise.all([showHistory(), showNotices()]);
   for (const item of await session.listItems("outbox/")) sendOutboxItem(item).catch(showError);
   showDevices(device).catch(showError);

@@ -36,6 +36,12 @@ func (d *Device) ListGroups() ([]string, error) {
 	return ConvertList(d.device.ListGroups(), device.GroupID.String), nil
 }
 
+// ListGroupSummaries describes each of the user's groups, from local state.
+func (d *Device) ListGroupSummaries() ([]*GroupSummary, error) {
+	summaries, err := d.device.ListGroupSummaries()
+	return ConvertList(summaries, convertSummary), err
+}
+
 // ListMembers returns the users who read the group's next message.
 func (d *Device) ListMembers(groupID string) ([]string, error) {
 	return callGroup(groupID, d.device.ListMembers)

@@ -36,6 +36,22 @@ type Position struct {
 	Sequence, Epoch uint64
 }
 
+// GroupSummary describes a group for a list of conversations.
+type GroupSummary struct {
+	GroupID         string
+	Sequence, Epoch uint64
+	// Without evicted users.
+	MemberCount int64
+	// Up to five members, possibly the own user.
+	SomeMembers []string
+	// The device has yet to join, so the members are outdated or unset.
+	NeedsResync bool
+}
+
+func convertSummary(source device.GroupSummary) *GroupSummary {
+	return &GroupSummary{source.ID.String(), source.Sequence, source.Epoch, int64(source.MemberCount), source.SomeMembers, source.NeedsResync}
+}
+
 // Event is an item of the inbox. The events of a group are in log order.
 type Event struct {
 	Kind            EventKind

@@ -7,6 +7,7 @@ import (
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/inbox"
 	"korvel.example/korvel/internal/engine/outergroup"
+	"korvel.example/korvel/internal/engine/replica"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -27,6 +28,7 @@ type (
 	Change           = outergroup.Change
 	KeyPackage       = outergroup.KeyPackage
 	GroupState       = outergroup.State
+	GroupSummary     = replica.Summary
 )
 
 // The values of EventKind, MemberChangeKind and ObservationKind.

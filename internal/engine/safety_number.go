@@ -37,9 +37,11 @@ func (d *Device) readSafetyNumber(ctx context.Context, user string) (number Safe
 		return number, err
 	}
 	ids := d.ListGroups()
-	groups, identities := d.groups.FindAll(ids), make([]safety.Identity, len(ids))
+	identities := make([]safety.Identity, len(ids))
 	err = concurrency.RunParallel(ctx, len(ids), concurrency.MaxParallelCalls, func(_ context.Context, index int) (err error) {
-		identities[index], err = groups[index].ReadIdentity(user)
+		g := d.groups.Acquire(ids[index])
+		defer d.groups.Release(g)
+		identities[index], err = g.ReadIdentity(user)
 		return err
 	})
 	if err != nil {

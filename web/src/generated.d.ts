@@ -18,6 +18,8 @@ export interface Device {
   createGroup(options?: CallOptions): Promise<string>;
   /** Returns the IDs of the user's groups. */
   listGroups(): Promise<string[]>;
+  /** Describes each of the user's groups, from local state. */
+  listGroupSummaries(): Promise<GroupSummary[]>;
   /** Returns the users who read the group's next message. */
   listMembers(groupId: string): Promise<string[]>;
   /** Returns the number of the user with that exact ID, to compare with the one on that user's own device.
@@ -75,6 +77,19 @@ export interface Device {
 export interface Position {
   sequence: bigint;
   epoch: bigint;
+}
+
+/** GroupSummary describes a group for a list of conversations. */
+export interface GroupSummary {
+  groupId: string;
+  sequence: bigint;
+  epoch: bigint;
+  /** Without evicted users. */
+  memberCount: number;
+  /** Up to five members, possibly the own user. */
+  someMembers: string[];
+  /** The device has yet to join, so the members are outdated or unset. */
+  needsResync: boolean;
 }
 
 /** Event is an item of the inbox. The events of a group are in log order. */

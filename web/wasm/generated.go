@@ -14,6 +14,7 @@ var deviceCalls = map[string]callSpecification{
 	"setHidden":                {(*binding.Device).SetHidden, []string{"isHidden"}},
 	"createGroup":              {(*binding.Device).CreateGroup, []string{}},
 	"listGroups":               {(*binding.Device).ListGroups, []string{}},
+	"listGroupSummaries":       {(*binding.Device).ListGroupSummaries, []string{}},
 	"listMembers":              {(*binding.Device).ListMembers, []string{"groupId"}},
 	"getSafetyNumber":          {(*binding.Device).GetSafetyNumber, []string{"user"}},
 	"addMembers":               {(*binding.Device).AddMembers, []string{"groupId", "users"}},

@@ -72,6 +72,8 @@ type Progress struct {
 	MayReuseGenerations bool
 	// HasRemovedLeaves reports that a restore has brought back the leaves of ended memberships, until the rebuild.
 	HasRemovedLeaves bool
+	// SomeMembers has the IDs of a few members, each after its length in one byte. It is empty until it is computed.
+	SomeMembers string
 }
 
 // IsNew reports that the device has never held the group's secrets, and has no cursor.
@@ -215,7 +217,7 @@ func (p Progress) Encode() *storepb.Progress {
 		RepairUnixMs: p.RepairTime, UpdateUnixMs: p.UpdateTime, UnconfirmedEpoch: p.Repair.UnconfirmedEpoch,
 		JoinSequence: new(p.JoinSequence), LastEpochs: []byte(p.LastEpochs),
 		FirstVerifiedEpoch: p.Verified.First, LastVerifiedEpoch: p.Verified.Last, UnreportedEpoch: p.UnreportedEpoch,
-		KnowsUsedGenerations: !p.MayReuseGenerations, HasRemovedLeaves: p.HasRemovedLeaves,
+		KnowsUsedGenerations: !p.MayReuseGenerations, HasRemovedLeaves: p.HasRemovedLeaves, SomeMembers: []byte(p.SomeMembers),
 	}
 	if p.Repair.UnrepairedEpoch != 0 {
 		stored.UnrepairedEpoch = new(p.Repair.UnrepairedEpoch)
@@ -235,7 +237,7 @@ func DecodeProgress(stored *storepb.Progress) Progress {
 		Repair:       PendingRepair{UnrepairedEpoch: stored.GetUnrepairedEpoch(), UnconfirmedEpoch: stored.UnconfirmedEpoch},
 		JoinSequence: *cmp.Or(stored.JoinSequence, &stored.Sequence), LastEpochs: string(stored.LastEpochs),
 		Verified: EpochRange{stored.FirstVerifiedEpoch, stored.LastVerifiedEpoch}, UnreportedEpoch: stored.UnreportedEpoch,
-		MayReuseGenerations: !stored.KnowsUsedGenerations, HasRemovedLeaves: stored.HasRemovedLeaves,
+		MayReuseGenerations: !stored.KnowsUsedGenerations, HasRemovedLeaves: stored.HasRemovedLeaves, SomeMembers: string(stored.SomeMembers),
 	}
 	if p.phase == phaseLost && stored.DesynchronizedEpoch != nil {
 		p.phase, p.desynchronizedEpoch = phaseDesynchronized, *stored.DesynchronizedEpoch

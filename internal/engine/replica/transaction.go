@@ -117,6 +117,7 @@ func (r *Replica) runTransaction(change func(*Transaction) error) error {
 	if t.isOutsideMembership {
 		t.events = nil
 	}
+	t.updateSomeMembers(previous)
 	if t.Progress == previous && t.mls == r.secrets.mls && len(t.sentMessages) == len(r.secrets.sentMessages) {
 		r.secrets.secretState = t.secretState
 		return err

@@ -863,8 +863,10 @@ type Progress struct {
 	// Absent until an epoch after the upgrade from format version 2.
 	KnowsUsedGenerations bool `protobuf:"varint,50,opt,name=knows_used_generations,json=knowsUsedGenerations,proto3" json:"knows_used_generations,omitempty"`
 	HasRemovedLeaves     bool `protobuf:"varint,200,opt,name=has_removed_leaves,json=hasRemovedLeaves,proto3" json:"has_removed_leaves,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Absent before release 0.4.0.
+	SomeMembers   []byte `protobuf:"bytes,240,opt,name=some_members,json=someMembers,proto3" json:"some_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1021,6 +1023,13 @@ func (x *Progress) GetHasRemovedLeaves() bool {
 		return x.HasRemovedLeaves
 	}
 	return false
+}
+
+func (x *Progress) GetSomeMembers() []byte {
+	if x != nil {
+		return x.SomeMembers
+	}
+	return nil
 }
 
 // LastEpochs is what a device keeps after a commit that it cannot follow, to read late messages.
@@ -2016,7 +2025,7 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\x0freplaced_leaves\x18\x01 \x03(\v2!.korvel.device.store.ReplacedLeafR\x0ereplacedLeaves\x122\n" +
 	"\x15retired_signing_seeds\x18\x02 \x01(\fR\x13retiredSigningSeeds\x12B\n" +
 	"\vepoch_chain\x18\x0f \x03(\v2!.korvel.device.store.ChainedEpochR\n" +
-	"epochChain\"\xab\x06\n" +
+	"epochChain\"\xcf\x06\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2036,7 +2045,8 @@ const file_internal_engine_storepb_store_proto_rawDesc = "" +
 	"\x13last_verified_epoch\x18  \x01(\x04R\x11lastVerifiedEpoch\x12)\n" +
 	"\x10unreported_epoch\x18! \x01(\x04R\x0funreportedEpoch\x124\n" +
 	"\x16knows_used_generations\x182 \x01(\bR\x14knowsUsedGenerations\x12-\n" +
-	"\x12has_removed_leaves\x18\xc8\x01 \x01(\bR\x10hasRemovedLeavesB\x17\n" +
+	"\x12has_removed_leaves\x18\xc8\x01 \x01(\bR\x10hasRemovedLeaves\x12\"\n" +
+	"\fsome_members\x18\xf0\x01 \x01(\fR\vsomeMembersB\x17\n" +
 	"\x15_desynchronized_epochB\x13\n" +
 	"\x11_unrepaired_epochB\x10\n" +
 	"\x0e_join_sequence\"\x85\x03\n" +

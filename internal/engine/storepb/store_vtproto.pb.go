@@ -444,6 +444,11 @@ func (m *Progress) CloneVT() *Progress {
 		copy(tmpBytes, rhs)
 		r.LastEpochs = tmpBytes
 	}
+	if rhs := m.SomeMembers; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SomeMembers = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1672,6 +1677,15 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SomeMembers) > 0 {
+		i -= len(m.SomeMembers)
+		copy(dAtA[i:], m.SomeMembers)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SomeMembers)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.HasRemovedLeaves {
 		i--
@@ -3019,6 +3033,10 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.HasRemovedLeaves {
 		n += 3
+	}
+	l = len(m.SomeMembers)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6255,6 +6273,40 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRemovedLeaves = bool(v != 0)
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SomeMembers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SomeMembers = append(m.SomeMembers[:0], dAtA[iNdEx:postIndex]...)
+			if m.SomeMembers == nil {
+				m.SomeMembers = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
