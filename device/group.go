@@ -110,7 +110,7 @@ func (d *Device) ReplaceMembers(ctx context.Context, id GroupID, users ...string
 
 // UpdateLeaf replaces the keys of the user's leaf and of its path. If many updates are waiting in the
 // group, another member's commit may carry this one, and the Position is then that commit's.
-// Concurrent calls for one group may share an update, whose keys are derived after each of them began.
+// Concurrent calls of the user's devices may share an update, whose keys are derived after each of them began.
 func (d *Device) UpdateLeaf(ctx context.Context, id GroupID) (Position, error) {
 	return d.engine.UpdateLeaf(ctx, id)
 }

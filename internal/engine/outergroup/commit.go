@@ -74,7 +74,7 @@ func (g *Group) submitUntilAccepted(
 	defer g.Schedule()
 	var result attemptResult
 	updates := g.findLeafUpdates(plan)
-	var proposals []*replica.OwnProposal
+	var history proposalHistory
 	for attemptCount := 1; ; attemptCount++ {
 		ctx := ctx
 		if result.conflict != nil || plan.OnlyEndsEpoch && !plan.IsMaintenance {
@@ -87,17 +87,14 @@ func (g *Group) submitUntilAccepted(
 		if err != nil || plan.IsObsolete != nil && plan.IsObsolete(g.GetView()) {
 			return api.Position{}, err
 		}
-		for _, proposal := range proposals {
-			if position := proposal.Position.Load(); position != nil {
-				updates.recordAcceptance(*position, proposal.UpdateCallCount)
-				return *position, nil
-			}
+		if update := history.findUpdate(); update != nil {
+			updates.recordAcceptance(update.position, update.callCount)
+			return update.position, nil
 		}
 		updateCallCount, epoch := updates.getCallCount(), g.GetView().Epoch
-		if result, err = g.attemptCommit(ctx, plan, result.conflict); result.proposal != nil {
-			result.proposal.UpdateCallCount = updateCallCount
-			proposals = append(proposals, result.proposal)
-		} else if errors.Is(err, handshake.ErrRemovalProposed) {
+		result, err = g.attemptCommit(ctx, plan, result.conflict)
+		history.addAttempt(result, updateCallCount)
+		if errors.Is(err, handshake.ErrRemovalProposed) {
 			_, err = g.submitUntilAccepted(ctx, handshake.PlanEpochEnd(epoch), prepareState)
 		} else if failure.IsAny(err, failure.ErrNotMember, failure.ErrAlreadyMember) && attemptCount == 1 {
 			// The state may be behind, or the leaf evicted.

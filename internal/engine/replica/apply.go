@@ -237,7 +237,7 @@ func (t *Transaction) adoptCommit(record *korvelv1.Record, processed virtualclie
 		earlierKey = t.getRecoveryKey()
 	}
 	t.verifyUpdatePath(record, processed, earlierKey != nil)
-	t.markCoveredProposals(record)
+	t.markCoveredProposals(record, ownLeaf)
 	t.reportMemberChanges(t.mls.Public(), record, processed.Summary)
 	t.enterEpoch(next, ownLeaf, processed.Operation)
 	if earlierKey != nil {

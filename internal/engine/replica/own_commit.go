@@ -25,15 +25,21 @@ type OwnProposal struct {
 	operation *virtualclient.Operation
 	// Position is set when the device applies a commit that covers the proposal.
 	Position atomic.Pointer[api.Position]
+	// SiblingPosition is set instead if that epoch's commit has a sibling's Update or path for the user's leaf.
+	SiblingPosition atomic.Pointer[api.Position]
 	// UpdateCallCount is the proposer's number of calls of UpdateLeaf that the proposal's leaf serves.
 	UpdateCallCount uint64
 }
 
-// markCoveredProposals sets the position of each own proposal that the commit in record covers.
-func (t *Transaction) markCoveredProposals(record *korvelv1.Record) {
+// markCoveredProposals sets the position of each own proposal that the commit in record covers. ownLeaf is nil
+// unless that commit changes the user's leaf.
+func (t *Transaction) markCoveredProposals(record *korvelv1.Record, ownLeaf *mls.LeafNode) {
 	for _, proposal := range t.proposed {
+		position := &api.Position{Sequence: record.Sequence, Epoch: record.Epoch}
 		if slices.ContainsFunc(record.Proposals, func(body []byte) bool { return bytes.Equal(body, proposal.body) }) {
-			proposal.Position.Store(&api.Position{Sequence: record.Sequence, Epoch: record.Epoch})
+			proposal.Position.Store(position)
+		} else if ownLeaf != nil && ownLeaf.Source != mls.LeafSourceKeyPackage { // A KeyPackage may be older than the epoch.
+			proposal.SiblingPosition.Store(position)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (c *handshakeCall) buildConflict(turn scheduler.Turn) (conflict *korvelv1.C
 		conflict = &korvelv1.Conflict{Epoch: turnEpoch, HeadSequence: c.afterSequence} // It lacks only messages.
 	} else {
 		c.isAwaited = c.isRefresh() && turn.CommitLease > 0
-		err = c.coordinator.runUnlocked(func() (err error) { conflict, err = c.readConflict(); return err })
+		err = c.coordinator.runUnlocked(func() (err error) { conflict, err = c.readConflict(turn); return err })
 	}
 	if err != nil {
 		return nil, err
@@ -103,7 +103,12 @@ func (c *handshakeCall) buildConflict(turn scheduler.Turn) (conflict *korvelv1.C
 }
 
 // readConflict returns what the sender lacks for its next attempt.
-func (c *handshakeCall) readConflict() (*korvelv1.Conflict, error) {
+func (c *handshakeCall) readConflict(turn scheduler.Turn) (*korvelv1.Conflict, error) {
+	if turn.SubmitProposal { // The sender relies on no later epoch having begun before its request.
+		if err := c.replica.ReadBarrier(c.ctx); err != nil {
+			return nil, err
+		}
+	}
 	request := &korvelv1.FetchRequest{AfterSequence: c.afterSequence, UseReplayLimit: true}
 	if c.hasTimedOut && c.handshake.IsCommit() && !c.onlyEndsEpoch {
 		request = buildHeadRequest(c.afterSequence) // The records were pushed while the request waited in vain.

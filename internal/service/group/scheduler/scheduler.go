@@ -130,8 +130,12 @@ func (s *Scheduler) EndEpoch(commit Commit, now time.Time) {
 		s.endHold(now)
 	}
 	s.ordinary.recordWinner(commit, now)
+	updatedUsers := commit.Proposers
+	if winner := s.ordinary.byKey[commit.Key]; winner != nil && winner.CanPropose {
+		updatedUsers = append(slices.Clip(updatedUsers), winner.User)
+	}
 	s.ordinary.endEpoch(s.epoch, func(o *operation) bool {
-		return o.Key == commit.Key || o.Proposal != nil && slices.Contains(commit.Proposers, o.User) ||
+		return o.Key == commit.Key || o.Proposal != nil && slices.Contains(updatedUsers, o.User) ||
 			o.Edit != nil && (hasChanged[o.User] || slices.ContainsFunc(o.Edit.Users, func(user string) bool { return hasChanged[user] }))
 	})
 	s.refreshes.endEpoch(commit.Changes)

@@ -195,6 +195,9 @@ var schedulerScripts = map[string]string{
 		sleep 400; propose c; poll c -> wait 3850; commit f -> blocked
 		sleep 1600; propose d; poll e -> turn ~c ~d
 		commit e +y ~c ~d -> ok; poll c -> retry; poll d -> retry`,
+	"a sibling's own update ends a device's wait": `
+		update a1; update a2 rtt=100; poll a1 -> propose; poll a2 -> propose; propose a1; propose a2
+		poll a1 -> turn ~a; commit a1 -> ok; poll a2 -> retry`,
 	"a collection ends without an update that is overdue": `
 		update a; update b; poll a -> propose; poll b -> propose
 		propose a; poll a -> wait 250; sleep 250; poll a -> turn`,
