@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/sim/report"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func formatFault(at, kind, target, otherKeys string) string {
@@ -12,6 +13,7 @@ func formatFault(at, kind, target, otherKeys string) string {
 }
 
 func TestGatewayFaultsAndARestartOfAllNodes(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := readReport(t, "run", "--derive-population", writeTinyVariant(t,
 		`duration = "2s"`, "duration = \"4s\"\n[cluster]\nnodes = 3\nzones = 3\ngateways = 2",
@@ -40,6 +42,7 @@ func checkServerRoles(t *testing.T, s report.Server, dataNodeCount, gatewayCount
 }
 
 func TestReconnectsInterruptCallsAndNoneFails(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := readReport(t, "run", writeTinyVariant(t, "min = 1,", "min = 16,",
 		`"kill"`, "\"jitter\"\nmax_delay = \"10ms\"", `"account_leader"`, `"all"`,

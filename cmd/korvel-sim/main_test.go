@@ -17,6 +17,7 @@ import (
 	"korvel.example/korvel/internal/sim/probe"
 	"korvel.example/korvel/internal/sim/report"
 	"korvel.example/korvel/internal/sim/sibling"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 const tinyWorkload = "testdata/tiny.toml"
@@ -69,6 +70,7 @@ func runForReport(t *testing.T, arguments ...string) report.Report {
 }
 
 func TestRunAndCheckGiveTheSameReport(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	historyPath := filepath.Join(t.TempDir(), "history")
 	expected := runForReport(t, "run", tinyWorkload, "--history", historyPath)
@@ -98,6 +100,7 @@ func runWorkers(t *testing.T, cluster *localcluster.Cluster, directory string, l
 }
 
 func TestWorkersShareAnExternalCluster(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{})
 	if err != nil {

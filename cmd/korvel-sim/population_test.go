@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestSavedPopulationIsReusable(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "population")
 	if err := runCommand(t.Context(), "run", tinyWorkload, "--save-population", directory); err != nil {
@@ -28,11 +30,13 @@ func TestSavedPopulationIsReusable(t *testing.T) {
 }
 
 func TestDerivedPopulationRunsOnALocalCluster(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	runForReport(t, "run", tinyWorkload, "--derive-population")
 }
 
 func TestWorkersDeriveThePopulationOfAnExternalCluster(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	populateNode := func(node *localcluster.Node) error {
 		return runCommand(t.Context(), "populate", tinyWorkload, "--config", node.ConfigPath)
@@ -65,6 +69,7 @@ func TestWorkersDeriveThePopulationOfAnExternalCluster(t *testing.T) {
 
 // An offline owner connects to send probes, and then learns of its removals from other groups.
 func TestDerivedOfflineOwnerFollowsAllItsGroups(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	path := writeTinyVariant(t, "online_fraction = 0.6", "online_fraction = 0.15", "groups_per_user = 3", "groups_per_user = 8",
 		"groups = 5", "groups = 25", "commits_per_second = 4", "commits_per_second = 10", "remove = 1", "remove = 20")
@@ -73,6 +78,7 @@ func TestDerivedOfflineOwnerFollowsAllItsGroups(t *testing.T) {
 
 // Only a derived group has other members than its creator in epoch 0.
 func TestMalformedCommitInEpochZeroIsRepairedByOneMember(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := readReport(t, "run", "testdata/first-commit-malformed.toml", "--derive-population")
 	// Each resync reads a GroupInfo, and about 25 members are online.

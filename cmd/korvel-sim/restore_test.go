@@ -5,9 +5,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestRestoreOfARevocationIsChecked(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := readReport(t, "run", writeTinyVariant(t, `duration = "2s"`, `duration = "6s"`, `at = "400ms"`, `at = "2s"`,
 		`"kill"`, `"restore"`, `"account_leader"`, "\"all\"\nbackup_age = \"2s\""))
@@ -19,6 +22,7 @@ func TestRestoreOfARevocationIsChecked(t *testing.T) {
 
 // The run has no restore, so its stolen device is never tried after the one that the file describes.
 func TestCheckAppliesP9ToAnExternalRestore(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	historyPath, faultsPath := filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "faults.json")
 	readReport(t, "run", tinyWorkload, "--history", historyPath)

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // writeTinyVariant writes tinyWorkload with the pairs in replacements applied, and returns its path.
@@ -22,6 +24,7 @@ func writeTinyVariant(t *testing.T, replacements ...string) string {
 }
 
 func TestUserWithoutSurvivingDeviceIsSealedAndEvicted(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := readReport(t, "run", writeTinyVariant(t,
 		"devices = 3", "devices = 1", `"sibling"`, `"admin"`, `["cold", "restored"]`, `"online"`,
@@ -45,6 +48,7 @@ func TestEachStolenDeviceHasAVerifiedRow(t *testing.T) {
 }
 
 func TestThiefsMembershipChangesAreUndone(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := runForReport(t, "run", writeTinyVariant(t, `["send", "commit"]`, `["send", "change_members"]`))
 	if count := r.Revocations[0].GroupCount; count < 6 {
@@ -53,6 +57,7 @@ func TestThiefsMembershipChangesAreUndone(t *testing.T) {
 }
 
 func TestEmptiedGroupsAreRestored(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := runForReport(t, "run", writeTinyVariant(t, `"commit"]`, `"commit", "empty_groups"]`))
 	if count := r.Revocations[0].VerifiedGroupCount; count < 6 {
@@ -61,6 +66,7 @@ func TestEmptiedGroupsAreRestored(t *testing.T) {
 }
 
 func TestRevocationIsVerifiedAfterTheThiefReplacesLeaves(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	r := runForReport(t, "run", writeTinyVariant(t, `"commit"]`, `"replace_leaves"]`), "--derive-population")
 	if count := r.Population.ReplacedLeafCount; count < 7+4 {
@@ -69,6 +75,7 @@ func TestRevocationIsVerifiedAfterTheThiefReplacesLeaves(t *testing.T) {
 }
 
 func TestSecondTheftOfAnEvictedUserIsVerified(t *testing.T) {
+	tier.SkipIfShort(t)
 	t.Parallel()
 	rows := readReport(t, "run", "testdata/second-theft.toml").Revocations
 	if len(rows) != 2 || rows[1].ReportedSeconds < rows[0].ReportedSeconds+13 ||

@@ -21,6 +21,7 @@ import (
 	"korvel.example/korvel/internal/cluster/rafthost"
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 var logLevel = flag.Int("log-level", int(slog.LevelWarn), "slog level of the nodes under test")
@@ -71,6 +72,7 @@ func startTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *
 }
 
 func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
+	tier.SkipIfShort(t)
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(1, 1)), machines: map[shard.NodeID]*machine{},
 		proxies: map[[2]shard.NodeID]*peertest.Proxy{}, archive: archivetest.NewStore(),

@@ -9,10 +9,12 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestAbridgedCommitIsAppliedOrFetchedAgain(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p := h.startProxy()
 	var applied atomic.Pointer[engine.Observation]
@@ -104,6 +106,7 @@ func TestFetchedCommitIsAbridgedUnlessThatFormFails(t *testing.T) {
 
 // The records behind such commits must not keep the queue space that the fetches wait for.
 func TestFullQueuesDrainBehindUnusableAbridgedCommits(t *testing.T) {
+	tier.SkipIfShort(t)
 	const groupCount, messagesPerGroup = 5, 12
 	h := newHarness(t)
 	p := h.startProxy()

@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/link"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 const floodGroupCount, floodMessagesPerGroup, floodMessageBytes = 60, 4, 128 << 10
@@ -127,6 +128,7 @@ func TestSlowDeviceBoundsItsMemoryAndCatchesUpWithoutFetches(t *testing.T) {
 }
 
 func TestSyncAndSendDoNotWaitForAFullInbox(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	sender, receiver := h.enrolUser(), h.enrolUser(withStore(nil))
 	groups := h.createFloodGroups(sender, receiver)
@@ -141,6 +143,7 @@ func TestSyncAndSendDoNotWaitForAFullInbox(t *testing.T) {
 }
 
 func TestDueSelfUpdatesDoNotFetchTheBacklog(t *testing.T) {
+	tier.SkipIfShort(t)
 	const updateInterval = 300 * time.Millisecond
 	h := newHarness(t)
 	setInterval := func(config *engine.Config) { config.SelfUpdateInterval = updateInterval }
@@ -180,6 +183,7 @@ func (s meteredSocket) Read(buffer []byte) (int, error) {
 }
 
 func TestSendAndRevocationPassTheBacklogOfOtherGroups(t *testing.T) {
+	tier.SkipIfShort(t)
 	const linkMbitPerSecond, maxOvertakingBytes = 8, 4 << 20
 	h := newHarness(t)
 	sender, phone := h.enrolUser(), h.enrolUser()

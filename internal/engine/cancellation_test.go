@@ -10,6 +10,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -70,6 +71,7 @@ func TestRemovalOfAFormerMemberIsRefused(t *testing.T) {
 }
 
 func TestRefusedChangeKeepsAnEvictedUser(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague, member := h.enrolUser(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop)
@@ -93,6 +95,7 @@ func TestRefusedChangeKeepsAnEvictedUser(t *testing.T) {
 }
 
 func TestOneCommitRemovesEvictedUserAndMemberInAnySpelling(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague, member := h.enrolUser(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop)

@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
 )
@@ -45,6 +46,7 @@ func (h *harness) fetchSealedEpochs(d *fixture.Device) []*korvelv1.SealedEpoch {
 }
 
 func TestRestoredStoreReadsEverythingWithoutASibling(t *testing.T) {
+	tier.SkipIfShort(t)
 	const commitCount, commitsPerMessage = 300, 30
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
@@ -98,6 +100,7 @@ func TestSiblingReadsAfterARevocationWithNoOtherSiblingOnline(t *testing.T) {
 }
 
 func TestDistantSiblingReadsAfterAMalformedInnerCommitAndAReport(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	phone, tablet := h.linkDevice(laptop), h.linkDevice(laptop, h.withRoundTrip(200*time.Millisecond))
@@ -110,6 +113,7 @@ func TestDistantSiblingReadsAfterAMalformedInnerCommitAndAReport(t *testing.T) {
 }
 
 func TestBothSiblingsReadTheEvictedPeriodAfterAMalformedInnerCommit(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	phone, tablet := h.linkDevice(laptop), h.linkDevice(laptop)

@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -79,6 +80,7 @@ func TestDroppedRepeatedAndReorderedPushes(t *testing.T) {
 }
 
 func TestOwnCommitsAreRecognisedAfterCrashes(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	committer, member := h.enrolUser(), h.enrolUser()
 	group, disk := h.createGroup(committer, member), committer.Config.Store

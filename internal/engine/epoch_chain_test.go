@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/virtualclient"
@@ -49,6 +50,7 @@ func TestRestoredStoreOpensTheEpochChain(t *testing.T) {
 }
 
 func TestEpochChainIsBoundedAndOmitsARevokedDevice(t *testing.T) {
+	tier.SkipIfShort(t)
 	const commitCount, maxBytes = 200, 128 << 10
 	h := newHarness(t)
 	phone := h.enrolUser()

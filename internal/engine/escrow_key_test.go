@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -43,6 +44,7 @@ func (c *compromisedDevice) revokeItself() {
 }
 
 func TestDepositOpensAlthoughTheThiefChoseTheSigningKeyOfTheLeaf(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	group := h.createGroup(colleague, laptop)

@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -23,6 +24,7 @@ func (h *harness) evictUser(group engine.GroupID, colleague, laptop, phone *fixt
 }
 
 func TestDepositsAreRequestedTogetherAndABadOneIsAGap(t *testing.T) {
+	tier.SkipIfShort(t)
 	const epochCount = 6
 	h := newHarness(t)
 	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
@@ -67,6 +69,7 @@ func TestDepositsAreRequestedTogetherAndABadOneIsAGap(t *testing.T) {
 }
 
 func TestDeviceLinkedDuringAnEvictionReadsTheLaterMessages(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	// Neither sibling has reached the rejoin of this group yet.
@@ -82,6 +85,7 @@ func TestDeviceLinkedDuringAnEvictionReadsTheLaterMessages(t *testing.T) {
 }
 
 func TestSeveralEvictedUsersReadEveryEpoch(t *testing.T) {
+	tier.SkipIfShort(t)
 	const evictedCount = 4
 	h := newHarness(t)
 	sender := h.enrolUser()

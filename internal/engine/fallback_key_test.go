@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // The sender joins after the eviction, and the phone has deleted the leaf's derivation epoch before it rejoins.
 func TestDeviceWithoutTheEscrowKeyReadsByTheFallbackKey(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p := h.startProxy()
 	var attestationCount atomic.Int32

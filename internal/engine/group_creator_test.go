@@ -7,9 +7,11 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestGroupsCreatedByRevokedDeviceAreRefreshedLast(t *testing.T) {
+	tier.SkipIfShort(t)
 	const ownCount, suspectCount = 40, 400
 	h := newHarness(t)
 	var mutex sync.Mutex

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func TestOnlyCommitsForAnotherUserAreDelayed(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	var delayCount atomic.Int32
 	laptop, colleague := h.enrolUser(), h.enrolUser(func(config *engine.Config) {

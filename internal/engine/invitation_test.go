@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestInvitedMemberFetchesACommitThatTheInvitationOvertook(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	colleagueProxy := h.startProxy()
 	var hasCommitted atomic.Bool

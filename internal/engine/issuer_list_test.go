@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/credential"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/service/group/grouptest"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -52,6 +53,7 @@ func TestEnrolmentRefusesAnotherRootKey(t *testing.T) {
 }
 
 func TestStoreKeepsItsFirstRootKeyAndHighestList(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	root := generatePrivateKey()
 	listed, forged := grouptest.Must(credential.NewIssuer(generatePrivateKey())), grouptest.Must(credential.NewIssuer(generatePrivateKey()))

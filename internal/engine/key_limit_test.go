@@ -11,6 +11,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // startSends starts count concurrent sends of different texts.
@@ -51,6 +52,7 @@ func (h *harness) getEpoch(d *fixture.Device, group engine.GroupID) uint64 {
 }
 
 func TestSendsThatWaitOutAnOutageAreAllRead(t *testing.T) {
+	tier.SkipIfShort(t)
 	const sendCount = 2000
 	h, network := newHarness(t), &faultyNetwork{}
 	sender, receiver := h.enrolUser(h.withNetwork(network)), h.enrolUser()
@@ -97,6 +99,7 @@ func TestMessagesAfterAbandonedSendsAreRead(t *testing.T) {
 }
 
 func TestSiblingsThatWaitOutAnOutageReadEachOther(t *testing.T) {
+	tier.SkipIfShort(t)
 	const sendCount = 1100
 	h, network := newHarness(t), &faultyNetwork{}
 	phone, receiver := h.enrolUser(h.withNetwork(network)), h.enrolUser()

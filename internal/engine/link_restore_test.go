@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 
 	clusternode "korvel.example/korvel/internal/cluster"
@@ -18,6 +19,7 @@ import (
 
 // The new device compares the incarnation of a group with that of its link's credential, which an account shard issues.
 func TestLinkDropsAnInventedRemovalAfterARestoreOfOnlyTheGroupShard(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	var err error
 	h.Fixture, err = fixture.Start(h.ctx, localcluster.Options{NodeCount: 1})
@@ -51,6 +53,7 @@ func TestLinkDropsAnInventedRemovalAfterARestoreOfOnlyTheGroupShard(t *testing.T
 
 // The new device drops a removal that a restore before the link has lost, so the approver must repeat it (P9).
 func TestApproveLinkRepeatsALostRemoval(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	var err error
 	h.Fixture, err = fixture.Start(h.ctx, localcluster.Options{NodeCount: 1})

@@ -6,10 +6,12 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestReadersIncludeAnEvictedUserButNoLeaver(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague, leaver, joiner := h.enrolUser(), h.enrolUser(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop)
@@ -34,6 +36,7 @@ func TestReadersIncludeAnEvictedUserButNoLeaver(t *testing.T) {
 }
 
 func TestReadersIncludeAUserWhoseRejoinIsNotAppliedYet(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
 	phone, observer := h.linkDevice(laptop), h.enrolUser(p.configureDevice)

@@ -14,6 +14,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/link"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -51,6 +52,7 @@ func (h *harness) missJoins(joinCount int, options ...option) (returned *fixture
 }
 
 func TestMessagesBetweenMissedJoinsAreDelivered(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	returned, sequences := h.missJoins(40)
 	for _, expected := range sequences {
@@ -187,6 +189,7 @@ func TestRemoveAndAddCannotLowerTheCredentialEpoch(t *testing.T) {
 }
 
 func TestConcurrentUpdatesEachReplaceTheirLeaf(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	members := make([]*fixture.Device, 12)
 	for index := range members {

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/protocol/pendingchange"
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -86,6 +87,7 @@ func TestReplacedSiblingReadsItsBacklogAndDownloadsNoTree(t *testing.T) {
 }
 
 func TestReplacementCannotBeClaimedAndItsSeedIsDeletedAfterTheLastJoin(t *testing.T) {
+	tier.SkipIfShort(t)
 	r := newReplacementTest(t, func(config *engine.Config) { config.KeyPackageCount = -1 })
 	// The proxy hides that the group is unattended. Otherwise the tablet could refresh it, and none would be pending.
 	tablet := r.linkDevice(r.phone, r.proxy.configureDevice, withoutTakeover)
@@ -249,6 +251,7 @@ func TestWelcomeToAnotherEpochWithTheLoggedTreeForksNobody(t *testing.T) {
 
 // The count exceeds the joins that a member's row holds.
 func TestOfflineSiblingReadsEverythingAcrossManyReplacements(t *testing.T) {
+	tier.SkipIfShort(t)
 	const theftCount = 9
 	r := newReplacementTest(t)
 	tablet := r.linkDevice(r.phone)
@@ -334,6 +337,7 @@ func TestDeviceLinkedWhileAReplacementIsPendingReadsEverything(t *testing.T) {
 }
 
 func TestReplacementEndsNoOtherUsersEviction(t *testing.T) {
+	tier.SkipIfShort(t)
 	r := newReplacementTest(t)
 	evictedLaptop := r.enrolUser()
 	evictedPhone := r.linkDevice(evictedLaptop)

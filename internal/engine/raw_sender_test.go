@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -87,6 +88,7 @@ func TestStolenDeviceCannotInvalidateTheKeyOfASiblingsMessage(t *testing.T) {
 }
 
 func TestStolenDeviceCannotSendWithoutADeposit(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop)
@@ -210,6 +212,7 @@ func TestDesynchronizedDeviceReadsALateMessageOfItsLastEpoch(t *testing.T) {
 }
 
 func TestReadingOfAnEvictedPeriodResumesFarIntoARatchet(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop, p.configureDevice)

@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -34,6 +35,7 @@ func TestRecoveredDeviceReadsFromItsFirstUsableJoin(t *testing.T) {
 }
 
 func TestRecoverWaitsForTheSeal(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	lost, colleague, p := h.enrolUser(), h.enrolUser(), h.startProxy()
 	group := h.createGroup(colleague, lost)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/virtualclient"
 )
@@ -12,6 +13,7 @@ func withoutReplacement(config *engine.Config) { config.Hooks.DisableReplacement
 
 // The phone follows the thief's commit, so its refresh is an ordinary commit. The offline tablet cannot follow it.
 func TestSiblingJoinsAtTheRefreshAfterAWithheldEpoch(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	phone, tablet := h.linkDevice(laptop, withoutReplacement), h.linkDevice(laptop)

@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // countRefreshAttempts counts the refresh attempts, by external commit or not, in count.
@@ -90,6 +91,7 @@ func TestLargeBacklogIsReadAfterARefreshByResync(t *testing.T) {
 }
 
 func TestSiblingTakesOverARefreshOfMoreGroupsThanItLoads(t *testing.T) {
+	tier.SkipIfShort(t)
 	const groupCount = 266
 	h := newHarness(t)
 	laptop := h.enrolUser()

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Release 0.3.0 could overfill a group so far that an evicted user's rejoin is refused.
 func TestRefusedRejoinFailsNeitherSyncNorLink(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p, colleague, laptop := h.startProxy(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop, p.configureDevice)

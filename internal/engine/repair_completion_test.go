@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/platform/backoff"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
@@ -81,6 +82,7 @@ func TestSenderThatSawNoMalformedCommitRestoresOfflineMembers(t *testing.T) {
 }
 
 func TestReturningEvictedUserRestoresOfflineMembers(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	stolen, colleague, laptop := h.enrolUser(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop)

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 // The phone's leaf is unchanged, but it could not replay to the commit that carries its Replacement.
 func TestSiblingBehindAMalformedCommitReadsTheMessagesAfterItsRefresh(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	g := createAttackedGroup(h, 2)
 	colleague, laptop := g.members[0], g.members[1]

@@ -10,10 +10,12 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestUpdateLeafAcrossARestoreThatHasLostTheRejoin(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	var err error
 	h.Fixture, err = fixture.Start(h.ctx, localcluster.Options{NodeCount: 1})

@@ -9,11 +9,13 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Background work can apply the end of the membership between a Send's check of the status and its fetch.
 func TestFetchAfterARestoreHasEndedTheMembership(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	var err error
 	h.Fixture, err = fixture.Start(h.ctx, localcluster.Options{NodeCount: 1})
@@ -36,6 +38,7 @@ func TestFetchAfterARestoreHasEndedTheMembership(t *testing.T) {
 }
 
 func TestSendAcrossARestoreThatTheAccountsIndexHasNotShownYet(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	var err error
 	h.Fixture, err = fixture.Start(h.ctx, localcluster.Options{NodeCount: 1})

@@ -10,6 +10,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -152,6 +153,7 @@ func (h *harness) requireMessageAfterRestore(d, member, sibling *fixture.Device,
 }
 
 func TestSecondRestoreAfterAnUnansweredResync(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
 	backup := h.createBackupWithoutCatchUpKey(phone)
@@ -175,6 +177,7 @@ func TestRestoredSiblingServesAnotherRestoredStore(t *testing.T) {
 }
 
 func TestRestartContinuesTheWaitForATransfer(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	phone := h.enrolUser()
 	h.requireNoError(h.linkDevice(phone).Close())
@@ -219,6 +222,7 @@ func (h *harness) deleteRetiredSigningSeeds(d *fixture.Device, formatVersion uin
 }
 
 func TestHolderOfTheEscrowKeyAnswersAfterASiblingThatLacksIt(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop := h.enrolUser()
 	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
@@ -244,6 +248,7 @@ func TestHolderOfTheEscrowKeyAnswersAfterASiblingThatLacksIt(t *testing.T) {
 }
 
 func TestLinkedDeviceReadsAnEvictedPeriodAlthoughNoHolderOfTheEscrowKeyConnects(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))
@@ -281,6 +286,7 @@ func TestLaterJoinUpdatesALeafWhoseEscrowKeyTheDeviceLacks(t *testing.T) {
 
 // The upgraded phone can rejoin before the tablet has answered its request for the escrow key.
 func TestEvictedPeriodWaitsForTheEscrowKey(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	h.requireNoError(laptop.StartDerivationEpoch(h.ctx))

@@ -10,11 +10,13 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestStoreDoesNotGrowWithTraffic(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	phone, member := h.enrolUser(), h.enrolUser()
 	tablet := h.linkDevice(phone)
@@ -70,6 +72,7 @@ func TestStoreCannotDecryptAProcessedMessage(t *testing.T) {
 }
 
 func TestStoreStaysBoundedForTwoYears(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	phone, member := h.enrolUser(func(config *engine.Config) { config.SelfUpdateInterval = 0 }), h.enrolUser()
 	tablet := h.linkDevice(phone)

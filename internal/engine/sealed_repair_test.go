@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"korvel.example/korvel/internal/engine"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // The commit that ends the seal first checks for a rebuild, which excludes a repair of the same group.
 func TestRepairOfARestoredGroupCommitsTheEvictionOfAStaleLeaf(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p := h.startProxy()
 	attacker := h.enrolUser()

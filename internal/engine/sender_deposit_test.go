@@ -6,6 +6,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -23,6 +24,7 @@ func (c *compromisedDevice) submitWrongDeposit() {
 }
 
 func TestWrongDepositsHideNoMessageOfAnotherDevice(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague, hostile := h.enrolUser(), h.enrolUser(), h.enrolUser()
 	phone, hostileSibling, honestSibling := h.linkDevice(laptop), h.linkDevice(hostile), h.linkDevice(hostile)
@@ -40,6 +42,7 @@ func TestWrongDepositsHideNoMessageOfAnotherDevice(t *testing.T) {
 }
 
 func TestSecondDepositDecryptsNoReplayedMessage(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p, laptop, colleague, sender := h.startProxy(), h.enrolUser(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop, p.configureDevice)

@@ -9,6 +9,7 @@ import (
 
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/sim/link"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 func (h *harness) withRoundTrip(roundTrip time.Duration) option {
@@ -17,6 +18,7 @@ func (h *harness) withRoundTrip(roundTrip time.Duration) option {
 
 // The joins end only after the sends, and each refuses the messages in flight.
 func TestDistantSenderIsNotStarvedByJoins(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	committer, joiner, sender := h.enrolUser(), h.enrolUser(), h.enrolUser(h.withRoundTrip(120*time.Millisecond))
 	group := h.createGroup(committer, joiner, sender)

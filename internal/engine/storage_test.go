@@ -13,6 +13,7 @@ import (
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/virtualclient"
 )
 
@@ -40,6 +41,7 @@ func (h *harness) measureStore(source store.Store, prefix string) (keyCount, byt
 }
 
 func TestCommitWritesAFractionOfTheTree(t *testing.T) {
+	tier.SkipIfShort(t)
 	const memberCount, commitCount = 200, 40
 	h := newHarness(t)
 	disk, err := store.OpenSQLite(filepath.Join(t.TempDir(), "device.db"), make([]byte, store.KeyBytes))
@@ -82,6 +84,7 @@ func TestCommitWritesAFractionOfTheTree(t *testing.T) {
 }
 
 func TestStoredTreeGrowsAndShrinks(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	committer, follower := h.enrolUser(), h.enrolUser()
 	group, users := h.createGroup(committer, follower), h.enrolOfflineUsers(committer, 40)

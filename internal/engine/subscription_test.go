@@ -9,10 +9,12 @@ import (
 	"korvel.example/korvel/device/transport"
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 func TestWokenDeviceFindsItsMessagesInAFewRequests(t *testing.T) {
+	tier.SkipIfShort(t)
 	// Three of the requests are needed only if the gateway does not follow all groups yet.
 	const groupCount, maxRequestCount = 200, 10
 	h := newHarness(t)

@@ -12,6 +12,7 @@ import (
 	"korvel.example/korvel/internal/protocol/escrow"
 	"korvel.example/korvel/internal/service/group/grouptest"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	"korvel.example/korvel/mls"
 	"korvel.example/korvel/mls/ciphersuite"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -77,6 +78,7 @@ func TestHolderOfEveryServiceKeyOpensNoDeposit(t *testing.T) {
 
 // The proxy has the evicted leaf's key, as after a join with a forged credential.
 func TestRemovalOfAnEvictedUserCannotBeHidden(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	witnessProxy, joinerProxy := h.startProxy(), h.startProxy()
 	laptop, colleague := h.enrolUser(), h.enrolUser()
@@ -142,6 +144,7 @@ func (h *harness) waitForAttestation(committer *fixture.Device, group engine.Gro
 }
 
 func TestEvictedReaderRefusesAMessageOfAForgedTree(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	p, laptop, colleague := h.startProxy(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop, p.configureDevice)
@@ -211,6 +214,7 @@ func TestDesynchronizedDeviceRefusesALateMessageOfAForgedTree(t *testing.T) {
 }
 
 func TestDevicesThatStartDuringAnEvictionDepositForTheUser(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague, joiner := h.enrolUser(), h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop)
@@ -229,6 +233,7 @@ func TestDevicesThatStartDuringAnEvictionDepositForTheUser(t *testing.T) {
 }
 
 func TestDeviceDepositsForARemovedUserWhoseLaterEvictionItMissed(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	colleague, firstLaptop, secondLaptop := h.enrolUser(), h.enrolUser(), h.enrolUser()
 	sender, phone := h.linkDevice(firstLaptop), h.linkDevice(secondLaptop)
@@ -247,6 +252,7 @@ func TestDeviceDepositsForARemovedUserWhoseLaterEvictionItMissed(t *testing.T) {
 }
 
 func TestDepositOpensAfterTheDerivationEpochOfTheLeafIsDeleted(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	laptop, colleague := h.enrolUser(), h.enrolUser()
 	phone := h.linkDevice(laptop, func(config *engine.Config) { config.Hooks.DisableRefresh = true })

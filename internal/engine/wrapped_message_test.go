@@ -9,6 +9,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/protocol/wrap"
 	"korvel.example/korvel/internal/sim/fixture"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -58,6 +59,7 @@ func (g *wrappingGroup) sendText() {
 }
 
 func TestEveryKindOfDeviceReadsWrappedMessages(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	restarted, offline, evictedLaptop := h.enrolUser(), h.enrolUser(), h.enrolUser()
 	evictedPhone, offlineSibling := h.linkDevice(evictedLaptop), h.linkDevice(offline)
@@ -102,6 +104,7 @@ func TestDeviceThatAStaleUserLinksReadsEveryLaterMessage(t *testing.T) {
 }
 
 func TestUnusableWrapTableIsAGapAndAnUnavailableOneIsNot(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	damagingProxy, failingProxy := h.startProxy(), h.startProxy()
 	damaged, restarted := h.enrolUser(damagingProxy.configureDevice), h.enrolUser()
@@ -134,6 +137,7 @@ func TestUnusableWrapTableIsAGapAndAnUnavailableOneIsNot(t *testing.T) {
 }
 
 func TestLinkOfAnOlderSDKWaitsUntilNoGroupWraps(t *testing.T) {
+	tier.SkipIfShort(t)
 	h := newHarness(t)
 	member := h.enrolUser()
 	g := createWrappingGroup(h, member)

@@ -15,6 +15,7 @@ import (
 
 	"korvel.example/korvel/internal/platform/resourceusage"
 	"korvel.example/korvel/internal/test/bubble"
+	"korvel.example/korvel/internal/test/tier"
 )
 
 var (
@@ -45,6 +46,7 @@ func runScenario(t *testing.T, scenario Scenario) *Result {
 
 // runInBubble repeats the calling test in a process of its own, where it calls run and does not return.
 func runInBubble[T any](t *testing.T, run func(t *testing.T, directory string) T) (result T) {
+	tier.SkipIfShort(t)
 	if directory := os.Getenv(directoryVariable); directory != "" {
 		go exitIfStalled()
 		bubble.RunTest(t, func(t *testing.T) {

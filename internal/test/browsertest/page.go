@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"korvel.example/korvel/internal/test/tier"
 )
 
 const pollInterval = 25 * time.Millisecond
@@ -35,6 +37,7 @@ type Page struct {
 
 // RunInEachBrowser runs test as a parallel subtest for Chromium and for Firefox.
 func RunInEachBrowser(t *testing.T, test func(t *testing.T, openPage OpenFunc)) {
+	tier.SkipIfShort(t)
 	for name, start := range map[string]func(context.Context, testing.TB, *tls.Config, ...string) driver{
 		"chromium": startChromiumDriver, "firefox": startFirefoxDriver,
 	} {

@@ -19,6 +19,7 @@ import (
 	"korvel.example/korvel/internal/sim/localcluster"
 	"korvel.example/korvel/internal/sim/sibling"
 	"korvel.example/korvel/internal/sim/stolen"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
@@ -66,6 +67,7 @@ func newScenario(t *testing.T, options *localcluster.Options) *scenario {
 	t.Cleanup(cancel)
 	s := &scenario{Fixture: &fixture.Fixture{Cluster: sharedCluster}, t: t, ctx: ctx}
 	if options != nil {
+		tier.SkipIfShort(t)
 		var err error
 		s.Fixture, err = fixture.Start(ctx, *options)
 		s.requireNoError(err)

@@ -20,6 +20,7 @@ import (
 	"korvel.example/korvel/internal/service/node"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
+	"korvel.example/korvel/internal/test/tier"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -60,6 +61,7 @@ type limitTest struct {
 
 // startLimitTest fails the test at its end if the node has exited or other users' calls have failed.
 func startLimitTest(t *testing.T, adjustments ...func(*gateway.Limits)) *limitTest {
+	tier.SkipIfShort(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancel)
 	l := &limitTest{T: t, ctx: ctx, Fixture: requireValue(fixture.Start(ctx, localcluster.Options{
