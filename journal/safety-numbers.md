@@ -27,6 +27,9 @@ Verifying every leaf would add a signature check to each member of each join, an
 nobody has compared proves nothing either. So a device tracks only the users whose number its application has read, and other devices do no work. One recovery gives one
 event, not one for each shared group. The hook is where a transaction enters an epoch, which commits, Welcomes, resyncs and imports share.
 
+That hook had two holes. An evicted user reads messages of epochs that the device never enters, so each of those now has its sender's leaf checked.
+And the number was adopted before its event was published, so a second group could deliver the new leaf's message first. Both now happen under one lock.
+
 ## Attacks on paper
 
 | Attack | Result |

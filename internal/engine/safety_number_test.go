@@ -2,7 +2,9 @@ package engine_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"korvel.example/korvel/device/store"
 	"korvel.example/korvel/internal/engine"
@@ -92,5 +94,65 @@ func TestLeafWithoutIdentityProofIsReportedInEachKindOfEpoch(t *testing.T) {
 	for _, member := range []*fixture.Device{colleague, joiner} {
 		h.requireNumberChanges(member, user)
 		h.requireSafetyNumber(member, user, digits, group)
+	}
+}
+
+func TestNumberChangePrecedesItsMessageFromAnEvictedPeriod(t *testing.T) {
+	for name, isEvicted := range map[string]bool{"evicted": true, "offline": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			laptop, sender, colleague := h.enrolUser(), h.enrolUser(), h.enrolUser()
+			phone, user := h.linkDevice(laptop), sender.User()
+			group := h.createGroup(colleague, phone, sender)
+			h.requireSafetyNumber(phone, user, "")
+			phone.Disconnect()
+			if isEvicted {
+				h.evictUser(group, colleague, laptop, phone)
+			}
+
+			// The leaf with the other number is gone before the phone returns.
+			recovered := h.startDevice(engine.Recover, user)
+			h.requireSuccess(recovered.Send(h.ctx, group, []byte("text")))
+			h.requireSuccess(colleague.RemoveMembers(h.ctx, group, user))
+			phone.Connect()
+			for event := (engine.Event{}); event.Kind != engine.EventSafetyNumberChanged; {
+				var err error
+				event, err = phone.Receive(h.ctx)
+				h.requireNoError(err)
+				if string(event.Plaintext) == "text" {
+					t.Fatal("no change of the number precedes the message of the recovered leaf")
+				}
+			}
+			h.requireTexts(phone, group, "text")
+		})
+	}
+}
+
+func TestNumberChangePrecedesItsMessagesInEveryGroup(t *testing.T) {
+	h := newHarness(t)
+	var isDelayPending, isReported, hasEarlyMessage atomic.Bool
+	sender, reader := h.enrolUser(), h.enrolUser(func(config *engine.Config) {
+		config.HandleEvent = func(event engine.Event) {
+			if event.Kind == engine.EventMembersChanged && isDelayPending.Swap(false) {
+				time.Sleep(200 * time.Millisecond) // The first group to see the new leaf is descheduled.
+			} else if event.Kind == engine.EventSafetyNumberChanged {
+				isReported.Store(true)
+			} else if event.Kind == engine.EventMessage && !isReported.Load() {
+				hasEarlyMessage.Store(true)
+			}
+		}
+	})
+	user, groups := sender.User(), []engine.GroupID{h.createGroup(sender, reader), h.createGroup(sender, reader)}
+	h.requireSafetyNumber(reader, user, "")
+	reader.Disconnect()
+	recovered := h.startDevice(engine.Recover, user)
+	for _, group := range groups {
+		h.requireSuccess(recovered.Send(h.ctx, group, nil))
+	}
+	isDelayPending.Store(true)
+	reader.Connect()
+	h.requireNoError(reader.Sync(h.ctx))
+	if !isReported.Load() || hasEarlyMessage.Load() {
+		t.Fatalf("the change is reported: %v, after a message of the new leaf: %v", isReported.Load(), hasEarlyMessage.Load())
 	}
 }

@@ -123,7 +123,7 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 		}
 	}
 	err = r.escrow.deps.Limiter.Run(ctx, func() error {
-		plaintext, readErr := epoch.decryptWithAnyDeposit(record)
+		decrypted, readErr := epoch.decryptWithAnyDeposit(record)
 		if failure.IsTransient(readErr) || r.isResumed && errors.Is(readErr, mls.ErrGenerationLimit) {
 			return readErr
 		} else if readErr != nil && epoch.lacksSenderDeposits(record) {
@@ -139,7 +139,10 @@ func (r *exportedKeyReader) applyRecord(ctx context.Context, record *korvelv1.Re
 				if readErr != nil {
 					t.ReportGap(record.Sequence)
 				} else if !r.isSentMessage(record) {
-					t.ReportMessage(record, plaintext)
+					if r.history != nil { // The device has entered the epochs of late messages.
+						t.ReportSenderNumber(record, decrypted.SenderLeaf)
+					}
+					t.ReportMessage(record, decrypted.Plaintext)
 				}
 			case korvelv1.Record_COMMIT:
 				if epoch.public != nil {
@@ -279,7 +282,7 @@ func (r *exportedKeyReader) authenticateEpoch(ctx context.Context, public *mls.P
 	return err
 }
 
-func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) {
+func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) (*mls.Decrypted, error) {
 	if record.Kind != korvelv1.Record_MESSAGE || e.messages == nil {
 		return nil, errNoMessageKey
 	}
@@ -292,10 +295,7 @@ func (e *exportedEpoch) decryptMessage(record *korvelv1.Record) ([]byte, error) 
 		checkSender := func(sender *mls.LeafNode) error { return replica.CheckSubmitter(record, sender) }
 		decrypted, err = e.messages.DecryptWithBudget(message, checkSender, tokenCount)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return decrypted.Plaintext, nil
+	return decrypted, err
 }
 
 // unwrapMessage has only the device's key, which is a recipient while its user is evicted.

@@ -5,6 +5,7 @@ import (
 
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/protocol/wrap"
+	"korvel.example/korvel/mls"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -40,20 +41,20 @@ func (e *exportedEpoch) lacksSenderDeposits(record *korvelv1.Record) bool {
 }
 
 // decryptWithAnyDeposit refuses a replay itself, because a message consumes its key in only one deposit.
-func (e *exportedEpoch) decryptWithAnyDeposit(record *korvelv1.Record) ([]byte, error) {
+func (e *exportedEpoch) decryptWithAnyDeposit(record *korvelv1.Record) (*mls.Decrypted, error) {
 	digest := string(wrap.ComputeDigest(record.Body))
 	if e.decryptedDigests[digest] {
 		return nil, errNoMessageKey
 	}
-	plaintext, err := e.decryptMessage(record)
+	decrypted, err := e.decryptMessage(record)
 	for _, deposit := range e.senderDeposits[record.User] {
 		if err == nil || failure.IsTransient(err) {
 			break
 		}
-		plaintext, err = deposit.decryptMessage(record)
+		decrypted, err = deposit.decryptMessage(record)
 	}
 	if err == nil {
 		e.decryptedDigests[digest] = true
 	}
-	return plaintext, err
+	return decrypted, err
 }

@@ -11,6 +11,7 @@ import (
 	"korvel.example/korvel/internal/engine/failure"
 	"korvel.example/korvel/internal/engine/groupstate"
 	"korvel.example/korvel/internal/engine/inbox"
+	"korvel.example/korvel/internal/engine/safety"
 	"korvel.example/korvel/internal/engine/storepb"
 	"korvel.example/korvel/internal/engine/trust"
 	"korvel.example/korvel/internal/platform/backoff"
@@ -73,8 +74,10 @@ type Transaction struct {
 	restore *korvelv1.Restore
 	// isOutsideMembership is set if the transaction only skips records after the user's removal.
 	isOutsideMembership bool
-	// removalChanges holds the writes of rememberRemoval, discardStoredState and reportSafetyNumbers.
+	// removalChanges holds the writes of rememberRemoval and discardStoredState.
 	removalChanges []store.Change
+	// numberCandidates has one element for each EventSafetyNumberChanged in events.
+	numberCandidates []safety.Change
 }
 
 // MLS returns the group's secrets, or nil unless it is active.
@@ -115,7 +118,7 @@ func (r *Replica) runTransaction(change func(*Transaction) error) error {
 		r.HandleEvent(groupstate.RestoreSurvived{})
 	}
 	if t.isOutsideMembership {
-		t.events = nil
+		t.events, t.numberCandidates = nil, nil
 	}
 	t.updateSomeMembers(previous)
 	if t.Progress == previous && t.mls == r.secrets.mls && len(t.sentMessages) == len(r.secrets.sentMessages) {
@@ -152,7 +155,7 @@ func (t *Transaction) commit() error {
 	if err != nil {
 		return fmt.Errorf("%w: encoding group %s: %w", failure.ErrStorage, r.ID, err)
 	}
-	t.replica.pool.inbox.Publish(changes, t.events)
+	t.publishEvents(changes)
 	r.secrets.secretState = t.secretState
 	r.HandleEvent(groupstate.ProgressStored{Progress: t.Progress})
 	// The writer is ordered, so a secret is never deleted from the store before its result is there.

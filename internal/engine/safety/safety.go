@@ -42,6 +42,9 @@ type Tracker struct {
 	// hasUsers lets other devices pass each commit without a lock.
 	hasUsers atomic.Bool
 
+	// publicationMutex is held during AdoptChanges, and precedes mutex.
+	publicationMutex sync.Mutex
+
 	mutex sync.Mutex
 	// numbers is replaced, never modified.
 	numbers map[string]string
@@ -112,9 +115,27 @@ func (c Change) Encode() store.Change {
 	return store.Change{Key: persist.SafetyNumberPrefix + c.User, Value: []byte(c.Number)}
 }
 
-// TrackEpoch returns, and adopts, the numbers in next that differ both from the tracked one and from that in previous,
-// which is nil at a join.
-func (t *Tracker) TrackEpoch(previous, next *mls.Tree) (changes []Change, err error) {
+// AdoptChanges adopts candidates in order, and tells publish which of them differed from the tracked number. Calls do not
+// overlap, so the first caller has published a change before any other finds it adopted.
+func (t *Tracker) AdoptChanges(candidates []Change, publish func(isChanged []bool)) {
+	t.publicationMutex.Lock()
+	defer t.publicationMutex.Unlock()
+	isChanged := make([]bool, len(candidates))
+	for index, candidate := range candidates {
+		isChanged[index] = t.SetNumber(candidate.User, candidate.Number)
+	}
+	publish(isChanged)
+}
+
+// IsTracked reports whether the application has read the number of user.
+func (t *Tracker) IsTracked(user string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.numbers[user] != ""
+}
+
+// ListCandidates returns the tracked users' numbers in next that differ from those in previous, which is nil at a join.
+func (t *Tracker) ListCandidates(previous, next *mls.Tree) (changes []Change, err error) {
 	if !t.hasUsers.Load() {
 		return nil, nil
 	}
@@ -130,9 +151,7 @@ func (t *Tracker) TrackEpoch(previous, next *mls.Tree) (changes []Change, err er
 		if previousLeaf != nil && t.ReadIdentity(user, previousLeaf).Number == t.ReadIdentity(user, leaf).Number {
 			return
 		}
-		if number := t.ReadIdentity(user, leaf).Number; t.SetNumber(user, number) {
-			changes = append(changes, Change{user, number})
-		}
+		changes = append(changes, Change{user, t.ReadIdentity(user, leaf).Number})
 	})
 	return changes, err
 }
