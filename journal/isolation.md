@@ -76,3 +76,23 @@ The test's limit on handshakes alone needs until 16 s after the kill.
 
 None met the test's 20 s, so only the changes that remove waste were kept. The gateways' processors are saturated from the first handshake to the last, half of the time by handshakes.
 The last device is admitted 17 to 18 s after the kill, and then needs about ten round trips through queues of 0.25 s.
+
+### A second attempt
+
+A trace of each segment showed that the gateways' work, not a round trip, sets the end: 6.3 s of handshakes, 5 s of calls between nodes and 3.7 s for the devices' 33 segments each.
+The limit on handshakes admits the last device after 14.7 s, and each of its 16 hops then waits about 0.2 s. The figures are the slowest delivery, before: 22.2 to 22.4 s.
+
+| Change | Alone, one run | Kept |
+|---|---|---|
+| The index is loaded at the authentication | 21.1 | Yes |
+| A client that a busy node has admitted pings and suspects it later. In one run without this, suspicion made 468 handshakes of 330, and the result was 26.3 | 21.6 | Yes |
+| The router probes for a new leader later while that node answers for other shards. The probes fell from 350 to 10 a second. They had grown with gateways times shards, whenever a reply took 0.2 s | About 0.5 s less, with the others | Yes |
+| No report of an upload's progress for the first frame | Not visible | Yes |
+| Pushes wait for up to eight times the processors' queue, or 0.8 s | 21.9 with twice | No. With the others it gave 18.5 to 21.9, and the wait alone keeps a saturated gateway's p99 near 1 s |
+| The same only while clients wait for a handshake | | No. 18.9 to 21.0 |
+| Streams are read less often on saturated processors | 23.6 | No |
+| The summary is sent with the authentication, and served before the account is followed | 22.1 | No. Reading the user's groups takes as long |
+| One probe of the link at a time; a larger burst of handshakes | No gain with the others | No |
+
+The kept changes give 20.3 to 21.8 s in eight runs, so **the test still fails**. Untried: returning the user's groups with the device's state, which saves one call of three.
+A lost zone is normal after 9 to 11 s as before, of which the limit on handshakes needs 5.5 and the detection 2.5. In half of the runs one second exceeds 1 s again, 4 s after the zone's return.

@@ -131,9 +131,11 @@ func (c *connector) newConnection() *connection {
 
 // openConnection connects conn to the next of nodes and starts serving it. If it returns false, conn has ended.
 func (c *connector) openConnection(conn *connection, nodes *dialer) bool {
-	readTimeout := c.readTimeout
+	readTimeout, startTime := c.readTimeout, time.Now()
 	if conn.open(c.client, nodes, readTimeout) != nil {
 		return false
+	} else if conn.expectsBusyNode {
+		conn.health.busyOpenDuration = time.Since(startTime)
 	}
 	conn.startHealthChecks(readTimeout)
 	c.readers.Go(func() { conn.run(c.client) })

@@ -26,6 +26,8 @@ const (
 	// unavailableTimeout is how long a node may refuse requests while it serves none, during a revocation. Other
 	// clients wait for maxReadTimeout: if all nodes refuse, reconnecting only adds to their load.
 	unavailableTimeout = 2 * time.Second
+	// busyNodeDuration is how long a node that was busy during the handshake is expected to stay so.
+	busyNodeDuration = 30 * time.Second
 	// maxIsolatedCount is how many isolated nodes in a row a client leaves.
 	maxIsolatedCount = 5
 	// minDataReadBytes lies between the size of the control frames with which an HTTP/2 proxy itself answers a
@@ -55,7 +57,9 @@ func computeMinIsolatedUptime(isolatedCount, nodeCount int) time.Duration {
 type health struct {
 	// startTime and readTimeout are constant once the connection is open.
 	startTime, readTimeout time.Duration
-	lastReadTime           atomic.Int64
+	// busyOpenDuration is the time that the handshakes with a busy node took, or 0. It is constant too.
+	busyOpenDuration time.Duration
+	lastReadTime     atomic.Int64
 	// firstRefusalTime is that of the first refusal since a shard last answered, or 0.
 	firstRefusalTime atomic.Int64
 	// isSuspect lasts until the next byte is received.
@@ -72,6 +76,15 @@ type health struct {
 }
 
 func (h *health) getLastReadTime() time.Duration { return time.Duration(h.lastReadTime.Load()) }
+
+// getExpectedDelay returns a silence that is no sign of a failure. The clients that a busy node has just admitted would
+// otherwise ping it and dial the others, which are as busy.
+func (h *health) getExpectedDelay(now time.Duration) time.Duration {
+	if now-h.startTime >= busyNodeDuration {
+		return 0
+	}
+	return min(2*h.busyOpenDuration, maxBusyPingDelay)
+}
 
 func (h *health) recordRead() {
 	h.lastReadTime.Store(int64(traffic.ReadClock()))
@@ -146,7 +159,7 @@ func (h *health) scheduleCheck(now, checkTime time.Duration) {
 func (c *connection) expectResponse() {
 	h, now := &c.health, traffic.ReadClock()
 	if h.requestTime <= h.getLastReadTime() {
-		h.requestTime, h.busyPingDelay = now, minBusyPingDelay
+		h.requestTime, h.busyPingDelay = now, max(minBusyPingDelay, h.getExpectedDelay(now))
 	}
 	if h.checkTime > now+minBusyPingDelay {
 		h.scheduleCheck(now, now+minBusyPingDelay)
@@ -207,16 +220,17 @@ func (c *connection) pingIfSilent(now time.Duration) {
 
 func (c *connection) checkUnansweredPing(now time.Duration) {
 	h := &c.health
+	timeout := max(h.readTimeout, suspectDivisor*h.getExpectedDelay(h.pingTime)/2)
 	switch unansweredFor := now - h.pingTime; {
-	case unansweredFor >= h.readTimeout:
+	case unansweredFor >= timeout:
 		c.cancel(errReadTimeout)
-	case unansweredFor >= h.readTimeout/suspectDivisor:
+	case unansweredFor >= timeout/suspectDivisor:
 		if !h.isSuspect.Swap(true) {
 			sendSignal(c.suspected)
 		}
-		h.scheduleCheck(now, h.pingTime+h.readTimeout)
+		h.scheduleCheck(now, h.pingTime+timeout)
 	default:
-		h.scheduleCheck(now, h.pingTime+h.readTimeout/suspectDivisor)
+		h.scheduleCheck(now, h.pingTime+timeout/suspectDivisor)
 	}
 }
 

@@ -109,6 +109,30 @@ func TestSilentNodeBecomesSuspectAndTimesOut(t *testing.T) {
 	}
 }
 
+func TestBusyNodeIsSuspectLaterForALimitedTime(t *testing.T) {
+	const openDuration = 900 * time.Millisecond
+	for uptime, expected := range map[time.Duration]time.Duration{
+		time.Second:      3 * openDuration,
+		busyNodeDuration: minBusyPingDelay + minReadTimeout/suspectDivisor,
+	} {
+		bubble.RunTest(t, func(t *testing.T) {
+			stream := startEchoStream(t)
+			stream.conn.mutex.Lock()
+			stream.conn.health.busyOpenDuration = openDuration
+			stream.conn.mutex.Unlock()
+			time.Sleep(uptime)
+			stream.receiveHeartbeat(maxIdlePingDelay)
+			stream.isSilent.Store(true)
+			start := time.Now()
+			stream.conn.enqueue(t.Context(), buildPing(), callOptions{})
+			<-stream.conn.suspected
+			if delay := time.Since(start); delay != expected {
+				t.Errorf("after an uptime of %v the node was suspect after %v, expected %v", uptime, delay, expected)
+			}
+		})
+	}
+}
+
 // backgroundStream reports each ClientFrame.is_background.
 type backgroundStream struct {
 	Stream

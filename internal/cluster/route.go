@@ -25,6 +25,10 @@ const (
 	maxRetransmissionDelay = time.Second
 	minSearchDelay         = time.Millisecond
 	maxSearchDelay         = 50 * time.Millisecond
+	// A node that has answered no call for any shard in maxSilentTicks may be paused or cut off.
+	maxSilentTicks = 2
+	// electionTicks is about the time in which a shard replaces a leader that still answers other calls.
+	electionTicks = 10
 )
 
 var errCallTimeout = fmt.Errorf("no reply from a leader within the deadline or %v", callTimeoutTicks*callMonitorInterval)
@@ -147,28 +151,38 @@ func (r *route) isExpired(c *call) bool {
 	return c.ageTicks > callTimeoutTicks && (deadline == 0 || deadline.HasPassed() || r.silentTicks > callTimeoutTicks)
 }
 
-// checkCalls fails expired calls, and probes for a new leader if a call is
-// slow, because a paused or partitioned leader returns no error.
-func (r *route) checkCalls() {
-	var expired []*call
-	hasSlowCall := false
+// countTick returns the leader if it has answered within maxSilentTicks, and otherwise 0.
+func (r *route) countTick() shard.NodeID {
 	r.mutex.Lock()
-	r.silentTicks++
+	defer r.mutex.Unlock()
+	if r.silentTicks++; r.silentTicks > maxSilentTicks {
+		return 0
+	}
+	return r.leader
+}
+
+// checkCalls fails expired calls. A slow one needs a probe for a new leader, because a paused or partitioned leader
+// returns no error. One of answeringNodes is more probably busy, and the probes for all its shards would add to that.
+func (r *route) checkCalls(answeringNodes map[shard.NodeID]bool) (needsProbe bool) {
+	var expired []*call
+	hasSlowCall, maxAgeTicks, maxRouteTicks := false, 1, maxSilentTicks
+	r.mutex.Lock()
+	if answeringNodes[r.leader] {
+		maxAgeTicks, maxRouteTicks = electionTicks, electionTicks
+	}
 	for c := range r.calls {
 		c.ageTicks++
 		if r.isExpired(c) || c.ctx.Err() != nil || r.node.ctx.Err() != nil {
 			delete(r.calls, c)
 			expired = append(expired, c)
 		}
-		hasSlowCall = hasSlowCall || c.ageTicks > 1 && r.silentTicks > 2
+		hasSlowCall = hasSlowCall || c.ageTicks > maxAgeTicks && r.silentTicks > maxRouteTicks
 	}
 	r.mutex.Unlock()
 	for _, c := range expired {
 		r.failCall(c, cmp.Or(c.ctx.Err(), r.node.ctx.Err(), errCallTimeout))
 	}
-	if hasSlowCall || len(expired) > 0 {
-		r.probeTargets()
-	}
+	return hasSlowCall || len(expired) > 0
 }
 
 // startSearchLocked probes with backoff until a leader is known or no call needs one.

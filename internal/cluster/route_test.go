@@ -38,3 +38,19 @@ func TestRouterLimitsTransmissionsWithUnknownOutcomes(t *testing.T) {
 		t.Errorf("the call returned %v after %d transmissions, expected an unknown outcome after %d", err, count, maxUnknownOutcomes)
 	}
 }
+
+func TestLeaderThatAnswersForOtherShardsIsProbedLater(t *testing.T) {
+	const leader = shard.NodeID(1)
+	for isAnswering, expectedTicks := range map[bool]int{false: maxSilentTicks + 1, true: electionTicks + 1} {
+		pending := &call{ctx: t.Context(), destination: leader}
+		r := &route{node: &Node{ctx: t.Context()}, leader: leader, calls: map[*call]struct{}{pending: {}}}
+		tickCount := 0
+		for needsProbe := false; !needsProbe; tickCount++ {
+			r.countTick()
+			needsProbe = r.checkCalls(map[shard.NodeID]bool{leader: isAnswering})
+		}
+		if tickCount != expectedTicks {
+			t.Errorf("with isAnswering %t, the first probe is due after %d ticks, expected %d", isAnswering, tickCount, expectedTicks)
+		}
+	}
+}

@@ -98,10 +98,18 @@ func (r *router) handleFindLeader(_ shard.NodeID, message peer.Message, reply pe
 }
 
 func (r *router) monitorCalls() {
-	for isActive := true; isActive; {
+	answeringNodes := map[shard.NodeID]bool{}
+	for isActive := true; isActive; clear(answeringNodes) {
 		isActive = shard.SleepContext(r.node.ctx, callMonitorInterval)
 		for _, route := range r.routes {
-			route.checkCalls()
+			if leader := route.countTick(); leader != 0 {
+				answeringNodes[leader] = true
+			}
+		}
+		for _, route := range r.routes {
+			if needsProbe := route.checkCalls(answeringNodes); needsProbe {
+				route.probeTargets()
+			}
 		}
 	}
 }

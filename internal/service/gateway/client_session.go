@@ -56,6 +56,9 @@ func (s *clientSession) openAndFollow(input *korvelv1.AuthenticateRequest, finis
 			s.connection.activeSessionCount.Add(1)
 		})
 		response.HomeAddresses = s.assignHomes()
+		if s.ClientVersion >= korvelv1.ClientVersion4 { // The SDK sends a summary next.
+			s.subscriber.LoadGroups()
+		}
 		s.gate.CallWhenChecked(s.GetAccountShard(), func(err error) {
 			if err != nil {
 				finish(nil, err)

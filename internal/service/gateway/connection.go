@@ -109,6 +109,7 @@ func (g *Gateway) AcceptStream(stream Stream) {
 	})
 	c.sendHello()
 	if monitored, ok := stream.(monitoredStream); ok {
+		monitored.getUploadMonitor().recordFrameEnd() // The handshake is no upload.
 		monitored.getUploadMonitor().outbox.Store(&c.outbox)
 	}
 	go c.serveFrames()

@@ -123,6 +123,9 @@ func (s *Subscriber) withUser(use func(*Hub, *user)) {
 	use(h, s.user)
 }
 
+// LoadGroups starts to read the groups of the user of s, whose device is active and about to subscribe.
+func (s *Subscriber) LoadGroups() { s.withUser(func(h *Hub, u *user) { h.loadUser(u, nil) }) }
+
 func (h *Hub) addSubscriber(u *user, s *Subscriber) {
 	h.setOnline(u, true)
 	if !slices.Contains(u.subscribers, s) {
