@@ -70,6 +70,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 
 - [device-api](device-api.md): One multiplexed stream carries all of a device's requests.
 - [device-commits](device-commits.md): An own commit takes effect through the log, so no pending state is stored.
+- [engine-packages](engine-packages.md): The engine is split by who owns which state, and no part holds the device.
 - [group-state-machine](group-state-machine.md): One state machine decides what a device's group does next.
 - [device-storage](device-storage.md): What a device stores, and what it loads at its start.
 - [device-cursor](device-cursor.md): A device has one cursor for all its groups.
@@ -192,7 +193,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 | After a theft | [undo](undo.md), [revocation-review](revocation-review.md), [member-organizations](member-organizations.md), [sent-messages](sent-messages.md), [recovery-approval](recovery-approval.md), [membership-events](membership-events.md), [quotas](quotas.md), [link-quota](link-quota.md), [identity](identity.md), [directory-keys](directory-keys.md) |
 | Busy groups | [pending-changes](pending-changes.md), [reservations](reservations.md), [contended-groups](contended-groups.md), [late-messages](late-messages.md), [duplicate-messages](duplicate-messages.md) |
 | MLS and cryptography | [ratchet-tree](ratchet-tree.md), [hpke](hpke.md), [curve25519](curve25519.md), [mls-cache](mls-cache.md), [mls-memory](mls-memory.md), [operation-secrets](operation-secrets.md), [abridged-commits](abridged-commits.md) |
-| The device | [device-api](device-api.md), [device-commits](device-commits.md), [group-state-machine](group-state-machine.md), [device-storage](device-storage.md), [device-cursor](device-cursor.md), [device-backpressure](device-backpressure.md), [device-clock](device-clock.md), [store-copies](store-copies.md), [catch-up-keys](catch-up-keys.md), [sibling-digests](sibling-digests.md), [idempotent-sends](idempotent-sends.md), [sender-key-limits](sender-key-limits.md), [mobile-binding](mobile-binding.md), [browser-sdk](browser-sdk.md), [browser-package](browser-package.md) |
+| The device | [device-api](device-api.md), [device-commits](device-commits.md), [engine-packages](engine-packages.md), [group-state-machine](group-state-machine.md), [device-storage](device-storage.md), [device-cursor](device-cursor.md), [device-backpressure](device-backpressure.md), [device-clock](device-clock.md), [store-copies](store-copies.md), [catch-up-keys](catch-up-keys.md), [sibling-digests](sibling-digests.md), [idempotent-sends](idempotent-sends.md), [sender-key-limits](sender-key-limits.md), [mobile-binding](mobile-binding.md), [browser-sdk](browser-sdk.md), [browser-package](browser-package.md) |
 | Delivery | [push-routing](push-routing.md), [push-streams](push-streams.md), [push-transport](push-transport.md), [push-bytes](push-bytes.md), [lazy-commits](lazy-commits.md), [home-gateways](home-gateways.md), [heartbeats](heartbeats.md), [gateway-cpu](gateway-cpu.md), [wake-hook](wake-hook.md), [delivery-comparison](delivery-comparison.md) |
 | Overload and failover | [overload](overload.md), [controllers](controllers.md), [full-links](full-links.md), [triple-load](triple-load.md), [slow-nodes](slow-nodes.md), [reconnects](reconnects.md), [zone-failover](zone-failover.md), [recovery](recovery.md) |
 | Replication and storage | [replication-batching](replication-batching.md), [group-state](group-state.md), [message-storage](message-storage.md), [message-hints](message-hints.md), [join-reads](join-reads.md), [segments](segments.md), [large-state](large-state.md), [server-cpu](server-cpu.md), [server-memory](server-memory.md), [memory-cap](memory-cap.md), [scale-out](scale-out.md) |

@@ -66,16 +66,19 @@ func (d *Device) buildGroups(domain *trust.Domain, capacityChanged *concurrency.
 		SafetyNumbers: &d.safetyNumbers,
 	})
 	d.groupPool = outergroup.NewPool(outergroup.Config{
-		SelfUpdateInterval: config.SelfUpdateInterval, DisableRefresh: hooks.DisableRefresh, DisableSharedRefresh: config.DisableSharedRefresh,
-		DelayInvitedRequest: hooks.DelayInvitedRequest, Observe: config.Observe, Logger: config.Logger,
+		SelfUpdateInterval: config.SelfUpdateInterval, DisableRefresh: hooks.DisableRefresh,
+		DisableSharedRefresh: config.DisableSharedRefresh, DelayInvitedRequest: hooks.DelayInvitedRequest,
+		Observe: config.Observe, Logger: config.Logger,
 	}, outergroup.Dependencies{
 		Session: d.session, Account: d.account, Writer: d.writer, Replicas: replicas, Keyring: d.keyring, MLSConfig: d.mlsConfig,
-		Trust: domain, Limiter: shared.limiter, TreeMutexes: &shared.treeMutexes, Commits: &shared.parsedCommits, SharedCommits: &shared.commits,
+		Trust: domain, Limiter: shared.limiter, TreeMutexes: &shared.treeMutexes, Commits: &shared.parsedCommits,
+		SharedCommits: &shared.commits,
 	})
 	d.groups = grouptable.New(grouptable.Config{
 		MaxLoadedGroups: config.MaxLoadedGroups, MaxTransferBytes: hooks.MaxTransferBytes, DisableRefresh: hooks.DisableRefresh,
 		Logger: config.Logger,
 	}, grouptable.Dependencies{
-		Session: d.session, Account: d.account, Writer: d.writer, Inbox: d.inbox, Keyring: d.keyring, Replicas: replicas, Groups: d.groupPool,
+		Session: d.session, Account: d.account, Writer: d.writer, Inbox: d.inbox, Keyring: d.keyring, Replicas: replicas,
+		Groups: d.groupPool,
 	})
 }

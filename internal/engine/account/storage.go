@@ -30,7 +30,8 @@ func ReadStored(source store.Store) (*storepb.Account, error) {
 	case value == nil: // On a full disk, a lockout replaces the device.
 		return nil, session.CheckLockout(source)
 	case stored.FormatVersion == 0 || stored.FormatVersion > persist.StoreFormatVersion:
-		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d", failure.ErrStorage, stored.FormatVersion, persist.StoreFormatVersion)
+		return nil, fmt.Errorf("%w: format version is %d, expected 1 to %d",
+			failure.ErrStorage, stored.FormatVersion, persist.StoreFormatVersion)
 	case len(stored.DeviceKeySeed) != ed25519.SeedSize:
 		return nil, fmt.Errorf("%w: device key seed has %d bytes, expected %d",
 			failure.ErrStorage, len(stored.DeviceKeySeed), ed25519.SeedSize)
@@ -106,4 +107,10 @@ func (a *Account) ExportSecrets() (_ *virtualclient.InnerGroup, _ *virtualclient
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.inner, a.keyring.Clone(), a.stored.Sequence
+}
+
+// ReadKeyring returns the derivation epochs of the device in source.
+func ReadKeyring(source store.Store) (*virtualclient.Keyring, error) {
+	keyring := virtualclient.NewKeyring(nil)
+	return keyring, source.Scan(persist.KeyringPrefix, func(_ string, value []byte) error { return keyring.Load(value) })
 }

@@ -17,6 +17,7 @@ type DeviceChange struct {
 	Actor credential.DeviceID
 }
 
+// NewDeviceChange takes the public keys of the device and of the actor, which may be empty.
 func NewDeviceChange(key []byte, name string, actorKey []byte) *DeviceChange {
 	change := &DeviceChange{Name: name}
 	copy(change.ID[:], key)
