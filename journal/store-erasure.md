@@ -32,7 +32,7 @@ The wrong guess was that the notice would simply arrive with the lockout. The re
 | A flag in the revocation | A wrong report then destroys messages |
 | A call that the application makes | Off by default |
 | `Open` returns a device that only asks | Breaks the documented `ErrRevoked` of `Open` |
-| **The stopped device asks until it is closed, and `Open` asks once** | Chosen. An offline `Open` of a locked-out store takes 3 s. Other stores are unaffected |
+| **The stopped device asks until it is closed, and `Open` asks once** | Chosen. `Open` of a locked-out store gives up after 3 s, or once every dial has failed: without the latter, a fault test of 30 offline commands took 103 s. Other stores are unaffected |
 
 The key is deleted before the confirmation is sent, from a copy in memory. A crash between the two leaves the state `PENDING`, which errs on the safe side.
 A confirmed erasure still has its notice, so a restored backup of the store is erased too.

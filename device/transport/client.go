@@ -76,6 +76,7 @@ type Client struct {
 	mutex         sync.RWMutex
 	current       *connection
 	changed       chan struct{} // closed when current is replaced
+	outage        chan struct{} // closed and replaced when every node has failed
 	lastError     error
 	sessions      map[uint32]*Session
 	lastSessionID uint32
@@ -95,6 +96,7 @@ func Dial(config Config) *Client {
 		sessionOpened:     make(chan struct{}, 1),
 		urgentCallStarted: make(chan struct{}, 1),
 		changed:           make(chan struct{}),
+		outage:            make(chan struct{}),
 		sessions:          map[uint32]*Session{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -118,6 +120,20 @@ func (c *Client) Reconnect() {
 	if c.current != nil {
 		c.current.cancel(errors.New("reconnect requested"))
 	}
+}
+
+// WatchForOutage returns a channel that is closed when c next finds that all its nodes have failed. c keeps dialling.
+func (c *Client) WatchForOutage() <-chan struct{} {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.outage
+}
+
+func (c *Client) reportOutage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	close(c.outage)
+	c.outage = make(chan struct{})
 }
 
 // SetBackground says whether nobody is looking at the devices of c, as when their window is hidden. In the background

@@ -69,6 +69,9 @@ func (c *connector) maintainConnection() {
 		c.restart.recordFailure(conn, c.nodes, time.Since(c.outageStartTime))
 		c.client.setConnection(nil, fmt.Errorf("node %s: %w", conn.address, context.Cause(conn.ctx)))
 		isRoundComplete := conn.address != c.nodes.preferredAddress || len(c.nodes.addresses) == 1
+		if c.nodes.failedDialCount >= len(c.nodes.addresses) {
+			c.client.reportOutage()
+		}
 		if c.failureCount >= len(c.nodes.addresses) && isRoundComplete || c.awaitsPreferredNode() {
 			delay := min(max(time.Since(c.outageStartTime)/redialDivisor, minRedialDelay), maxRedialDelay)
 			c.waitBeforeDial(delay - backoff.DrawJitter(delay/2))

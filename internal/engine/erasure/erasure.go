@@ -80,6 +80,14 @@ func (c *checker) runCheck(ctx context.Context) (isFinished bool, err error) {
 func (c *checker) authenticate(ctx context.Context) (*korvelv1.Hello, *korvelv1.Error) {
 	ctx, cancel := context.WithTimeout(ctx, authenticationTimeout)
 	defer cancel()
+	outage := c.Client.WatchForOutage()
+	go func() {
+		select {
+		case <-outage:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	var mutex sync.Mutex
 	var latestHello *korvelv1.Hello
 	ended := make(chan error, 1)
