@@ -57,7 +57,7 @@
 //	The retry budget                  answers                            ../device/transport/retry_budget.go
 //	The delay of pings during a call  earlier pings                      ../device/transport/health.go
 //	The read timeout                  earlier timeouts                   ../device/transport/connector.go
-//	The background window             the bytes that arrive              engine/background_window.go
+//	The background window             the bytes that arrive              engine/session/background_window.go
 //	Hedged commits                    those that have lost               engine/refresh/hedge.go
 //	The delay of the store's writes   their duration                     engine/persist/writer.go
 //
