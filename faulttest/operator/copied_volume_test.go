@@ -45,7 +45,26 @@ func TestFaultOutdatedSnapshotMachineReversesARevocation(t *testing.T) {
 	})
 }
 
-// replaceNodeTwice returns the index of the first replacement, which is stopped.
+// Node 2 has stopped before it stored the second replacement's address, and the first one runs again when it returns (O1).
+func TestFaultPeerWithAnOldTopologyPrefersTheOutdatedMachine(t *testing.T) {
+	runWithControl(t, func(t *testing.T, hasOldTopology bool) {
+		c := startCluster(t, clusterOptions{shardCount: 1})
+		ama := c.enrolUser("ama", "phone")
+		group := ama.createGroup()
+		outdated := c.replaceNodeTwice(false)
+		c.signalNodes(syscall.SIGKILL, 1, 2)
+		if hasOldTopology {
+			harness.WriteFile(t, c.getDataDirectory(2)+"/topology.json", harness.ReadFile(t, c.buildPath("first-topology.json")))
+		}
+		c.startNodes(outdated)
+		time.Sleep(time.Second)
+		c.startNodes(2)
+		ama.sendWhenMember(group, "after the restart")
+	})
+}
+
+// replaceNodeTwice returns the index of the first replacement, which is stopped. It saves node 2's topology from the
+// time of that replacement as first-topology.json.
 func (c *cluster) replaceNodeTwice(outdatedSortsLast bool) int {
 	outdated, current := c.addNode(), c.addNode()
 	if outdatedSortsLast != (c.addresses[outdated-1] > c.addresses[current-1]) {
@@ -60,6 +79,7 @@ func (c *cluster) replaceNodeTwice(outdatedSortsLast bool) int {
 	c.waitUntilHealthy()
 	time.Sleep(2 * time.Second)
 	c.signalNodes(syscall.SIGKILL, outdated)
+	harness.WriteFile(c.t, c.buildPath("first-topology.json"), harness.ReadFile(c.t, c.getDataDirectory(2)+"/topology.json"))
 	startTime := time.Now()
 	c.startNodes(current)
 	c.waitUntilHealthy()

@@ -378,6 +378,7 @@ func (n *Node) refreshTopology() error {
 	}
 	var update topologyUpdate
 	if err := n.callPlacement(n.ctx, placementReport, report, &update); err != nil {
+		n.announceRegistration()
 		update = topologyUpdate{Whole: n.sampleNewerTopology()}
 	}
 	newer := update.applyTo(current)

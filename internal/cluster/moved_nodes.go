@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"korvel.example/korvel/internal/cluster/peer"
 	"korvel.example/korvel/internal/cluster/shard"
 )
 
@@ -33,4 +34,41 @@ func (n *Node) findMovedPeers() {
 			n.config.Logger.Warn("exchanging new addresses through the archive failed", "error", err)
 		}
 	}
+}
+
+// registration is a node's address in one version of the topology.
+type registration struct {
+	address string
+	version uint64
+}
+
+// findRegistration returns the latest known registration of a node. It is zero if there is none.
+func (n *Node) findRegistration(id shard.NodeID) (latest registration) {
+	if topology := n.topology.Load(); topology != nil {
+		latest = registration{topology.Nodes[id].Address, topology.Version}
+	}
+	if announced, found := n.announcedRegistrations.Load(id); found && announced.(registration).version > latest.version {
+		return announced.(registration)
+	}
+	return latest
+}
+
+// announceRegistration does not block. Of two copies of one volume, a peer accepts the one at the registered address.
+// With an older topology it would refuse this node, which may be its only source of a newer one.
+func (n *Node) announceRegistration() {
+	topology := n.topology.Load()
+	if n.generation.MoveCount == 0 || topology.Nodes[n.config.NodeID].Address != n.config.AdvertiseAddress {
+		return
+	}
+	message := peer.Message{Method: methodAnnounceRegistration, Tag: topology.Version, Payload: []byte(n.config.AdvertiseAddress)}
+	for _, id := range n.ListDataNodes() {
+		_ = n.transport.Send(id, peer.LaneAnyMachine, message) // Each failed report repeats it.
+	}
+}
+
+func (n *Node) handleAnnounceRegistration(from shard.NodeID, message peer.Message, reply peer.ReplyFunc) {
+	if message.Tag > n.findRegistration(from).version {
+		n.announcedRegistrations.Store(from, registration{string(message.Payload), message.Tag})
+	}
+	reply(nil, nil)
 }

@@ -37,6 +37,7 @@ const (
 	methodFindRecoveryPoint
 	methodLoadArchive
 	methodFindShardPoint
+	methodAnnounceRegistration
 )
 
 const (
@@ -70,6 +71,8 @@ type Node struct {
 	generation directoryGeneration
 	// publishedAddresses maps a shard.NodeID to the address that findMovedPeers has read.
 	publishedAddresses sync.Map
+	// announcedRegistrations maps a shard.NodeID to its latest registration, from announceRegistration.
+	announcedRegistrations sync.Map
 
 	topologyMutex sync.Mutex               // serializes updates
 	topology      atomic.Pointer[Topology] // nil until the node has joined
@@ -153,6 +156,7 @@ func (n *Node) openStorage() (err error) {
 
 func (n *Node) registerHandlers() {
 	n.transport.RegisterHandler(methodDiscover, n.handleDiscover)
+	n.transport.RegisterHandler(methodAnnounceRegistration, n.handleAnnounceRegistration)
 	n.transport.RegisterHandler(methodGetSpeeds, n.speed.handleGetSpeeds)
 	if n.host != nil {
 		n.transport.RegisterHandler(methodGetWallClock, handleGetWallClock)
@@ -167,12 +171,7 @@ func (n *Node) registerHandlers() {
 	}
 }
 
-func (n *Node) getRegisteredAddress(id shard.NodeID) string {
-	if topology := n.topology.Load(); topology != nil {
-		return topology.Nodes[id].Address
-	}
-	return ""
-}
+func (n *Node) getRegisteredAddress(id shard.NodeID) string { return n.findRegistration(id).address }
 
 // listAddresses includes the configured addresses, because the topology is outdated after all nodes have moved.
 func (n *Node) listAddresses(id shard.NodeID, announced string) (addresses []string) {

@@ -180,7 +180,8 @@ func (t *Transport) exchangeHello(socket *secureSocket, purpose connectionPurpos
 		return remote, fmt.Errorf("%w: it belongs to cluster %x, expected %x",
 			errIncompatiblePeer, remote.ClusterID, local.ClusterID)
 	}
-	if purpose.Lane == LaneAnyMachine || remote.Purpose.Lane == LaneAnyMachine {
+	// The side that dials checks the machine in every lane, or its calls could stay with a replaced one.
+	if remote.Purpose.Lane == LaneAnyMachine {
 		keepOpen()
 		return remote, nil
 	}

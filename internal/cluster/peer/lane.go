@@ -15,7 +15,7 @@ const (
 	LaneRevocation              // calls and messages that a revocation waits for
 	LaneStream                  // ordinary one-way messages, and urgent catch-up
 	LaneLargeReply              // ordinary calls whose replies may be large
-	LaneAnyMachine              // read-only calls that a replaced machine may make too
+	LaneAnyMachine              // calls that a replaced machine may make too
 	laneCount
 )
 
