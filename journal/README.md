@@ -20,6 +20,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [enforced](enforced.md): Lockout, seal and refresh do not wait for the durable acknowledgement.
 - [refresh-join](refresh-join.md): A sibling that a thief has desynchronized joins at the refresh.
 - [recall](recall.md): Hundreds of revocations that share their groups.
+- [revocation-jobs](revocation-jobs.md): 80,000 devices as one replicated job.
 - [revocation-latency](revocation-latency.md): What a revocation costs other users' latency.
 
 ## Eviction and repair
@@ -188,7 +189,7 @@ Each file in [`bugs`](bugs) describes one bug: its finder, symptom, cause, fix, 
 - [shared-refresh](shared-refresh.md): Siblings divided the groups among themselves.
 | Subject | Entries |
 |---|---|
-| Revocation | [replacement](replacement.md), [replacement-cost](replacement-cost.md), [seal](seal.md), [leases](leases.md), [revocation-status](revocation-status.md), [refresh-scheduler](refresh-scheduler.md), [refresh-pipeline](refresh-pipeline.md), [replay-or-resync](replay-or-resync.md), [sibling-cpu](sibling-cpu.md), [tree-fill](tree-fill.md), [slow-links](slow-links.md), [enforced](enforced.md), [refresh-join](refresh-join.md), [recall](recall.md), [revocation-latency](revocation-latency.md) |
+| Revocation | [replacement](replacement.md), [replacement-cost](replacement-cost.md), [seal](seal.md), [leases](leases.md), [revocation-status](revocation-status.md), [refresh-scheduler](refresh-scheduler.md), [refresh-pipeline](refresh-pipeline.md), [replay-or-resync](replay-or-resync.md), [sibling-cpu](sibling-cpu.md), [tree-fill](tree-fill.md), [slow-links](slow-links.md), [enforced](enforced.md), [refresh-join](refresh-join.md), [recall](recall.md), [revocation-jobs](revocation-jobs.md), [revocation-latency](revocation-latency.md) |
 | Eviction and repair | [eviction-escrow](eviction-escrow.md), [link-during-eviction](link-during-eviction.md), [group-repair](group-repair.md), [recovery-entries](recovery-entries.md), [restored-evictions](restored-evictions.md), [two-gaps](two-gaps.md) |
 | After a theft | [undo](undo.md), [revocation-review](revocation-review.md), [member-organizations](member-organizations.md), [sent-messages](sent-messages.md), [recovery-approval](recovery-approval.md), [membership-events](membership-events.md), [quotas](quotas.md), [link-quota](link-quota.md), [identity](identity.md), [directory-keys](directory-keys.md) |
 | Busy groups | [pending-changes](pending-changes.md), [reservations](reservations.md), [contended-groups](contended-groups.md), [late-messages](late-messages.md), [duplicate-messages](duplicate-messages.md) |

@@ -13,6 +13,19 @@ An approval replaces the token's revocation count, which a thief with a device c
 leader's wall clock, because a leader that is days ahead refuses the token by its `auth_time`. That missed a leader that is behind at the report,
 and a token that another node verifies. It now uses the retention clock, so an outage or a restore lengthens it.
 
+## Thousands of recoveries
+
+After a wipe of a fleet, a third of its users have no device, and the attacker may have their passwords.
+
+| Option | Outcome |
+|---|---|
+| Lift the hold for the users of a job, or approve every waiting request | Rejected on paper: the first to sign in gets the account |
+| Issue a one-time token for each user | Rejected on paper: a list of bearer secrets, which must reach people whose mail may be read |
+| A list of users and codes | Chosen. A code names one key, so the list is no secret, and approves no other device |
+
+Nobody looks at one row of 17,000, so the service refuses the rows that need a look: two codes for a user, a user with an active device, whom the recovery would cost
+that device, and a code that would replace an earlier approval. The last two are checked in `Apply`. One shard verifies the signature of the whole list.
+
 ## Keycloak 26.5.6
 
 The first attempt to reproduce the reused second factor failed, because the test realm has no Cookie step. With the cookie and

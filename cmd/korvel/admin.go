@@ -12,17 +12,21 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"korvel.example/korvel/internal/operator/profile"
 	"korvel.example/korvel/internal/service/admin"
 	"korvel.example/korvel/internal/service/signin"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 const (
 	adminTokenVariable = "KORVEL_ADMIN_TOKEN"
 	adminCallTimeout   = 8 * time.Second
-	adminRetryDelay    = 300 * time.Millisecond
+	// minListBytesPerSecond covers the transfer of a list, that of the reply, and the work on its rows.
+	minListBytesPerSecond = 100_000
+	adminRetryDelay       = 300 * time.Millisecond
 	// A call has one attempt for each node, within these bounds.
 	minAdminCallAttempts, maxAdminCallAttempts = 3, 8
 )
@@ -61,6 +65,15 @@ func newAdminError(exitCode int, format string, arguments ...any) error {
 	return adminError{fmt.Errorf(format, arguments...), exitCode}
 }
 
+func getAdminExitCode(err error) int {
+	if coded, found := errors.AsType[exitCodeError](err); found {
+		return coded.ExitCode()
+	} else if err != nil {
+		return 1
+	}
+	return 0
+}
+
 // adminSession is the state of one korvel admin command.
 type adminSession struct {
 	clientSession
@@ -87,7 +100,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid input, 3 sign-in refused, 4 no
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return adminError{err, adminExitInvalid} })
 	s.addClientFlags(command)
-	command.AddCommand(s.newLoginCommand(), s.newUsersCommand(), s.newDevicesCommand(), s.newRevokeCommand(), s.newStatusCommand(),
+	command.AddCommand(s.newLoginCommand(), s.newUsersCommand(), s.newDevicesCommand(), s.newRevokeCommand(), s.newStatusCommand(), s.newJobCommand(),
 		s.newApproveRecoveryCommand(), s.newRequestErasureCommand(), s.newDeactivateCommand(), s.newAuditCommand(), s.newHealthCommand())
 	command.AddCommand(s.newChangeCommands()...)
 	return command
@@ -145,10 +158,20 @@ func (s *adminSession) fetchToken(command *cobra.Command, cluster profile.Profil
 	return admin.ObtainBoundToken(command.Context(), newProfileSignIn(cluster, signin.DevelopmentAdministrator, s.errorOutput))
 }
 
+// computeCallTimeout adds the time for a list's bytes, or for those of the largest job's devices.
+func computeCallTimeout(request any) time.Duration {
+	message, _ := request.(proto.Message)
+	byteCount := proto.Size(message)
+	if query, _ := request.(*korvelv1.GetRevocationJobRequest); query.GetListsDevices() {
+		byteCount = korvelv1.MaxFrameBytes / 4
+	}
+	return adminCallTimeout + time.Duration(byteCount/minListBytesPerSecond)*time.Second
+}
+
 // retryAdminCall repeats a call whose node is down or silent, and gives its error an exit code.
-func retryAdminCall(ctx context.Context, maxAttempts int, invoke func(context.Context) error) error {
+func retryAdminCall(ctx context.Context, request any, maxAttempts int, invoke func(context.Context) error) error {
 	for attempt := 1; ; attempt++ {
-		attemptContext, cancel := context.WithTimeout(ctx, adminCallTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, computeCallTimeout(request))
 		err := invoke(attemptContext)
 		cancel()
 		exitCode, found := adminExitCodes[status.Code(err)]

@@ -42,6 +42,9 @@ type adminNode struct {
 	callCount    int
 }
 
+// maxAdminReplyBytes allows an error for each row of the longest list.
+const maxAdminReplyBytes = 256 << 20
+
 // dialAdmin does not wait for a connection.
 func dialAdmin(cluster profile.Profile) (*adminNodePool, error) {
 	tlsConfig, err := cluster.LoadTLSConfig()
@@ -51,6 +54,7 @@ func dialAdmin(cluster profile.Profile) (*adminNodePool, error) {
 	tlsConfig.NextProtos = []string{korvelv1.UrgentProtocol} // A revocation must pass the devices that reconnect.
 	p := &adminNodePool{options: []grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminReplyBytes)),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			return proxydial.DialByEnvironment(ctx, "tcp", address)
 		}),
@@ -90,7 +94,7 @@ func (p *adminNodePool) NewStream(
 func (p *adminNodePool) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	attemptCounts := map[*adminNode]int{}
 	maxAttempts := min(max(len(p.nodes), minAdminCallAttempts), maxAdminCallAttempts)
-	return retryAdminCall(ctx, maxAttempts, func(attemptContext context.Context) error {
+	return retryAdminCall(ctx, request, maxAttempts, func(attemptContext context.Context) error {
 		node, connection := p.waitForNode(attemptContext, attemptCounts)
 		attemptCounts[node]++
 		err := connection.Invoke(attemptContext, method, request, reply, options...)

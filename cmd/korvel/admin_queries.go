@@ -118,23 +118,6 @@ func (s *adminSession) printAccount(summary *korvelv1.AccountSummary) error {
 	return s.printResult(summary, rows)
 }
 
-func (s *adminSession) newApproveRecoveryCommand() *cobra.Command {
-	const description = "Let the new device that shows CODE recover the account; verify who is asking first"
-	command := s.newSubcommand("approve-recovery USER CODE", description, cobra.ExactArgs(2),
-		func(ctx context.Context, arguments []string) error {
-			request := &korvelv1.ApproveAccountRecoveryRequest{User: arguments[0], RecoveryCode: arguments[1]}
-			summary, err := s.client.ApproveRecovery(ctx, request)
-			if err != nil {
-				return err
-			}
-			message := fmt.Sprintf("Approved. User %q must sign in again on that device within an hour.", summary.User)
-			return s.printResult(summary, [][]any{{message}})
-		})
-	command.Flags().StringVar(&s.operatorConfigPath, "operator-config", "",
-		"authenticate with the certificate of this operator.toml; only for an account whose organization a restore has lost")
-	return command
-}
-
 func (s *adminSession) newDeactivateCommand() *cobra.Command {
 	var isConfirmed bool
 	checkConfirmation := func(*cobra.Command, []string) error {
@@ -170,6 +153,9 @@ func (s *adminSession) newAuditCommand() *cobra.Command {
 					actor = "administrator " + entry.Administrator
 				} else if len(entry.ActorDeviceKey) > 0 {
 					actor = "device " + formatNamedDevice(entry.ActorDeviceName, entry.ActorDeviceKey)
+				}
+				if entry.JobId != "" {
+					actor += ", job " + entry.JobId
 				}
 				if entry.ForeignUser != "" && entry.Administrator == "" {
 					actor = fmt.Sprintf("user %s of %s", entry.ForeignUser, entry.ForeignOrganization)

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"korvel.example/korvel/internal/service/admin/devicelist"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -24,39 +23,24 @@ const (
 type revocationGoal func(*korvelv1.RevocationStatus) bool
 
 func (s *adminSession) newRevokeCommand() *cobra.Command {
-	var path string
-	var targets []*revocationTarget
 	var watch bool
 	var timeout time.Duration
-	selectKey := deviceSelector(selectUnrevokedKey)
-	parseTargets := func(_ *cobra.Command, arguments []string) (err error) {
-		switch {
-		case path == "" && len(arguments) == 2:
-			targets = []*revocationTarget{{user: arguments[0], selector: arguments[1]}}
-		case path != "" && len(arguments) == 0:
-			targets, err = readRevocationFile(path)
-			if err == nil {
-				selectKey, err = newFileSelector(path)
-			}
-		default:
-			err = errors.New("expected either USER and DEVICE, or --file")
-		}
-		return err
-	}
+	list := &listFile{valueColumn: devicelist.DeviceColumn}
 	command := s.newSubcommand("revoke {USER DEVICE | --file FILE}",
-		"Revoke devices, by name or ID, and wait until they are locked out and no restore can reverse that", parseTargets,
-		func(ctx context.Context, _ []string) (err error) {
-			updateTargets(targets, func(target *revocationTarget) (*korvelv1.RevocationStatus, error) {
-				return s.revokeTarget(ctx, target, selectKey)
-			})
-			markRecoveryNeeds(targets)
+		"Revoke devices, by name or ID, and wait until they are locked out and no restore can reverse that", list.checkArguments,
+		func(ctx context.Context, arguments []string) error {
+			if list.path != "" {
+				return s.revokeList(ctx, list, watch, timeout)
+			}
+			target := &revocationTarget{user: arguments[0], selector: arguments[1]}
+			target.status, target.err = s.revokeTarget(ctx, target)
 			goal := (*korvelv1.RevocationStatus).GetAcknowledged
 			if watch {
 				goal = (*korvelv1.RevocationStatus).GetDone
 			}
-			return s.followTargets(ctx, targets, goal, timeout)
+			return s.followTargets(ctx, []*revocationTarget{target}, goal, timeout)
 		})
-	command.Flags().StringVar(&path, "file", "", "CSV file with one user and device per line")
+	command.Flags().StringVar(&list.path, "file", "", "CSV file with one user and device per line")
 	command.Flags().StringVar(&s.operatorConfigPath, "operator-config", "",
 		"while the sign-in provider is down: authenticate with the certificate of this operator.toml `file`")
 	addWatchFlags(command, &watch, &timeout)
@@ -68,30 +52,21 @@ func addWatchFlags(command *cobra.Command, watch *bool, timeout *time.Duration) 
 	command.Flags().DurationVar(timeout, "timeout", 15*time.Minute, "maximum time to wait; the revocation continues afterwards")
 }
 
-func (s *adminSession) revokeTarget(
-	ctx context.Context, target *revocationTarget, selectKey deviceSelector,
-) (*korvelv1.RevocationStatus, error) {
+func (s *adminSession) revokeTarget(ctx context.Context, target *revocationTarget) (*korvelv1.RevocationStatus, error) {
 	summary, err := s.client.GetAccount(ctx, &korvelv1.GetAccountRequest{User: target.user})
 	if err != nil {
 		return nil, err
 	}
-	key, err := selectKey(summary.Devices, target.selector)
+	key, err := selectDeviceKey(summary.Devices, target.selector, isUnrevoked)
 	if err != nil {
 		return nil, err
 	}
-	target.account = summary
-	return s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, DeviceKey: key})
-}
-
-// markRecoveryNeeds sets needsRecovery, taking into account all the revocations among targets.
-func markRecoveryNeeds(targets []*revocationTarget) {
-	revokedKeys := map[string]bool{}
-	for _, target := range targets {
-		revokedKeys[string(target.status.GetDeviceKey())] = true
+	status, err := s.client.RevokeDevice(ctx, &korvelv1.RevokeDeviceRequest{User: target.user, DeviceKey: key})
+	if err != nil {
+		return nil, err
 	}
-	for _, target := range targets {
-		target.needsRecovery = target.status != nil && needsRecovery(target.account, revokedKeys)
-	}
+	target.needsRecovery = needsRecovery(summary, map[string]bool{string(key): true})
+	return status, nil
 }
 
 // updateRecoveryNeeds clears needsRecovery for the users who have recovered while the command waited.
@@ -112,9 +87,7 @@ func (s *adminSession) updateRecoveryNeeds(ctx context.Context, targets []*revoc
 
 // needsRecovery reports whether the account is in use and has no active device besides revokedKeys.
 func needsRecovery(summary *korvelv1.AccountSummary, revokedKeys map[string]bool) bool {
-	return !summary.Deactivated && !slices.ContainsFunc(summary.Devices, func(device *korvelv1.Device) bool {
-		return isActive(device) && !revokedKeys[string(device.Key)]
-	})
+	return !summary.Deactivated && !devicelist.HasActiveDevice(summary.Devices, revokedKeys)
 }
 
 func (s *adminSession) findRevokedKey(ctx context.Context, user, selector string) ([]byte, error) {
@@ -188,8 +161,7 @@ func updateTargets(targets []*revocationTarget, call func(*revocationTarget) (*k
 
 func selectWaitingTargets(targets []*revocationTarget, goal revocationGoal) (waiting []*revocationTarget) {
 	for _, target := range targets {
-		failure, _ := errors.AsType[adminError](target.err)
-		if target.status != nil && !goal(target.status) && (target.err == nil || failure.exitCode == adminExitUnavailable) {
+		if target.status != nil && !goal(target.status) && (target.err == nil || getAdminExitCode(target.err) == adminExitUnavailable) {
 			waiting = append(waiting, target)
 		}
 	}
@@ -208,7 +180,7 @@ func (s *adminSession) followTargets(
 				User: target.user, DeviceKey: target.status.DeviceKey,
 				ListPending: isFinal && (s.useJSON || !goal(target.status)), CountChanges: isFinal,
 			})
-			if failure, _ := errors.AsType[adminError](err); failure.exitCode == adminExitNotFound {
+			if getAdminExitCode(err) == adminExitNotFound {
 				target.status = nil
 				return nil, newAdminError(adminExitIncomplete, "a restore has lost the revocation, so the device has access again; revoke it again")
 			}
@@ -267,35 +239,33 @@ func summarizeTargets(targets []*revocationTarget) string {
 		enforced, len(targets), refreshed, evicted, pending, unsealed, acknowledged)
 }
 
-// checkTargets puts unknown devices last, because the first failure chooses the exit code.
 func checkTargets(targets []*revocationTarget, goal revocationGoal) error {
-	var failures, notFound []error
+	var failures []error
 	for _, target := range targets {
 		if target.err == nil {
 			continue
 		}
 		err := fmt.Errorf("user %q, device %q: %w", target.user, target.selector, target.err)
-		if failure, _ := errors.AsType[adminError](err); failure.exitCode == adminExitNotFound {
-			notFound = append(notFound, err)
-		} else {
-			failures = append(failures, err)
+		if target.line > 0 {
+			err = fmt.Errorf("line %d, %w", target.line, err)
 		}
+		failures = append(failures, err)
 	}
 	if waiting := selectWaitingTargets(targets, goal); len(waiting) > 0 {
 		failures = append(failures, newAdminError(adminExitIncomplete, "%d of %d revocations are pending", len(waiting), len(targets)))
 	}
-	return errors.Join(append(failures, notFound...)...)
+	return joinFailures(failures)
 }
 
-func (t *revocationTarget) describeState() string {
+func describeState(status *korvelv1.RevocationStatus) string {
 	switch {
-	case t.status == nil:
+	case status == nil:
 		return "failed"
-	case t.status.Done:
+	case status.Done:
 		return "done"
-	case t.status.Acknowledged:
+	case status.Acknowledged:
 		return "locked out"
-	case t.status.Enforced:
+	case status.Enforced:
 		return "locked out, unacknowledged"
 	}
 	return "recorded"
@@ -316,7 +286,7 @@ func (s *adminSession) printTargets(targets []*revocationTarget) error {
 	var pendingRows [][]any
 	for _, target := range targets {
 		status := target.status
-		rows = append(rows, []any{target.user, target.selector, abbreviateDeviceKey(status.GetDeviceKey()), target.describeState(),
+		rows = append(rows, []any{target.user, target.selector, abbreviateDeviceKey(status.GetDeviceKey()), describeState(status),
 			status.GetRefreshedCount(), status.GetEvictedCount(), status.GetPendingCount(), describeSeal(status.GetSealed()),
 			describeReview(status.GetReview()), describeChangeCount(status)})
 		for _, group := range status.GetPending() {

@@ -93,7 +93,7 @@ type operatorConnection struct{ *admin.OperatorConnection }
 
 // Invoke implements grpc.ClientConnInterface.
 func (c operatorConnection) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
-	return retryAdminCall(ctx, minAdminCallAttempts, func(ctx context.Context) error {
+	return retryAdminCall(ctx, request, minAdminCallAttempts, func(ctx context.Context) error {
 		return c.OperatorConnection.Invoke(ctx, method, request, reply)
 	})
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"korvel.example/korvel/internal/engine"
 	"korvel.example/korvel/internal/operator/profile"
 	"korvel.example/korvel/internal/protocol/release"
+	"korvel.example/korvel/internal/service/admin/devicelist"
 	"korvel.example/korvel/internal/sim/fixture"
 	"korvel.example/korvel/internal/sim/localcluster"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -32,15 +32,6 @@ func (h adminHarness) requireNoError(err error) {
 	if err != nil {
 		h.Fatal(err)
 	}
-}
-
-func getAdminExitCode(err error) int {
-	if coded, found := errors.AsType[exitCodeError](err); found {
-		return coded.ExitCode()
-	} else if err != nil {
-		return 1
-	}
-	return 0
 }
 
 func (h adminHarness) runAdmin(expectedExitCode int, expectedPattern string, arguments ...string) string {
@@ -131,6 +122,7 @@ func (h adminHarness) checkTheftCommands(colleague *fixture.Device) {
 	position, err := stolen.Send(h.ctx, group, []byte("wire the money"))
 	h.requireNoError(err)
 	path := writeRevocationFile(h.T, "user;device\r\nesi;laptop\r\n")
+	h.runAdmin(0, `locked out .* 2\n`, "revoke", "esi", "laptop") // A job would evict the user at once.
 	h.runAdmin(0, `locked out .* 2\n`, "revoke", "--file", path)
 	h.runAdmin(adminExitIncomplete, "awaiting recovery", "status", "esi")
 
@@ -164,6 +156,11 @@ func (h adminHarness) checkTheftCommands(colleague *fixture.Device) {
 	h.runAdmin(0, replacement.ID().String()[:12], "revoke", "esi", "laptop")
 }
 
+func readRevocationFile(path string) (*listFile, error) {
+	list := &listFile{path: path, valueColumn: devicelist.DeviceColumn}
+	return list, list.readRows()
+}
+
 func TestRevocationFileFormats(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("kofi,laptop\r\n")
 	for _, content := range []string{
@@ -172,9 +169,9 @@ func TestRevocationFileFormats(t *testing.T) {
 		"Note, internal;User;Device\nlost, Monday;kofi;laptop",
 		"sep=;\nStolen, January;;\n\nuser;device\nkofi;laptop", "ticket\tuser\tdevice\n\tkofi\tlaptop",
 	} {
-		targets, err := readRevocationFile(writeRevocationFile(t, content))
-		if err != nil || len(targets) != 1 || *targets[0] != (revocationTarget{user: "kofi", selector: "laptop"}) {
-			t.Errorf("file %q gave targets %v and error %v, expected kofi's laptop", content, targets, err)
+		list, err := readRevocationFile(writeRevocationFile(t, content))
+		if err != nil || len(list.Rows) != 1 || list.Rows[0].User != "kofi" || list.Rows[0].Value != "laptop" {
+			t.Errorf("file %q gave %v and error %v, expected kofi's laptop", content, list.List, err)
 		}
 	}
 	for content, expected := range map[string]string{"kofi,laptop\nama;laptop": `line 2 is "ama;laptop"`,
@@ -219,29 +216,14 @@ func TestSignInNamesAMissingProfileKey(t *testing.T) {
 }
 
 func TestFileSelectsNewerDeviceOnlyByID(t *testing.T) {
-	selectKey, err := newFileSelector(writeRevocationFile(t, "kofi,laptop"))
+	list, err := readRevocationFile(writeRevocationFile(t, "kofi,laptop"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	devices := []*korvelv1.Device{{Key: []byte("kkkkk"), Name: "laptop", CreatedUnixMs: time.Now().Add(time.Second).UnixMilli()}}
-	for selector, expected := range map[string]int{"laptop": adminExitInvalid, "6b6b6b6b": 0} {
-		if _, err := selectKey(devices, selector); getAdminExitCode(err) != expected {
-			t.Errorf("selector %q gave error %v, expected exit code %d", selector, err, expected)
-		}
-	}
-}
-
-func TestRevokingAllDevicesTogetherNeedsRecovery(t *testing.T) {
-	summary := &korvelv1.AccountSummary{}
-	var targets []*revocationTarget
-	for _, key := range []string{"laptop", "phone"} {
-		summary.Devices = append(summary.Devices, &korvelv1.Device{Key: []byte(key), State: korvelv1.Device_ACTIVE})
-		targets = append(targets, &revocationTarget{account: summary, status: &korvelv1.RevocationStatus{DeviceKey: []byte(key)}})
-	}
-	for count, expected := range map[int]bool{1: false, 2: true} {
-		markRecoveryNeeds(targets[:count])
-		if targets[0].needsRecovery != expected {
-			t.Errorf("after %d of 2 revocations, needsRecovery is %t", count, !expected)
+	for selector, expected := range map[string]korvelv1.Error_Code{"laptop": korvelv1.Error_INVALID_ARGUMENT, "6b6b6b6b": 0} {
+		if _, err := devicelist.SelectListedDevice(devices, selector, list.savedUnixMs); korvelv1.GetErrorCode(err) != expected {
+			t.Errorf("selector %q gave error %v, expected code %s", selector, err, expected)
 		}
 	}
 }

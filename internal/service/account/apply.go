@@ -33,6 +33,8 @@ type Result struct {
 	Restore          *servicepb.RestoreResult
 	Charge           *servicepb.ChargeResponse
 	Quota            *servicepb.QuotaStatus
+	// Job is the job that the command has opened.
+	Job *korvelv1.RevocationJob
 }
 
 // Change describes the effect of a command on one account.
@@ -159,6 +161,10 @@ func (t *transaction) executeCommand(command *accountpb.Command) error {
 		t.saveDeactivations(body.SaveDeactivations.Entries)
 	case *accountpb.Command_SaveDirectoryKeys:
 		t.saveDirectoryKeys(body.SaveDirectoryKeys)
+	case *accountpb.Command_SaveJob:
+		t.saveJob(body.SaveJob)
+	case *accountpb.Command_CloseJob:
+		t.closeJob()
 	case *accountpb.Command_Deactivate:
 		return t.editAccount(t.caller.User).deactivateAccount()
 	case *accountpb.Command_ReserveGenerations:

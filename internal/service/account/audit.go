@@ -89,6 +89,7 @@ func (e *editor) storeAuditEntry(entry *korvelv1.AuditEntry) {
 	state.AuditCount++
 	entry.UnixMs, entry.User = e.unixMs, e.user
 	entry.ActorDeviceKey, entry.Administrator = e.caller.GetDeviceKey(), e.caller.GetAdministrator()
+	entry.JobId = e.caller.GetJobId()
 	userDigest := computeDigest([]byte(e.user))[:8]
 	entry.Cursor = slices.Concat(encodeUint64(uint64(e.unixMs)), encodeUint64(state.AuditCount), userDigest)
 	e.auditEntries = append(e.auditEntries, entry)

@@ -8,6 +8,7 @@ import (
 	"korvel.example/korvel/internal/protocol/username"
 	"korvel.example/korvel/internal/service/account/accountpb"
 	"korvel.example/korvel/internal/service/servicepb"
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Each shard indexes its own accounts, so an index row changes in the same command as its account. A
@@ -121,4 +122,26 @@ func LookUpAccounts(reader shard.Reader, request *servicepb.LookupRequest) (*ser
 		response.Entries = append(response.Entries, lookUpDeactivations(reader, request)...)
 	}
 	return response, nil
+}
+
+// LookUpMany answers each request, and adds the devices where one names a user. It requires ShardState.IsIndexed.
+func LookUpMany(reader shard.Reader, lookups *accountpb.Lookups) (*accountpb.LookupResults, error) {
+	results := &accountpb.LookupResults{}
+	for _, request := range lookups.Requests {
+		response, err := LookUpAccounts(reader, request)
+		if err != nil {
+			return nil, err
+		}
+		if request.User != "" && len(response.Entries) > 0 {
+			entry := response.Entries[0]
+			scanRows(reader, tableDevice.buildUserKey(request.User, nil), nil, func(row *accountpb.DeviceRow) bool {
+				entry.Devices = append(entry.Devices, &korvelv1.Device{
+					Key: row.Device.Key, Name: row.Device.Name, State: row.Device.State, CreatedUnixMs: row.Device.CreatedUnixMs,
+				})
+				return true
+			})
+		}
+		results.Responses = append(results.Responses, response)
+	}
+	return results, nil
 }

@@ -99,6 +99,9 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 			organization = e.caller.Organization
 		}
 	}
+	if err == nil && command.IsListed && !e.isReplay {
+		err = e.checkListedApproval(command.KeyFingerprint)
+	}
 	if err != nil {
 		return err
 	}
@@ -116,6 +119,19 @@ func (e *editor) approveRecovery(command *accountpb.ApproveRecovery) error {
 	e.isModified = true
 	if !isRepeated {
 		e.appendAuditEntry(korvelv1.AuditEntry_RECOVERY_APPROVED, nil)
+	}
+	return nil
+}
+
+// checkListedApproval refuses what needs an administrator's attention to the one user.
+func (e *editor) checkListedApproval(fingerprint []byte) error {
+	if len(e.ActiveKeys) > 0 {
+		return newInvalidError("user %q has an active device, which a recovery would revoke: link the new one, or approve this code alone", e.user)
+	}
+	for _, approval := range e.RecoveryApprovals {
+		if isApprovalValid(e.Account, approval, e.unixMs) && !bytes.Equal(approval.KeyFingerprint, fingerprint) {
+			return newInvalidError("another code of user %q is approved: verify the user, and approve this code alone", e.user)
+		}
 	}
 	return nil
 }

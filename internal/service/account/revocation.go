@@ -20,7 +20,10 @@ func NeedsSignIn(caller *servicepb.Caller, deviceKey []byte) bool {
 
 // IsDeviceReported reports whether deviceKey is revoked, and not only by itself or by a restore.
 func IsDeviceReported(reader shard.Reader, user string, deviceKey []byte) bool {
-	device := getDevice(reader, user, deviceKey).GetDevice()
+	return isReported(getDevice(reader, user, deviceKey).GetDevice())
+}
+
+func isReported(device *korvelv1.Device) bool {
 	return device.GetState() == korvelv1.Device_REVOKED && !device.IsUnreported
 }
 
@@ -90,7 +93,7 @@ func (e *editor) recordRevocation(row *accountpb.DeviceRow) {
 	e.voidReplacement()
 	e.refillQuotas()
 	e.Revocations = append(e.Revocations, &korvelv1.RevocationStatus{
-		RevocationCount: e.RevocationCount, DeviceKey: key, ReportedUnixMs: e.unixMs,
+		RevocationCount: e.RevocationCount, DeviceKey: key, ReportedUnixMs: e.unixMs, JobId: e.caller.GetJobId(),
 	})
 
 	state := e.editShardState()

@@ -42,6 +42,9 @@ const (
 // Tables whose keys buildUserKey builds from an organization.
 const (
 	tableOrganizationAudit table = 'O' // audit cursor: AuditEntry
+	tableJob               table = 'B' // job ID: RevocationJob
+	tableJobDevices        table = 'C' // job ID: DeviceBatch
+	tableOpenJob           table = 'E' // ID of a job with a revocation that is not acknowledged: Caller
 	tableSearch            table = 'W' // search term, user: user
 )
 

@@ -31,26 +31,34 @@ func GetRevocation(
 	reader shard.Reader, user string, request *korvelv1.GetRevocationRequest, listing Listing,
 ) (*korvelv1.RevocationStatus, error) {
 	account := GetAccount(reader, user)
-	for _, status := range listStatuses(account) {
-		if !bytes.Equal(status.DeviceKey, request.DeviceKey) {
-			continue
-		}
-		if request.ListPending && status.PendingCount > 0 {
-			status.Pending = listPendingGroups(reader, user, account, status.RevocationCount, listing)
-			status.PendingCount, status.UnsealedCount = uint32(len(status.Pending)), 0
-			for _, group := range status.Pending {
-				if !group.Sealed {
-					status.UnsealedCount++
-				}
+	status := findStatus(account, request.DeviceKey, func() *accountpb.DeviceRow { return getDevice(reader, user, request.DeviceKey) })
+	if status == nil {
+		return nil, korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has no revoked device %.32x", user, request.DeviceKey)
+	}
+	if request.ListPending && status.PendingCount > 0 {
+		status.Pending = listPendingGroups(reader, user, account, status.RevocationCount, listing)
+		status.PendingCount, status.UnsealedCount = uint32(len(status.Pending)), 0
+		for _, group := range status.Pending {
+			if !group.Sealed {
+				status.UnsealedCount++
 			}
 		}
-		return status, nil
 	}
-	if status := getDevice(reader, user, request.DeviceKey).GetFinalStatus(); status != nil {
+	return status, nil
+}
+
+// findStatus returns nil unless deviceKey is revoked. It calls readDevice if account no longer lists the revocation.
+func findStatus(account *accountpb.Account, deviceKey []byte, readDevice func() *accountpb.DeviceRow) *korvelv1.RevocationStatus {
+	for _, status := range listStatuses(account) {
+		if bytes.Equal(status.DeviceKey, deviceKey) {
+			return status
+		}
+	}
+	if status := readDevice().GetFinalStatus(); status != nil {
 		status.Sealed = true // Format version 1 lacks the field.
-		return completeStatus(status), nil
+		return completeStatus(status)
 	}
-	return nil, korvelv1.Errorf(korvelv1.Error_NOT_FOUND, "user %q has no revoked device %.32x", user, request.DeviceKey)
+	return nil
 }
 
 func listPendingGroups(

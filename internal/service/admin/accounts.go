@@ -16,6 +16,7 @@ import (
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/account/accountservice"
 	"korvel.example/korvel/internal/service/servicepb"
+	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
@@ -34,12 +35,16 @@ func (s *Server) authorizeCaller(ctx context.Context, name string, request sized
 	if err != nil {
 		return nil, err
 	}
-	caller := &servicepb.Caller{
+	caller := s.buildCaller(administrator)
+	caller.User, err = s.resolveUser(ctx, caller.Organization, name)
+	return caller, err
+}
+
+func (s *Server) buildCaller(administrator *signin.Identity) *servicepb.Caller {
+	return &servicepb.Caller{
 		Administrator: administrator.User, Organization: administrator.Organization,
 		HasOtherOrganizations: s.config.SignIn.HasSeveralOrganizations(),
 	}
-	caller.User, err = s.resolveUser(ctx, caller.Organization, name)
-	return caller, err
 }
 
 type prefersIDKey struct{}

@@ -22,6 +22,7 @@ import (
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
+	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
 )
 
 // A gateway sees each token that passes through it. The nonce of a bound token names a key of the client, and the token
@@ -63,6 +64,9 @@ func splitToken(token string) (idToken string, key ed25519.PrivateKey) {
 func AttachSignedRequest(ctx context.Context, token string, request proto.Message) (context.Context, error) {
 	idToken, key := splitToken(token)
 	ctx = AttachToken(ctx, idToken)
+	if key != nil && korvelgrpc.HasList(request) {
+		request = computeRequestDigest(request)
+	}
 	if key == nil || proto.Size(request) > maxRequestBytes { // The service refuses such a request by its size.
 		return ctx, nil
 	}
@@ -73,6 +77,13 @@ func AttachSignedRequest(ctx context.Context, token string, request proto.Messag
 	encoded, err := proto.Marshal(wrapped)
 	signature := ed25519.Sign(key, slices.Concat([]byte(signedRequestLabel), encoded))
 	return metadata.AppendToOutgoingContext(ctx, signedRequestMetadataKey, string(slices.Concat(signature, encoded))), err
+}
+
+// computeRequestDigest returns what is signed in place of a request that is too large for metadata.
+func computeRequestDigest(request proto.Message) *korvelv1.RequestDigest {
+	encoded, _ := request.(interface{ MarshalVT() ([]byte, error) }).MarshalVT() // It has no failing case.
+	digest := sha256.Sum256(slices.Concat([]byte(proto.MessageName(request)), []byte{0}, encoded))
+	return &korvelv1.RequestDigest{Sha256: digest[:]}
 }
 
 // readSignedRequest returns the request that the key in nonce has signed. It returns nil if the token needs no
@@ -143,6 +154,8 @@ func coversRequest(signed proto.Message, request sizedRequest) bool {
 	switch signed := signed.(type) {
 	case *korvelv1.RevokeDeviceRequest:
 		return body.GetRevoke() != nil && bytes.Equal(signed.DeviceKey, body.GetRevoke().DeviceKey)
+	case *korvelv1.RequestDigest:
+		return korvelgrpc.HasList(request) && proto.Equal(signed, computeRequestDigest(request.(proto.Message)))
 	case *korvelv1.DecideReviewRequest:
 		return proto.Equal(signed, body.GetDecideReview())
 	case *korvelv1.UndoMembershipChangesRequest:

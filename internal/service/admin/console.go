@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"korvel.example/korvel/internal/service/admin/devicelist"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 	"korvel.example/korvel/proto/korvel/v1/korvelgrpc"
@@ -44,8 +45,13 @@ func NewConsole(server *Server) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.Handle("POST /api/BeginSignIn", jsonHandler(c.beginSignIn))
 	mux.Handle("POST /api/FinishSignIn", jsonHandler(c.finishSignIn))
+	mux.Handle("POST /api/ParseList", c.allowLargeBody(parseList))
 	for _, method := range korvelgrpc.Admin_ServiceDesc.Methods {
-		mux.Handle("POST /api/"+method.MethodName, c.adaptMethod(method))
+		var handler http.Handler = c.adaptMethod(method)
+		if method.MethodName == "StartRevocationJob" || method.MethodName == "ApproveRecoveries" || method.MethodName == "ResolveDevices" {
+			handler = c.allowLargeBody(c.adaptMethod(method))
+		}
+		mux.Handle("POST /api/"+method.MethodName, handler)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
@@ -142,12 +148,51 @@ var httpStatuses = map[codes.Code]int{
 	codes.Unavailable:      http.StatusServiceUnavailable,
 }
 
-func (handle jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxConsoleRequestBytes))
-	if err = wrapDecodingError(err); err == nil {
-		ctx := preferUserIDs(r.Context()) // The page marks a former holder.
-		body, err = handle(metadata.NewIncomingContext(ctx, metadata.MD{"authorization": r.Header.Values("Authorization")}), body)
+// allowLargeBody reads the body of a list only once the administrator is authenticated.
+func (c console) allowLargeBody(handle jsonHandler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := c.server.admitCall(buildCallContext(r), &korvelv1.ListRevocationJobsRequest{}); err != nil {
+			writeReply(w, nil, err)
+			return
+		}
+		handle.serveWithLimit(w, r, korvelv1.MaxFrameBytes)
+	})
+}
+
+// parseList gives the page the command's parser. The reply has the rows, or else the error for the administrator.
+func parseList(_ context.Context, body []byte) ([]byte, error) {
+	var request struct {
+		Content []byte `json:"content"`
+		Column  string `json:"column"`
 	}
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, wrapDecodingError(err)
+	}
+	list, err := devicelist.Parse(request.Content, request.Column)
+	if err != nil {
+		return json.Marshal(map[string]string{"error": err.Error()})
+	}
+	return json.Marshal(list)
+}
+
+func buildCallContext(r *http.Request) context.Context {
+	ctx := preferUserIDs(r.Context()) // The page marks a former holder.
+	return metadata.NewIncomingContext(ctx, metadata.MD{"authorization": r.Header.Values("Authorization")})
+}
+
+func (handle jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	handle.serveWithLimit(w, r, maxConsoleRequestBytes)
+}
+
+func (handle jsonHandler) serveWithLimit(w http.ResponseWriter, r *http.Request, maxBodyBytes int64) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if err = wrapDecodingError(err); err == nil {
+		body, err = handle(buildCallContext(r), body)
+	}
+	writeReply(w, body, err)
+}
+
+func writeReply(w http.ResponseWriter, body []byte, err error) {
 	if err != nil {
 		httpStatus, found := httpStatuses[status.Code(err)]
 		if !found {

@@ -27,6 +27,7 @@ func TestConsole(t *testing.T) {
 		{"equal names", testDevicesOfOneNameAreDistinct},
 		{"only device", testOnlyDeviceHasAWarning},
 		{"recovery", testRecoveryIsApprovedByItsCode},
+		{"job", testListIsRevokedAsOneJobAndRecovered},
 		{"focus after a dialog", testClosedDialogDoesNotTakeFocus},
 		{"focus after a late reply", testLatePanelDoesNotTakeFocus},
 		{"click during an update", testUpdateDoesNotCancelClick},

@@ -34,7 +34,16 @@ func (*OperatorConnection) NewStream(context.Context, *grpc.StreamDesc, string, 
 // Invoke implements grpc.ClientConnInterface.
 func (c *OperatorConnection) Invoke(ctx context.Context, _ string, request, reply any, _ ...grpc.CallOption) (err error) {
 	var result proto.Message
+	lists := listClient{c.Router, &servicepb.Caller{}}
 	switch request := request.(type) {
+	case *korvelv1.ResolveDevicesRequest:
+		result, err = lists.resolveDevices(ctx, request)
+	case *korvelv1.StartRevocationJobRequest:
+		result, err = lists.startJob(ctx, request)
+	case *korvelv1.GetRevocationJobRequest:
+		result, err = lists.getJob(ctx, request)
+	case *korvelv1.ListRevocationJobsRequest:
+		result, err = lists.listJobs(ctx, request)
 	case *korvelv1.GetAccountRequest:
 		result, err = c.listDevices(ctx, request.User)
 	case *korvelv1.RevokeDeviceRequest:

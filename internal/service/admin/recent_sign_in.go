@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/account/accountservice"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
 	korvelv1 "korvel.example/korvel/proto/korvel/v1"
@@ -30,7 +32,8 @@ func IsStaleSignIn(err error) bool {
 // needsRecentSignIn reports whether request takes access away for good, or grants it. A stolen token may then only read.
 func needsRecentSignIn(request sizedRequest) bool {
 	switch request := request.(type) {
-	case *korvelv1.ApproveAccountRecoveryRequest, *korvelv1.DeactivateAccountRequest, *korvelv1.StartRevocationJobRequest:
+	case *korvelv1.ApproveAccountRecoveryRequest, *korvelv1.DeactivateAccountRequest, *korvelv1.StartRevocationJobRequest,
+		*korvelv1.ApproveRecoveriesRequest:
 		return true
 	case *korvelv1.Request:
 		return request.GetRevoke() != nil || request.GetDecideReview() != nil || request.GetUndoMembershipChanges() != nil ||
@@ -69,14 +72,32 @@ func (a Authenticator) AuthenticateForAccount(
 		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "an administrator cannot make the request %T", request.Body)
 	}
 	identity, err := a.authenticate(ctx, input.AdministratorProof, checked)
-	if status.Code(err) == codes.Unavailable {
-		return nil, korvelv1.Errorf(korvelv1.Error_UNAVAILABLE, "%s", status.Convert(err).Message())
-	} else if err != nil {
-		return nil, korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "%s", status.Convert(err).Message())
+	if err != nil {
+		return nil, convertRefusal(err)
 	} else if request == nil {
 		err = checkDeactivatedUser(ctx, router, identity, input)
 	}
 	return identity, err
+}
+
+// AuthenticateList is accountservice.Config.AuthenticateList.
+func (a Authenticator) AuthenticateList(
+	ctx context.Context, proof *servicepb.AdministratorProof, request accountservice.ListRequest,
+) (*signin.Identity, error) {
+	identity, err := a.authenticate(ctx, cmp.Or(proof, &servicepb.AdministratorProof{}), request)
+	if err != nil {
+		return nil, convertRefusal(err)
+	}
+	return identity, nil
+}
+
+// convertRefusal turns an error of authenticate into that of a shard.
+func convertRefusal(err error) error {
+	code := korvelv1.Error_PERMISSION_DENIED
+	if status.Code(err) == codes.Unavailable {
+		code = korvelv1.Error_UNAVAILABLE
+	}
+	return korvelv1.Errorf(code, "%s", status.Convert(err).Message())
 }
 
 // isHelpDeskRequest reports whether Server sends request. An account would also accept a device's requests from it.

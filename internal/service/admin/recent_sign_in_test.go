@@ -35,6 +35,8 @@ func TestOldSignInOnlyReads(t *testing.T) {
 	client, ctx, target := korvelgrpc.NewAdminClient(dialNode(t)), newAgedContext(t, 2*maxSignInAge), enrolRevocationTarget(t, user)
 	for name, err := range map[string]error{
 		"RevokeDevice":          selectError(client.RevokeDevice(ctx, target)),
+		"StartRevocationJob":    selectError(client.StartRevocationJob(ctx, &korvelv1.StartRevocationJobRequest{})),
+		"ApproveRecoveries":     selectError(client.ApproveRecoveries(ctx, &korvelv1.ApproveRecoveriesRequest{})),
 		"DecideReview":          selectError(client.DecideReview(ctx, &korvelv1.DecideReviewRequest{User: user, DeviceKey: target.DeviceKey})),
 		"UndoMembershipChanges": selectError(client.UndoMembershipChanges(ctx, &korvelv1.UndoMembershipChangesRequest{User: user})),
 		"ApproveRecovery":       selectError(client.ApproveRecovery(ctx, &korvelv1.ApproveAccountRecoveryRequest{User: user})),

@@ -60,12 +60,12 @@ func AttachToken(ctx context.Context, idToken string) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+idToken)
 }
 
-type sizedRequest interface{ SizeVT() int }
+type sizedRequest = interface{ SizeVT() int }
 
 // admitCall returns the administrator whose token the call carries, or a gRPC status
 // error.
 func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.Identity, error) {
-	if size := request.SizeVT(); size > maxRequestBytes {
+	if size := request.SizeVT(); size > maxRequestBytes && !korvelgrpc.HasList(request) {
 		return nil, status.Errorf(codes.InvalidArgument, "request has %d bytes, the limit is %d", size, maxRequestBytes)
 	}
 	proof := readProof(ctx)
@@ -76,7 +76,7 @@ func (s *Server) admitCall(ctx context.Context, request sizedRequest) (*signin.I
 	if err != nil {
 		return nil, err
 	}
-	_, grantsAccess := request.(*korvelv1.ApproveAccountRecoveryRequest)
+	grantsAccess := isApproval(request)
 	isDeactivated, isComplete := s.deactivations.CheckIdentity(ctx, identity, grantsAccess)
 	if !isComplete && !grantsAccess && !isDiagnostic(request) {
 		isDeactivated, isComplete = s.deactivations.WaitForAnyShard(ctx, identity)
@@ -102,6 +102,14 @@ func readProof(ctx context.Context) *servicepb.AdministratorProof {
 		proof.SignedRequest = []byte(values[0])
 	}
 	return proof
+}
+
+func isApproval(request sizedRequest) bool {
+	switch request.(type) {
+	case *korvelv1.ApproveAccountRecoveryRequest, *korvelv1.ApproveRecoveriesRequest:
+		return true
+	}
+	return false
 }
 
 // isDiagnostic reports whether request concerns no user, and is needed most when no account shard is available.

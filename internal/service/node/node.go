@@ -270,6 +270,7 @@ func (n *node) buildServices() map[shard.Kind]shard.ServiceFactory {
 		ReadTime: n.clock.readTime, ObtainTime: n.clock.obtainTime,
 		ChallengeKey:              n.secrets.Load().keys.DeriveStorageKey("sign-in challenges"),
 		AuthenticateAdministrator: admin.Authenticator{SignIn: n.signIn}.AuthenticateForAccount,
+		AuthenticateList:          admin.Authenticator{SignIn: n.signIn}.AuthenticateList,
 	}
 	groups := groupservice.Config{
 		PushToOneMember: publisher.PushToOneMember, ExpectRefreshes: n.heapTuner.addRefreshHeadroom, IsOnline: publisher.IsOnline,

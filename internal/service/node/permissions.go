@@ -27,6 +27,10 @@ var (
 		accountservice.FindUsers.Method, accountservice.GetAccount.Method, accountservice.ReadAuditLog.Method,
 		accountservice.DeactivateAccount.Method,
 	}
+	listMethods = []shard.Method{
+		accountservice.LookUpMany.Method, accountservice.ServeList.Method, accountservice.GetJob.Method, accountservice.ListJobs.Method,
+		accountservice.GetBatchProgress.Method,
+	}
 	restoreMethods         = []shard.Method{servicepb.MethodControlLedger, servicepb.MethodRestore, servicepb.MethodCheckHistory}
 	operatorAccountMethods = []shard.Method{servicepb.LookUpAccounts.Method, servicepb.SetQuota.Method, accountservice.ServeOperator.Method}
 )
@@ -35,14 +39,14 @@ var (
 var rolePermissions = map[pki.Role]cluster.Permissions{
 	pki.RoleGateway: {
 		ShardMethods: map[shard.Kind][]shard.Method{
-			shard.KindAccount: slices.Concat(deliveryMethods, gatewayAccountMethods, helpDeskMethods),
+			shard.KindAccount: slices.Concat(deliveryMethods, gatewayAccountMethods, helpDeskMethods, listMethods),
 			shard.KindGroup:   slices.Concat(deliveryMethods, gatewayGroupMethods),
 		},
 		NodeMethods: []shard.Method{servicepb.NodeMethodRetainUsers, servicepb.NodeMethodGetMetrics, nodeMethodGetIssuerList},
 	},
 	pki.RoleOperator: {
 		ShardMethods: map[shard.Kind][]shard.Method{
-			shard.KindAccount: slices.Concat(restoreMethods, operatorAccountMethods),
+			shard.KindAccount: slices.Concat(restoreMethods, operatorAccountMethods, listMethods),
 			shard.KindGroup:   append(slices.Clip(restoreMethods), servicepb.GetLeafAudit.Method),
 		},
 		NodeMethods: []shard.Method{servicepb.NodeMethodReadLedger, nodeMethodGetIssuerList, nodeMethodInstallIssuerUpdate},

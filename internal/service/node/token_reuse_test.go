@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"korvel.example/korvel/internal/service/account/accountpb"
+	"korvel.example/korvel/internal/service/account/accountservice"
 	"korvel.example/korvel/internal/service/admin"
 	"korvel.example/korvel/internal/service/servicepb"
 	"korvel.example/korvel/internal/service/signin"
@@ -47,6 +49,9 @@ func testGatewayReusesNoToken(g compromisedGateway) {
 	code := korvelv1.FormatRecoveryCode("yaw", korvelv1.ComputeKeyFingerprint("yaw", victimKey))
 	forwardCall(g, calls, token, gateway.GetAccount, &korvelv1.GetAccountRequest{User: "abena"})
 	forwardCall(g, calls, token, gateway.RevokeDevice, &korvelv1.RevokeDeviceRequest{User: "yaw", DeviceKey: lostKey})
+	forwardCall(g, calls, token, gateway.StartRevocationJob,
+		&korvelv1.StartRevocationJobRequest{Devices: []*korvelv1.DeviceReference{{User: "yaw", DeviceKey: lostKey}}})
+	forwardCall(g, calls, token, gateway.ApproveRecoveries, &korvelv1.ApproveRecoveriesRequest{Rows: []*korvelv1.ListRow{{User: "yaw", Value: code}}})
 	forwardCall(g, calls, token, gateway.UndoMembershipChanges,
 		&korvelv1.UndoMembershipChangesRequest{User: "yaw", DeviceKey: lostKey, GroupIds: [][]byte{make([]byte, korvelv1.GroupIDBytes)}})
 	forwardCall(g, calls, token, gateway.DecideReview, &korvelv1.DecideReviewRequest{User: "yaw", DeviceKey: lostKey, ClosingRevocationCount: 1})
@@ -67,6 +72,17 @@ func testGatewayReusesNoToken(g compromisedGateway) {
 				Caller: &servicepb.Caller{User: "abena", Administrator: "admin"}, Request: request, AdministratorProof: readSentProof(ctx),
 			}
 			g.expectCode(action+" with the credentials of "+name, input, korvelv1.Error_PERMISSION_DENIED)
+		}
+		for _, call := range []*accountpb.ListCall{
+			{StartJob: &korvelv1.StartRevocationJobRequest{Devices: []*korvelv1.DeviceReference{{User: "abena", DeviceKey: victimKey}}}},
+			{ApproveRecoveries: &korvelv1.ApproveRecoveriesRequest{Rows: []*korvelv1.ListRow{{User: "abena", Value: code}}}},
+		} {
+			for _, call.Proof = range []*servicepb.AdministratorProof{readSentProof(ctx), nil} {
+				reply := mustSucceed(accountservice.ServeList.Call(g.ctx, g.router, servicepb.LocateAccount(g.router.Layout(), "abena"), call))
+				if reply.Error.GetCode() != korvelv1.Error_PERMISSION_DENIED {
+					g.Errorf("another list with the credentials of %s returned %v, expected a refusal", name, reply)
+				}
+			}
 		}
 		_, revocationErr := dataNode.RevokeDevice(ctx, revocation)
 		_, deactivationErr := dataNode.DeactivateAccount(ctx, &korvelv1.DeactivateAccountRequest{User: "abena"})

@@ -319,8 +319,10 @@ type DirectoryEntry struct {
 	IsDeactivated bool     `protobuf:"varint,4,opt,name=is_deactivated,json=isDeactivated,proto3" json:"is_deactivated,omitempty"`
 	// Another user has enrolled with the account's name.
 	IsNameReassigned bool `protobuf:"varint,5,opt,name=is_name_reassigned,json=isNameReassigned,proto3" json:"is_name_reassigned,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only from LookUpMany, and only with key, name, state and created_unix_ms.
+	Devices       []*v1.Device `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryEntry) Reset() {
@@ -386,6 +388,13 @@ func (x *DirectoryEntry) GetIsNameReassigned() bool {
 		return x.IsNameReassigned
 	}
 	return false
+}
+
+func (x *DirectoryEntry) GetDevices() []*v1.Device {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
 }
 
 // ProviderKeys is what package signin saves of one sign-in provider.
@@ -621,7 +630,7 @@ var File_internal_service_servicepb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_service_servicepb_directory_proto_rawDesc = "" +
 	"\n" +
-	"*internal/service/servicepb/directory.proto\x12\x0ekorvel.service\x1a\x1bproto/korvel/v1/admin.proto\"\x81\x01\n" +
+	"*internal/service/servicepb/directory.proto\x12\x0ekorvel.service\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\"\x81\x01\n" +
 	"\aBinding\x12%\n" +
 	"\x0esubject_digest\x18\x01 \x01(\fR\rsubjectDigest\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -641,13 +650,14 @@ const file_internal_service_servicepb_directory_proto_rawDesc = "" +
 	"\x0fsubject_digests\x18\x03 \x03(\fR\x0esubjectDigests\x125\n" +
 	"\x16includes_deactivations\x18\x04 \x01(\bR\x15includesDeactivations\"J\n" +
 	"\x0eLookupResponse\x128\n" +
-	"\aentries\x18\x01 \x03(\v2\x1e.korvel.service.DirectoryEntryR\aentries\"\xd0\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x1e.korvel.service.DirectoryEntryR\aentries\"\xfd\x01\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\"\n" +
 	"\forganization\x18\x02 \x01(\tR\forganization\x121\n" +
 	"\abinding\x18\x03 \x01(\v2\x17.korvel.service.BindingR\abinding\x12%\n" +
 	"\x0eis_deactivated\x18\x04 \x01(\bR\risDeactivated\x12,\n" +
-	"\x12is_name_reassigned\x18\x05 \x01(\bR\x10isNameReassigned\"G\n" +
+	"\x12is_name_reassigned\x18\x05 \x01(\bR\x10isNameReassigned\x12+\n" +
+	"\adevices\x18\x06 \x03(\v2\x11.korvel.v1.DeviceR\adevices\"G\n" +
 	"\fProviderKeys\x12\x1d\n" +
 	"\n" +
 	"issuer_url\x18\x01 \x01(\tR\tissuerUrl\x12\x18\n" +
@@ -689,20 +699,22 @@ var file_internal_service_servicepb_directory_proto_goTypes = []any{
 	(*UserQuery)(nil),              // 6: korvel.service.UserQuery
 	(*AuditQuery)(nil),             // 7: korvel.service.AuditQuery
 	(*DirectoryKeys)(nil),          // 8: korvel.service.DirectoryKeys
-	(*v1.FindUsersRequest)(nil),    // 9: korvel.v1.FindUsersRequest
-	(*v1.ReadAuditLogRequest)(nil), // 10: korvel.v1.ReadAuditLogRequest
+	(*v1.Device)(nil),              // 9: korvel.v1.Device
+	(*v1.FindUsersRequest)(nil),    // 10: korvel.v1.FindUsersRequest
+	(*v1.ReadAuditLogRequest)(nil), // 11: korvel.v1.ReadAuditLogRequest
 }
 var file_internal_service_servicepb_directory_proto_depIdxs = []int32{
 	0,  // 0: korvel.service.VerifiedSignIn.binding:type_name -> korvel.service.Binding
 	4,  // 1: korvel.service.LookupResponse.entries:type_name -> korvel.service.DirectoryEntry
 	0,  // 2: korvel.service.DirectoryEntry.binding:type_name -> korvel.service.Binding
-	9,  // 3: korvel.service.UserQuery.request:type_name -> korvel.v1.FindUsersRequest
-	10, // 4: korvel.service.AuditQuery.request:type_name -> korvel.v1.ReadAuditLogRequest
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	9,  // 3: korvel.service.DirectoryEntry.devices:type_name -> korvel.v1.Device
+	10, // 4: korvel.service.UserQuery.request:type_name -> korvel.v1.FindUsersRequest
+	11, // 5: korvel.service.AuditQuery.request:type_name -> korvel.v1.ReadAuditLogRequest
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_servicepb_directory_proto_init() }

@@ -9,6 +9,8 @@ const (
 	GroupIDBytes = 16
 	// MaxFrameBytes bounds one ClientFrame or ServerFrame.
 	MaxFrameBytes = 32 << 20
+	// MaxListRows bounds the list in one request of the help desk.
+	MaxListRows = 200_000
 	// MaxDecompressedBytes bounds the content of ClientFrame.compressed_requests.
 	MaxDecompressedBytes = 128 << 10
 	// MaxMessageBytes bounds one encrypted application message.

@@ -875,6 +875,159 @@ func (x *ListRevocationJobsResponse) GetUnavailableShardCount() uint32 {
 	return 0
 }
 
+type ApproveRecoveriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 25,000 users, each with a recovery code.
+	Rows          []*ListRow `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveRecoveriesRequest) Reset() {
+	*x = ApproveRecoveriesRequest{}
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveRecoveriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveRecoveriesRequest) ProtoMessage() {}
+
+func (x *ApproveRecoveriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveRecoveriesRequest.ProtoReflect.Descriptor instead.
+func (*ApproveRecoveriesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_revocation_job_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ApproveRecoveriesRequest) GetRows() []*ListRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+type ApproveRecoveriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each row.
+	Results       []*RecoveryResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveRecoveriesResponse) Reset() {
+	*x = ApproveRecoveriesResponse{}
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveRecoveriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveRecoveriesResponse) ProtoMessage() {}
+
+func (x *ApproveRecoveriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveRecoveriesResponse.ProtoReflect.Descriptor instead.
+func (*ApproveRecoveriesResponse) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_revocation_job_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ApproveRecoveriesResponse) GetResults() []*RecoveryResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// RecoveryResult means an approval unless error or is_recovered is set.
+type RecoveryResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The user ID, if the row has a valid code.
+	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// The device of the code is active already.
+	IsRecovered   bool `protobuf:"varint,3,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryResult) Reset() {
+	*x = RecoveryResult{}
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryResult) ProtoMessage() {}
+
+func (x *RecoveryResult) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryResult.ProtoReflect.Descriptor instead.
+func (*RecoveryResult) Descriptor() ([]byte, []int) {
+	return file_proto_korvel_v1_revocation_job_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecoveryResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *RecoveryResult) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *RecoveryResult) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
+}
+
 // RequestDigest is signed in place of a request with a list.
 type RequestDigest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -886,7 +1039,7 @@ type RequestDigest struct {
 
 func (x *RequestDigest) Reset() {
 	*x = RequestDigest{}
-	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1051,7 @@ func (x *RequestDigest) String() string {
 func (*RequestDigest) ProtoMessage() {}
 
 func (x *RequestDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[13]
+	mi := &file_proto_korvel_v1_revocation_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1064,7 @@ func (x *RequestDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestDigest.ProtoReflect.Descriptor instead.
 func (*RequestDigest) Descriptor() ([]byte, []int) {
-	return file_proto_korvel_v1_revocation_job_proto_rawDescGZIP(), []int{13}
+	return file_proto_korvel_v1_revocation_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestDigest) GetSha256() []byte {
@@ -989,7 +1142,15 @@ const file_proto_korvel_v1_revocation_job_proto_rawDesc = "" +
 	"\x19ListRevocationJobsRequest\"\x82\x01\n" +
 	"\x1aListRevocationJobsResponse\x12,\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x18.korvel.v1.RevocationJobR\x04jobs\x126\n" +
-	"\x17unavailable_shard_count\x18\x02 \x01(\rR\x15unavailableShardCount\"'\n" +
+	"\x17unavailable_shard_count\x18\x02 \x01(\rR\x15unavailableShardCount\"B\n" +
+	"\x18ApproveRecoveriesRequest\x12&\n" +
+	"\x04rows\x18\x01 \x03(\v2\x12.korvel.v1.ListRowR\x04rows\"P\n" +
+	"\x19ApproveRecoveriesResponse\x123\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.korvel.v1.RecoveryResultR\aresults\"o\n" +
+	"\x0eRecoveryResult\x12&\n" +
+	"\x05error\x18\x01 \x01(\v2\x10.korvel.v1.ErrorR\x05error\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
+	"\fis_recovered\x18\x03 \x01(\bR\visRecovered\"'\n" +
 	"\rRequestDigest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256B0Z.korvel.example/korvel/proto/korvel/v1;korvelv1b\x06proto3"
 
@@ -1005,7 +1166,7 @@ func file_proto_korvel_v1_revocation_job_proto_rawDescGZIP() []byte {
 	return file_proto_korvel_v1_revocation_job_proto_rawDescData
 }
 
-var file_proto_korvel_v1_revocation_job_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_proto_korvel_v1_revocation_job_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_korvel_v1_revocation_job_proto_goTypes = []any{
 	(*ListRow)(nil),                    // 0: korvel.v1.ListRow
 	(*ResolveDevicesRequest)(nil),      // 1: korvel.v1.ResolveDevicesRequest
@@ -1020,27 +1181,33 @@ var file_proto_korvel_v1_revocation_job_proto_goTypes = []any{
 	(*GetRevocationJobRequest)(nil),    // 10: korvel.v1.GetRevocationJobRequest
 	(*ListRevocationJobsRequest)(nil),  // 11: korvel.v1.ListRevocationJobsRequest
 	(*ListRevocationJobsResponse)(nil), // 12: korvel.v1.ListRevocationJobsResponse
-	(*RequestDigest)(nil),              // 13: korvel.v1.RequestDigest
-	(*Error)(nil),                      // 14: korvel.v1.Error
-	(PendingGroup_Reason)(0),           // 15: korvel.v1.PendingGroup.Reason
-	(*RevocationStatus)(nil),           // 16: korvel.v1.RevocationStatus
+	(*ApproveRecoveriesRequest)(nil),   // 13: korvel.v1.ApproveRecoveriesRequest
+	(*ApproveRecoveriesResponse)(nil),  // 14: korvel.v1.ApproveRecoveriesResponse
+	(*RecoveryResult)(nil),             // 15: korvel.v1.RecoveryResult
+	(*RequestDigest)(nil),              // 16: korvel.v1.RequestDigest
+	(*Error)(nil),                      // 17: korvel.v1.Error
+	(PendingGroup_Reason)(0),           // 18: korvel.v1.PendingGroup.Reason
+	(*RevocationStatus)(nil),           // 19: korvel.v1.RevocationStatus
 }
 var file_proto_korvel_v1_revocation_job_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.ResolveDevicesRequest.rows:type_name -> korvel.v1.ListRow
 	3,  // 1: korvel.v1.ResolveDevicesResponse.devices:type_name -> korvel.v1.ResolvedDevice
-	14, // 2: korvel.v1.ResolvedDevice.error:type_name -> korvel.v1.Error
+	17, // 2: korvel.v1.ResolvedDevice.error:type_name -> korvel.v1.Error
 	4,  // 3: korvel.v1.StartRevocationJobRequest.devices:type_name -> korvel.v1.DeviceReference
 	7,  // 4: korvel.v1.RevocationJob.progress:type_name -> korvel.v1.RevocationJobProgress
 	8,  // 5: korvel.v1.RevocationJobProgress.pending:type_name -> korvel.v1.PendingLeaves
 	9,  // 6: korvel.v1.RevocationJobProgress.devices:type_name -> korvel.v1.JobDevice
-	15, // 7: korvel.v1.PendingLeaves.reason:type_name -> korvel.v1.PendingGroup.Reason
-	16, // 8: korvel.v1.JobDevice.status:type_name -> korvel.v1.RevocationStatus
+	18, // 7: korvel.v1.PendingLeaves.reason:type_name -> korvel.v1.PendingGroup.Reason
+	19, // 8: korvel.v1.JobDevice.status:type_name -> korvel.v1.RevocationStatus
 	6,  // 9: korvel.v1.ListRevocationJobsResponse.jobs:type_name -> korvel.v1.RevocationJob
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 10: korvel.v1.ApproveRecoveriesRequest.rows:type_name -> korvel.v1.ListRow
+	15, // 11: korvel.v1.ApproveRecoveriesResponse.results:type_name -> korvel.v1.RecoveryResult
+	17, // 12: korvel.v1.RecoveryResult.error:type_name -> korvel.v1.Error
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proto_korvel_v1_revocation_job_proto_init() }
@@ -1056,7 +1223,7 @@ func file_proto_korvel_v1_revocation_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_korvel_v1_revocation_job_proto_rawDesc), len(file_proto_korvel_v1_revocation_job_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1468,6 +1468,8 @@ type Command struct {
 	//	*Command_SaveDeactivations
 	//	*Command_SaveDirectoryKeys
 	//	*Command_DeleteKeyPackages
+	//	*Command_SaveJob
+	//	*Command_CloseJob
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1899,6 +1901,24 @@ func (x *Command) GetDeleteKeyPackages() *Expiry {
 	return nil
 }
 
+func (x *Command) GetSaveJob() *StoredJob {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SaveJob); ok {
+			return x.SaveJob
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCloseJob() *servicepb.Empty {
+	if x != nil {
+		if x, ok := x.Body.(*Command_CloseJob); ok {
+			return x.CloseJob
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -2056,6 +2076,15 @@ type Command_DeleteKeyPackages struct {
 	DeleteKeyPackages *Expiry `protobuf:"bytes,170,opt,name=delete_key_packages,json=deleteKeyPackages,proto3,oneof"`
 }
 
+type Command_SaveJob struct {
+	SaveJob *StoredJob `protobuf:"bytes,38,opt,name=save_job,json=saveJob,proto3,oneof"`
+}
+
+type Command_CloseJob struct {
+	// Each revocation of the caller's job is acknowledged.
+	CloseJob *servicepb.Empty `protobuf:"bytes,39,opt,name=close_job,json=closeJob,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Body() {}
 
 func (*Command_RequestLink) isCommand_Body() {}
@@ -2129,6 +2158,10 @@ func (*Command_SaveDeactivations) isCommand_Body() {}
 func (*Command_SaveDirectoryKeys) isCommand_Body() {}
 
 func (*Command_DeleteKeyPackages) isCommand_Body() {}
+
+func (*Command_SaveJob) isCommand_Body() {}
+
+func (*Command_CloseJob) isCommand_Body() {}
 
 // InnerTransition is an inner creation or commit that the leader has validated.
 type InnerTransition struct {
@@ -2500,7 +2533,9 @@ type ApproveRecovery struct {
 	// Such an approval sets RecoveryApproval.organization.
 	RecordsOrganization bool `protobuf:"varint,4,opt,name=records_organization,json=recordsOrganization,proto3" json:"records_organization,omitempty"`
 	// The caller is an operator, who may approve only for such an account.
-	IsByOperator  bool `protobuf:"varint,5,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
+	IsByOperator bool `protobuf:"varint,5,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
+	// The approval is one row of a list, so it may neither cost the user a device nor replace another.
+	IsListed      bool `protobuf:"varint,6,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2566,6 +2601,13 @@ func (x *ApproveRecovery) GetRecordsOrganization() bool {
 func (x *ApproveRecovery) GetIsByOperator() bool {
 	if x != nil {
 		return x.IsByOperator
+	}
+	return false
+}
+
+func (x *ApproveRecovery) GetIsListed() bool {
+	if x != nil {
+		return x.IsListed
 	}
 	return false
 }
@@ -3585,7 +3627,7 @@ var File_internal_service_account_accountpb_account_proto protoreflect.FileDescr
 
 const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\n" +
-	"0internal/service/account/accountpb/account.proto\x12\x0ekorvel.account\x1a*internal/service/servicepb/directory.proto\x1a&internal/service/servicepb/quota.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xc3\x03\n" +
+	"0internal/service/account/accountpb/account.proto\x12\x0ekorvel.account\x1a,internal/service/account/accountpb/job.proto\x1a*internal/service/servicepb/directory.proto\x1a&internal/service/servicepb/quota.proto\x1a(internal/service/servicepb/restore.proto\x1a(internal/service/servicepb/service.proto\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/catch_up.proto\x1a!proto/korvel/v1/replacement.proto\"\xc3\x03\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
@@ -3725,7 +3767,7 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\fwelcomed_key\x18\x04 \x01(\fR\vwelcomedKey\x12;\n" +
 	"\ttombstone\x18\x05 \x01(\v2\x1d.korvel.account.MembershipRowR\ttombstone\x12(\n" +
 	"\x0fsecret_sequence\x18\xa0\x01 \x01(\x04R\x0esecretSequence\x12-\n" +
-	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\x85\x16\n" +
+	"\x13key_package_unix_ms\x182 \x01(\x03R\x10keyPackageUnixMs\"\xf3\x16\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12.\n" +
@@ -3778,7 +3820,9 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\x0freserve_subject\x18x \x01(\v2\x17.korvel.service.BindingH\x00R\x0ereserveSubject\x12O\n" +
 	"\x12save_deactivations\x18y \x01(\v2\x1e.korvel.service.LookupResponseH\x00R\x11saveDeactivations\x12O\n" +
 	"\x13save_directory_keys\x18{ \x01(\v2\x1d.korvel.service.DirectoryKeysH\x00R\x11saveDirectoryKeys\x12I\n" +
-	"\x13delete_key_packages\x18\xaa\x01 \x01(\v2\x16.korvel.account.ExpiryH\x00R\x11deleteKeyPackagesB\x06\n" +
+	"\x13delete_key_packages\x18\xaa\x01 \x01(\v2\x16.korvel.account.ExpiryH\x00R\x11deleteKeyPackages\x126\n" +
+	"\bsave_job\x18& \x01(\v2\x19.korvel.account.StoredJobH\x00R\asaveJob\x124\n" +
+	"\tclose_job\x18' \x01(\v2\x15.korvel.service.EmptyH\x00R\bcloseJobB\x06\n" +
 	"\x04body\"\x83\x04\n" +
 	"\x0fInnerTransition\x12)\n" +
 	"\x10credential_epoch\x18\x01 \x01(\x04R\x0fcredentialEpoch\x12)\n" +
@@ -3817,13 +3861,14 @@ const file_internal_service_account_accountpb_account_proto_rawDesc = "" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12B\n" +
-	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\x8e\x02\n" +
+	"\finner_commit\x18\x03 \x01(\v2\x1f.korvel.account.InnerTransitionR\vinnerCommit\"\xab\x02\n" +
 	"\x0fApproveRecovery\x127\n" +
 	"\x18sign_in_revocation_count\x18\x01 \x01(\x04R\x15signInRevocationCount\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12@\n" +
 	"\x1caccepts_unknown_organization\x18\x03 \x01(\bR\x1aacceptsUnknownOrganization\x121\n" +
 	"\x14records_organization\x18\x04 \x01(\bR\x13recordsOrganization\x12$\n" +
-	"\x0eis_by_operator\x18\x05 \x01(\bR\fisByOperator\"\x8a\x01\n" +
+	"\x0eis_by_operator\x18\x05 \x01(\bR\fisByOperator\x12\x1b\n" +
+	"\tis_listed\x18\x06 \x01(\bR\bisListed\"\x8a\x01\n" +
 	"\fDecideReview\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12!\n" +
@@ -3966,11 +4011,13 @@ var file_internal_service_account_accountpb_account_proto_goTypes = []any{
 	(*servicepb.ProviderKeys)(nil),       // 57: korvel.service.ProviderKeys
 	(*servicepb.LookupResponse)(nil),     // 58: korvel.service.LookupResponse
 	(*servicepb.DirectoryKeys)(nil),      // 59: korvel.service.DirectoryKeys
-	(*v1.GetLinkResponse)(nil),           // 60: korvel.v1.GetLinkResponse
-	(*v1.SealedEpoch)(nil),               // 61: korvel.v1.SealedEpoch
-	(*v1.ReviewDecision)(nil),            // 62: korvel.v1.ReviewDecision
-	(*v1.Replacement)(nil),               // 63: korvel.v1.Replacement
-	(*v1.AuditEntry)(nil),                // 64: korvel.v1.AuditEntry
+	(*StoredJob)(nil),                    // 60: korvel.account.StoredJob
+	(*servicepb.Empty)(nil),              // 61: korvel.service.Empty
+	(*v1.GetLinkResponse)(nil),           // 62: korvel.v1.GetLinkResponse
+	(*v1.SealedEpoch)(nil),               // 63: korvel.v1.SealedEpoch
+	(*v1.ReviewDecision)(nil),            // 64: korvel.v1.ReviewDecision
+	(*v1.Replacement)(nil),               // 65: korvel.v1.Replacement
+	(*v1.AuditEntry)(nil),                // 66: korvel.v1.AuditEntry
 }
 var file_internal_service_account_accountpb_account_proto_depIdxs = []int32{
 	38, // 0: korvel.account.Account.binding:type_name -> korvel.service.Binding
@@ -4024,25 +4071,27 @@ var file_internal_service_account_accountpb_account_proto_depIdxs = []int32{
 	58, // 48: korvel.account.Command.save_deactivations:type_name -> korvel.service.LookupResponse
 	59, // 49: korvel.account.Command.save_directory_keys:type_name -> korvel.service.DirectoryKeys
 	13, // 50: korvel.account.Command.delete_key_packages:type_name -> korvel.account.Expiry
-	7,  // 51: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
-	60, // 52: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
-	61, // 53: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
-	15, // 54: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
-	15, // 55: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
-	62, // 56: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
-	37, // 57: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
-	63, // 58: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
-	26, // 59: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
-	31, // 60: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
-	14, // 61: korvel.account.Replay.command:type_name -> korvel.account.Command
-	1,  // 62: korvel.account.Replay.outcome:type_name -> korvel.account.Account
-	64, // 63: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
-	12, // 64: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	60, // 51: korvel.account.Command.save_job:type_name -> korvel.account.StoredJob
+	61, // 52: korvel.account.Command.close_job:type_name -> korvel.service.Empty
+	7,  // 53: korvel.account.InnerTransition.group:type_name -> korvel.account.InnerGroup
+	62, // 54: korvel.account.InnerTransition.link:type_name -> korvel.v1.GetLinkResponse
+	63, // 55: korvel.account.InnerTransition.sealed_epochs:type_name -> korvel.v1.SealedEpoch
+	15, // 56: korvel.account.Enrol.creation:type_name -> korvel.account.InnerTransition
+	15, // 57: korvel.account.Revoke.inner_commit:type_name -> korvel.account.InnerTransition
+	64, // 58: korvel.account.ReviewRow.decisions:type_name -> korvel.v1.ReviewDecision
+	37, // 59: korvel.account.Upload.entries:type_name -> korvel.account.Upload.Entry
+	65, // 60: korvel.account.Upload.replacement:type_name -> korvel.v1.Replacement
+	26, // 61: korvel.account.ChangeLeaseHolders.added:type_name -> korvel.account.LeaseHolder
+	31, // 62: korvel.account.Authentications.entries:type_name -> korvel.account.Authentication
+	14, // 63: korvel.account.Replay.command:type_name -> korvel.account.Command
+	1,  // 64: korvel.account.Replay.outcome:type_name -> korvel.account.Account
+	66, // 65: korvel.account.Replay.audit_entry:type_name -> korvel.v1.AuditEntry
+	12, // 66: korvel.account.Upload.Entry.row:type_name -> korvel.account.KeyPackageRow
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_account_accountpb_account_proto_init() }
@@ -4050,6 +4099,7 @@ func file_internal_service_account_accountpb_account_proto_init() {
 	if File_internal_service_account_accountpb_account_proto != nil {
 		return
 	}
+	file_internal_service_account_accountpb_job_proto_init()
 	file_internal_service_account_accountpb_account_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_Enrol)(nil),
 		(*Command_RequestLink)(nil),
@@ -4088,6 +4138,8 @@ func file_internal_service_account_accountpb_account_proto_init() {
 		(*Command_SaveDeactivations)(nil),
 		(*Command_SaveDirectoryKeys)(nil),
 		(*Command_DeleteKeyPackages)(nil),
+		(*Command_SaveJob)(nil),
+		(*Command_CloseJob)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

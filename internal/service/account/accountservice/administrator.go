@@ -24,20 +24,29 @@ const (
 
 // verifyAdministrator takes the administrator and the organization of a gateway's request from the token.
 func (c deviceCall) verifyAdministrator(input *servicepb.DeviceRequest) error {
-	if !c.isFromGateway || c.caller.GetAdministrator() == "" {
+	if c.caller.GetJobId() != "" {
+		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "only a job's own requests may set job_id")
+	} else if !c.isFromGateway || c.caller.GetAdministrator() == "" {
 		return nil
 	}
-	identity, err := c.config.AuthenticateAdministrator(c.ctx, c.router, input)
+	return c.adoptAdministrator(c.ctx, c.caller, func() (*signin.Identity, error) {
+		return c.config.AuthenticateAdministrator(c.ctx, c.router, input)
+	})
+}
+
+// adoptAdministrator writes the result of authenticate to caller, unless that administrator is deactivated.
+func (s *service) adoptAdministrator(ctx context.Context, caller *servicepb.Caller, authenticate func() (*signin.Identity, error)) error {
+	identity, err := authenticate()
 	if err != nil {
 		return err
 	}
-	response, err := c.lookUpAccounts(c.ctx, buildDeactivationLookup(identity))
+	response, err := s.lookUpAccounts(ctx, buildDeactivationLookup(identity))
 	if err != nil {
 		return err
 	} else if listsDeactivation(response, identity) {
 		return korvelv1.Errorf(korvelv1.Error_PERMISSION_DENIED, "the account of administrator %q is deactivated", identity.User)
 	}
-	c.caller.Administrator, c.caller.Organization, c.caller.DeviceKey = identity.User, identity.Organization, nil
+	caller.Administrator, caller.Organization, caller.DeviceKey = identity.User, identity.Organization, nil
 	return nil
 }
 

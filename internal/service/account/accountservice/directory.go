@@ -73,19 +73,43 @@ func ResolveUserID(ctx context.Context, router shard.Router, id string) (string,
 // name if there is none. Unless prefersID is set, it refuses an ID that has become the name of another user.
 // With prefersID, or while its user signs in under it, an ID needs only the shard of its account.
 func ResolveUser(ctx context.Context, router shard.Router, organization, name string, prefersID bool) (string, error) {
-	exact, err := lookUp.Call(ctx, router, servicepb.LocateAccount(router.Layout(), name), &servicepb.LookupRequest{User: name})
+	return resolveUser(newDirectory(ctx, router), organization, name, prefersID)
+}
+
+// lookupKey has one of its fields set.
+type lookupKey struct{ user, name string }
+
+func (k lookupKey) buildRequest() *servicepb.LookupRequest {
+	return &servicepb.LookupRequest{User: k.user, Name: k.name}
+}
+
+// directory returns the account of a user ID, or the accounts of all shards with a spelling of a name.
+type directory func(lookupKey) ([]*servicepb.DirectoryEntry, error)
+
+func newDirectory(ctx context.Context, router shard.Router) directory {
+	return func(key lookupKey) ([]*servicepb.DirectoryEntry, error) {
+		if key.name != "" {
+			return lookUpInAllShards(ctx, router, key.buildRequest())
+		}
+		response, err := lookUp.Call(ctx, router, servicepb.LocateAccount(router.Layout(), key.user), key.buildRequest())
+		return response.GetEntries(), err
+	}
+}
+
+func resolveUser(lookUpEntries directory, organization, name string, prefersID bool) (string, error) {
+	exact, err := lookUpEntries(lookupKey{user: name})
 	if err != nil {
 		return "", err
 	}
-	isID := len(exact.Entries) > 0 && exact.Entries[0].Organization == organization
-	if isID && (prefersID || account.HoldsName(exact.Entries[0], name) || username.TrimNumber(name) != name) {
+	isID := len(exact) > 0 && exact[0].Organization == organization
+	if isID && (prefersID || account.HoldsName(exact[0], name) || username.TrimNumber(name) != name) {
 		return name, nil
 	}
-	entries, err := lookUpInAllShards(ctx, router, &servicepb.LookupRequest{Name: name})
+	entries, err := lookUpEntries(lookupKey{name: name})
 	if err != nil {
 		return "", err
 	} else if isID {
-		return name, account.CheckNoOtherHolder(entries, exact.Entries[0])
+		return name, account.CheckNoOtherHolder(entries, exact[0])
 	}
 	user, err := account.SelectNamedUser(entries, name, []string{organization})
 	if korvelv1.GetErrorCode(err) == korvelv1.Error_NOT_FOUND {

@@ -2,7 +2,6 @@ package accountservice
 
 import (
 	"context"
-	"sync"
 
 	"korvel.example/korvel/internal/cluster/ledger"
 	"korvel.example/korvel/internal/cluster/shard"
@@ -12,25 +11,41 @@ import (
 
 // confirmDurability follows the seals of revocationCount. It records that the account's ledger has the revocation, and
 // that the ledgers of groupShards would reveal the loss of a seal (P9). It fails only if ctx ends.
-func (s sealer) confirmDurability(ctx context.Context, revocationCount uint64, groupShards map[shard.ID]bool) error {
-	var calls sync.WaitGroup
+func (t revocationTask) confirmDurability(ctx context.Context, revocationCount uint64, groupShards map[shard.ID]bool) error {
+	groupShards[t.replica.ShardID()] = true
+	successes := make(chan struct{}, len(groupShards))
+	onSuccess := func() { successes <- struct{}{} }
 	for id := range groupShards {
-		calls.Go(func() { s.waitForCheckpoint(ctx, id) })
+		if t.jobs != nil {
+			t.jobs.checkpoints[id].addRequest(ctx, nil, onSuccess)
+			continue
+		}
+		go func() {
+			if t.waitForCheckpoint(ctx, id) {
+				onSuccess()
+			}
+		}()
 	}
-	s.retryUntilSuccess(ctx, "wait for the ledger", func() error { return ledger.WaitForReplicationInBackground(ctx, s.replica) })
-	calls.Wait()
-	if ctx.Err() == nil {
-		s.retryUntilSuccess(ctx, "record durability", func() error {
-			body := &accountpb.Command_ConfirmDurability{ConfirmDurability: revocationCount}
-			_, err := s.proposeCommand(ctx, &accountpb.Command{Caller: &servicepb.Caller{User: s.user}, Body: body})
-			return err
-		})
+	for range groupShards {
+		select {
+		case <-successes:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	t.retryUntilSuccess(ctx, "record durability", func() error {
+		return t.proposeStep(ctx, &accountpb.Command{Body: &accountpb.Command_ConfirmDurability{ConfirmDurability: revocationCount}})
+	})
 	return ctx.Err()
 }
 
-// waitForCheckpoint returns early only if ctx ends.
-func (s sealer) waitForCheckpoint(ctx context.Context, id shard.ID) {
+// waitForCheckpoint waits for the ledger of a group shard or of this shard. It returns false if ctx ends first.
+func (s *service) waitForCheckpoint(ctx context.Context, id shard.ID) bool {
+	if id == s.replica.ShardID() {
+		return s.retryUntilSuccess(ctx, "wait for the ledger", func() error {
+			return ledger.WaitForReplicationInBackground(ctx, s.replica)
+		})
+	}
 	checkpoint := &servicepb.LedgerCheckpoint{}
 	for !checkpoint.IsArchived && ctx.Err() == nil {
 		s.retryUntilSuccess(ctx, "wait for a group shard's ledger", func() error {
@@ -41,4 +56,5 @@ func (s sealer) waitForCheckpoint(ctx context.Context, id shard.ID) {
 			return err
 		})
 	}
+	return checkpoint.IsArchived
 }

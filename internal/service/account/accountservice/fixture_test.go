@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,7 @@ type fixture struct {
 	updates   recorder[*korvelv1.AccountUpdate]
 	evictions recorder[*servicepb.EvictRequest]
 	seals     recorder[*servicepb.SealRequest]
+	batches   recorder[*servicepb.RevocationBatch]
 
 	isOffline, isPresenceUnknown, isGroupLedgerStalled atomic.Bool
 }
@@ -97,7 +99,7 @@ func runWithAccountShards(t *testing.T, shardCount int, test func(*fixture), wra
 		f.cluster = shardtest.NewCluster(t, layout, map[shard.Kind]shard.ServiceFactory{
 			shard.KindAccount: factory,
 			shard.KindGroup: func(shard.Replica, shard.Router) shard.Service {
-				return groupStub{evictions: &f.evictions, seals: &f.seals, isLedgerStalled: &f.isGroupLedgerStalled}
+				return groupStub{evictions: &f.evictions, seals: &f.seals, batches: &f.batches, isLedgerStalled: &f.isGroupLedgerStalled}
 			},
 		})
 		f.laptop = f.enrolDevice(korvelv1.SignIn_ENROL)
@@ -138,11 +140,12 @@ func (v *plainTokenVerifier) VerifyTokenOfAge(ctx context.Context, token string,
 	return v.VerifyToken(ctx, strings.Replace(token, "\t", " ", 1))
 }
 
-// groupStub reports every attempt as fenced and records evictions and seals. It applies no command.
+// groupStub reports every attempt as fenced and records evictions and seals. Only "group0" has no member online.
 type groupStub struct {
 	shard.Service
 	evictions *recorder[*servicepb.EvictRequest]
 	seals     *recorder[*servicepb.SealRequest]
+	batches   *recorder[*servicepb.RevocationBatch]
 
 	isLedgerStalled *atomic.Bool
 }
@@ -160,6 +163,15 @@ func (g groupStub) HandleRequest(request shard.Request) {
 		} else {
 			request.Reply((&servicepb.LedgerCheckpoint{IsArchived: true}).MarshalVT())
 		}
+		return
+	case servicepb.MethodRevocationBatch:
+		servicepb.ApplyRevocationBatch.Serve(request, g.batches.recordRequest)
+		return
+	case servicepb.MethodSelectOfflineGroups:
+		servicepb.SelectOfflineGroups.Serve(request, func(groups *servicepb.GroupIDs, reply func(*servicepb.GroupIDs, error)) {
+			groups.GroupIds = slices.DeleteFunc(groups.GroupIds, func(groupID []byte) bool { return string(groupID) != "group0" })
+			reply(groups, nil)
+		})
 		return
 	case servicepb.MethodSeal:
 		servicepb.Seal.Serve(request, g.seals.recordRequest)

@@ -63,16 +63,20 @@ func buildReportsCommand(reports *servicepb.MembershipReports) *accountpb.Comman
 	return &accountpb.Command{Body: &accountpb.Command_Reports{Reports: reports}}
 }
 
-// callGroupShards partitions items by group shard and calls the shards concurrently, so that an
-// unavailable shard delays no other. It returns the first error.
-func callGroupShards[T interface{ GetGroupId() []byte }](layout shard.Layout, items []T, call func(shard.ID, []T) error) error {
+func partitionByGroupShard[T interface{ GetGroupId() []byte }](layout shard.Layout, items []T) map[shard.ID][]T {
 	itemsByShard := map[shard.ID][]T{}
 	for _, item := range items {
 		id := servicepb.LocateGroup(layout, item.GetGroupId())
 		itemsByShard[id] = append(itemsByShard[id], item)
 	}
+	return itemsByShard
+}
+
+// callGroupShards partitions items by group shard and calls the shards concurrently, so that an
+// unavailable shard delays no other. It returns the first error.
+func callGroupShards[T interface{ GetGroupId() []byte }](layout shard.Layout, items []T, call func(shard.ID, []T) error) error {
 	var calls errgroup.Group
-	for id, shardItems := range itemsByShard {
+	for id, shardItems := range partitionByGroupShard(layout, items) {
 		calls.Go(func() error {
 			for batch := range slices.Chunk(shardItems, maxItemsPerGroupCall) {
 				if err := call(id, batch); err != nil {

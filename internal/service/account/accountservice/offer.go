@@ -17,19 +17,26 @@ const minOfferInterval = time.Second
 // offerReplacement offers the stored Replacement of user to the group shards, if there is one, until ctx ends. Their
 // leaders keep it only in memory, so the repetitions reach a new leader, and a member who has connected since.
 // After uploaded, the next one comes as soon as minOfferInterval allows.
-func (s *service) offerReplacement(ctx context.Context, user string, uploaded notifier) {
+func (t revocationTask) offerReplacement(ctx context.Context, uploaded notifier) {
+	queued := requestRepeater{}
 	for interval := minOfferInterval; ctx.Err() == nil; interval = min(2*interval, servicepb.MaxOfferInterval) {
-		offers, err := readThrough(s.replica.ViewSnapshot, func(reader shard.Reader) (map[shard.ID]*servicepb.OfferRequest, error) {
-			return account.BuildOffers(reader, user, s.router.Layout()), nil
-		})
-		s.logFailure(ctx, "read replacement", err)
+		var offers map[shard.ID]*servicepb.OfferRequest
+		err := t.viewMemberships(ctx, func(reader shard.Reader) { offers = account.BuildOffers(reader, t.user, t.router.Layout()) })
+		t.logFailure(ctx, "read replacement", err)
+		if t.jobs != nil {
+			interval = servicepb.MaxOfferInterval
+		}
 		// An unavailable shard delays no other's repetition.
 		roundContext, cancel := context.WithCancel(ctx)
 		var calls sync.WaitGroup
 		for id, offer := range offers {
+			if t.jobs != nil {
+				queued.enqueueRequest(ctx, t.jobs, id, &servicepb.RevocationBatch{Offers: []*servicepb.OfferRequest{offer}})
+				continue
+			}
 			calls.Go(func() {
-				_, err := servicepb.Offer.Call(roundContext, s.router, id, offer)
-				s.logFailure(roundContext, "offer replacement", err)
+				_, err := servicepb.Offer.Call(roundContext, t.router, id, offer)
+				t.logFailure(roundContext, "offer replacement", err)
 			})
 		}
 		if shard.SleepContext(ctx, minOfferInterval) {
@@ -62,7 +69,7 @@ func (r *reconciler) startOffers(ctx context.Context, user string, state *accoun
 	ctx, cancel := context.WithCancel(ctx)
 	run := &offerRun{state.ReplacementCount, newNotifier(), cancel}
 	worker.offers = run
-	r.goroutines.Go(func() { r.offerReplacement(ctx, user, run.uploaded) })
+	r.goroutines.Go(func() { r.newTask(user, state).offerReplacement(ctx, run.uploaded) })
 }
 
 // stop accepts a nil r.

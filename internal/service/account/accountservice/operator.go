@@ -8,6 +8,7 @@ import (
 
 	"korvel.example/korvel/internal/cluster/shard"
 	"korvel.example/korvel/internal/cluster/traffic"
+	"korvel.example/korvel/internal/operator/pki"
 	"korvel.example/korvel/internal/protocol/username"
 	"korvel.example/korvel/internal/service/account"
 	"korvel.example/korvel/internal/service/servicepb"
@@ -31,9 +32,7 @@ func (s *service) serveOperator(request shard.Request) {
 		if revoke := body.GetRevoke(); revoke != nil {
 			body.Body = &korvelv1.Request_Revoke{Revoke: &korvelv1.RevokeRequest{DeviceKey: revoke.DeviceKey}}
 		}
-		caller := &servicepb.Caller{
-			User: input.GetCaller().GetUser(), Administrator: fmt.Sprintf("%s (certificate %s)", sender, sender.SerialNumber),
-		}
+		caller := &servicepb.Caller{User: input.GetCaller().GetUser(), Administrator: formatOperatorName(sender)}
 		response, err := deviceCall{s, ctx, caller, request.Deadline, false}.dispatchRequest(body)
 		if refusal, isRefusal := errors.AsType[*korvelv1.Error](err); isRefusal {
 			return servicepb.NewErrorResponse(refusal), nil
@@ -42,22 +41,32 @@ func (s *service) serveOperator(request shard.Request) {
 	})
 }
 
+func formatOperatorName(sender *pki.Principal) string {
+	return fmt.Sprintf("%s (certificate %s)", sender, sender.SerialNumber)
+}
+
 // ResolveInAnyOrganization is ResolveUser for an operator. It refuses a name that several organizations have, even if
 // it is also a user ID. A numbered ID, such as "kofi#1", needs only the shard of its account.
 func ResolveInAnyOrganization(ctx context.Context, router shard.Router, name string) (string, error) {
 	if err := account.CheckUser(name); err != nil {
 		return "", err
 	}
+	return resolveInAnyOrganization(newDirectory(ctx, router), name)
+}
+
+func resolveInAnyOrganization(lookUpEntries directory, name string) (string, error) {
 	if username.TrimNumber(name) != name {
 		for _, user := range []string{name, strings.TrimSuffix(name, "#1")} {
-			exact, err := lookUp.Call(ctx, router, servicepb.LocateAccount(router.Layout(), user), &servicepb.LookupRequest{User: user})
-			if err != nil || len(exact.Entries) > 0 {
+			exact, err := lookUpEntries(lookupKey{user: user})
+			if err != nil || len(exact) > 0 {
 				return user, err
 			}
 		}
 	}
-	entries, err := lookUpInAllShards(ctx, router, &servicepb.LookupRequest{Name: name})
-	if err != nil {
+	entries, err := lookUpEntries(lookupKey{name: name})
+	if errors.Is(err, errNotFetched) {
+		return "", err
+	} else if err != nil {
 		return "", korvelv1.Errorf(korvelv1.Error_UNAVAILABLE,
 			"a name needs every account shard, and an exact numbered ID such as %q only its own: %v", username.AppendNumber(name, 1), err)
 	} else if len(entries) == 0 {
@@ -65,5 +74,5 @@ func ResolveInAnyOrganization(ctx context.Context, router shard.Router, name str
 	} else if err := account.CheckOneOrganization(entries, name); err != nil {
 		return "", err
 	}
-	return ResolveUser(ctx, router, entries[0].Organization, name, false)
+	return resolveUser(lookUpEntries, entries[0].Organization, name, false)
 }

@@ -20,14 +20,17 @@ const maxReconcileInterval = time.Minute
 type reconciler struct {
 	*service
 	goroutines sync.WaitGroup
+	jobs       *jobScheduler
 
 	mutex    sync.Mutex
 	workers  map[string]*revocationWorker
 	sealRuns map[string]*sealRun
 }
 
-func newReconciler(s *service) *reconciler {
-	return &reconciler{service: s, workers: map[string]*revocationWorker{}, sealRuns: map[string]*sealRun{}}
+func newReconciler(ctx context.Context, s *service) *reconciler {
+	return &reconciler{
+		service: s, jobs: newJobScheduler(ctx, s), workers: map[string]*revocationWorker{}, sealRuns: map[string]*sealRun{},
+	}
 }
 
 // runWorkers resumes the revocations of earlier terms, and returns once ctx and all workers have ended.
@@ -37,11 +40,11 @@ func (r *reconciler) runWorkers(ctx context.Context) {
 			for _, user := range account.ListPendingUsers(reader) {
 				state := account.GetAccount(reader, user)
 				r.observeAccount(ctx, user, state, true)
-				r.startSealer(ctx, user, false)
+				r.startSealer(ctx, user, state, false)
 				r.startOffers(ctx, user, state)
 			}
 			for _, user := range account.ListUnannouncedUsers(reader) {
-				r.startSealer(ctx, user, true)
+				r.startSealer(ctx, user, account.GetAccount(reader, user), true)
 			}
 			return nil
 		})
@@ -63,7 +66,10 @@ func (r *reconciler) observeAccount(ctx context.Context, user string, state *acc
 	case worker != nil:
 		worker.changed.notify()
 	case account.IsPending(state) && ctx.Err() == nil:
-		worker = &revocationWorker{service: r.service, user: user, changed: newNotifier(), evictionTimes: map[uint64]time.Time{}}
+		worker = &revocationWorker{
+			service: r.service, jobs: r.jobs, user: user, changed: newNotifier(), startTimes: map[uint64]time.Time{},
+			queuedEvictions: requestRepeater{},
+		}
 		r.workers[user] = worker
 		r.goroutines.Go(func() { r.runWorker(ctx, worker) })
 	default:
@@ -107,8 +113,12 @@ type revocationWorker struct {
 	*service
 	user    string
 	changed notifier
-	// evictionTimes is indexed by revocation count. It uses the monotonic clock.
-	evictionTimes map[uint64]time.Time
+	// startTimes has the start of the eviction delay for each revocation count. It uses the monotonic clock.
+	startTimes map[uint64]time.Time
+	jobs       *jobScheduler
+	// nextEvictionTime and queuedEvictions are for the evictions of a job.
+	nextEvictionTime time.Time
+	queuedEvictions  requestRepeater
 	// hasEvicted is false in each new term, which repeats a deactivation's requests: release 0.2.0 left some unfinished.
 	hasEvicted bool
 	progress   revocationProgress
@@ -132,7 +142,10 @@ func (w *revocationWorker) reconcileAccount(ctx context.Context) (isPending bool
 		err = w.resolveStaleIntents(ctx, state.RevocationCount)
 	}
 	dueCount, timeout := w.findDueEviction(state)
-	if dueCount > state.EvictionCount || dueCount > 0 && state.Deactivated && !w.hasEvicted {
+	if dueCount > 0 && account.IsRevokedByJob(state) {
+		err = errors.Join(err, w.repeatJobEvictions(ctx, state, dueCount))
+		timeout = min(timeout, time.Until(w.nextEvictionTime))
+	} else if dueCount > state.EvictionCount || dueCount > 0 && state.Deactivated && !w.hasEvicted {
 		err = errors.Join(err, w.evictStaleLeaves(ctx, state, dueCount))
 		w.hasEvicted = err == nil
 	}
@@ -168,60 +181,4 @@ func (w *revocationWorker) resolveStaleIntents(ctx context.Context, revocationCo
 		return err
 	}
 	return w.resolveAttempts(ctx, attempts)
-}
-
-// findDueEviction returns the highest count of a revocation whose eviction delay has elapsed. The
-// wall clock is read once per revocation and term, so a jump cannot extend the delay without bound.
-func (w *revocationWorker) findDueEviction(state *accountpb.Account) (dueCount uint64, timeout time.Duration) {
-	now, timeout := time.Now(), maxReconcileInterval
-	for _, status := range state.Revocations {
-		evictionTime, found := w.evictionTimes[status.RevocationCount]
-		if !found {
-			startTime := time.UnixMilli(max(status.ReportedUnixMs, state.ReopenedUnixMs))
-			evictionTime = now.Add(w.config.EvictionDelay - max(0, w.config.ReadTime().Sub(startTime)))
-			w.evictionTimes[status.RevocationCount] = evictionTime
-		}
-		if status.PendingCount == 0 {
-			continue
-		}
-		if state.Deactivated || !now.Before(evictionTime) {
-			dueCount = status.RevocationCount
-		} else {
-			timeout = min(timeout, evictionTime.Sub(now))
-		}
-	}
-	return dueCount, timeout
-}
-
-func (w *revocationWorker) evictStaleLeaves(ctx context.Context, state *accountpb.Account, revocationCount uint64) error {
-	stale, err := readThrough(w.replica.ViewSnapshot, func(reader shard.Reader) ([]*korvelv1.Membership, error) {
-		return account.ListStaleLeaves(reader, w.user, revocationCount), nil
-	})
-	if err != nil {
-		return err
-	}
-	err = callGroupShards(w.router.Layout(), stale, func(id shard.ID, batch []*korvelv1.Membership) error {
-		request := &servicepb.EvictRequest{User: w.user, RevocationCount: revocationCount, MayRejoin: !state.Deactivated}
-		for _, membership := range batch {
-			request.GroupIds = append(request.GroupIds, membership.GroupId)
-		}
-		// The shard must know the surviving devices before it evicts.
-		if !account.IsShardSealed(state, state.RevocationCount, id) {
-			seal := &servicepb.SealRequest{
-				User: w.user, RevocationCount: state.RevocationCount, DeviceKeys: state.ActiveKeys, GroupIds: request.GroupIds,
-			}
-			if err := w.sendSeal(ctx, id, seal); err != nil {
-				return err
-			}
-		}
-		_, err := servicepb.Evict.Call(ctx, w.router, id, request)
-		return err
-	})
-	// An open intent may still become a stale leaf. Closing it wakes this worker again.
-	if err != nil || account.CountBelow(state.Intents, revocationCount) > 0 {
-		return err
-	}
-	eviction := &accountpb.RecordEviction{User: w.user, RevocationCount: revocationCount, Deactivated: state.Deactivated}
-	_, err = w.proposeCommand(ctx, &accountpb.Command{Body: &accountpb.Command_RecordEviction{RecordEviction: eviction}})
-	return err
 }

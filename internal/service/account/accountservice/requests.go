@@ -224,7 +224,7 @@ func (c deviceCall) getInnerGroup() (*korvelv1.Response, error) {
 }
 
 func (c deviceCall) getRevocation(request *korvelv1.GetRevocationRequest) (*korvelv1.Response, error) {
-	listing := account.Listing{IsOnline: c.config.IsOnline(c.replica.ShardID(), c.caller.User), Layout: c.router.Layout()}
+	listing := c.buildListing(c.caller.User)
 	status, err := readAuthorized(c, func(reader shard.Reader, _ *accountpb.Account) (*korvelv1.RevocationStatus, error) {
 		return account.GetRevocation(reader, c.caller.User, request, listing)
 	})

@@ -3,7 +3,6 @@ package accountservice
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"korvel.example/korvel/internal/cluster/shard"
@@ -17,27 +16,23 @@ const (
 	maxGroupsPerSeal = 1024
 	// sealProgressDelay is how long the confirmations of some shards wait for the others before they are recorded.
 	sealProgressDelay = 100 * time.Millisecond
+	// jobProgressDelay replaces it in a job, whose queues for the shards differ in length by seconds.
+	jobProgressDelay = 5 * time.Second
 )
 
-// sealer has the group shards enforce one account's revocation count (P8).
-type sealer struct {
-	*service
-	user string
-}
-
-// sealAccount returns when every shard has confirmed, that is durable and the account has recorded both, or ctx ends.
-// With includesSealed it also calls the shards that have confirmed before, which tells them of a new device.
-func (s sealer) sealAccount(ctx context.Context, includesSealed bool) error {
+// sealAccount has the group shards enforce the revocation count (P8). It returns when every shard has confirmed, that
+// is durable and the account has recorded both, or ctx ends. With includesSealed it also calls the shards that have
+// confirmed before, which tells them of a new device.
+func (t revocationTask) sealAccount(ctx context.Context, includesSealed bool) error {
 	var state *accountpb.Account
 	var requests, formerRequests map[shard.ID]*servicepb.SealRequest
 	var memberShards map[shard.ID]bool
-	err := s.replica.ViewSnapshot(func(reader shard.Reader) error {
-		formerRequests = account.BuildFormerSealRequests(reader, s.user, s.router.Layout())
-		state, requests = account.GetAccount(reader, s.user), account.BuildSealRequests(reader, s.user, s.router.Layout())
+	err := t.viewMemberships(ctx, func(reader shard.Reader) {
+		formerRequests = account.BuildFormerSealRequests(reader, t.user, t.router.Layout())
+		state, requests = account.GetAccount(reader, t.user), account.BuildSealRequests(reader, t.user, t.router.Layout())
 		if account.AwaitsDurability(state) {
-			memberShards = account.ListMemberShards(reader, s.user, s.router.Layout())
+			memberShards = account.ListMemberShards(reader, t.user, t.router.Layout())
 		}
-		return nil
 	})
 	if err != nil {
 		return err
@@ -50,40 +45,40 @@ func (s sealer) sealAccount(ctx context.Context, includesSealed bool) error {
 			delete(requests, id)
 			continue
 		}
-		go func() {
-			if s.retryUntilSuccess(ctx, "seal groups", func() error { return s.sendSeal(ctx, id, request) }) {
-				confirmations <- id
-			}
-		}()
+		t.startSeal(ctx, id, request, confirmations)
+	}
+	progressDelay := sealProgressDelay
+	if t.jobs != nil {
+		progressDelay = jobProgressDelay
 	}
 	for recordTime := (<-chan time.Time)(nil); len(requests) > 0 && err == nil; {
 		select {
 		case id := <-confirmations:
 			delete(requests, id)
 			if recordTime == nil {
-				recordTime = time.After(sealProgressDelay)
+				recordTime = time.After(progressDelay)
 			}
 		case <-recordTime:
-			recordTime, err = nil, s.recordProgress(ctx, state.RevocationCount, requests, false)
+			recordTime, err = nil, t.recordProgress(ctx, state.RevocationCount, requests, false)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	}
 	durability := make(chan error, 1)
 	if err == nil && account.AwaitsDurability(state) {
-		go func() { durability <- s.confirmDurability(ctx, state.RevocationCount, memberShards) }()
+		go func() { durability <- t.confirmDurability(ctx, state.RevocationCount, memberShards) }()
 	} else {
 		close(durability)
 	}
 	if err == nil {
-		err = s.recordProgress(ctx, state.RevocationCount, nil, len(formerRequests) == 0)
+		err = t.recordProgress(ctx, state.RevocationCount, nil, len(formerRequests) == 0)
 	}
 	if err == nil && includesSealed {
 		body := &accountpb.Command_ConfirmAnnouncement{ConfirmAnnouncement: state.HeadSequence}
-		_, err = s.proposeCommand(ctx, &accountpb.Command{Caller: &servicepb.Caller{User: s.user}, Body: body})
+		err = t.proposeStep(ctx, &accountpb.Command{Body: body})
 	}
 	if err == nil && len(formerRequests) > 0 && state.RevocationCount > 0 {
-		err = s.notifyFormerGroups(ctx, state.RevocationCount, formerRequests)
+		err = t.notifyFormerGroups(ctx, state.RevocationCount, formerRequests)
 	}
 	if err != nil {
 		return err
@@ -92,18 +87,33 @@ func (s sealer) sealAccount(ctx context.Context, includesSealed bool) error {
 }
 
 // notifyFormerGroups follows the seals, so that it delays only the status done. Until then, each new leader repeats it.
-func (s sealer) notifyFormerGroups(ctx context.Context, revocationCount uint64, requests map[shard.ID]*servicepb.SealRequest) error {
-	var calls sync.WaitGroup
+func (t revocationTask) notifyFormerGroups(ctx context.Context, revocationCount uint64, requests map[shard.ID]*servicepb.SealRequest) error {
+	confirmations := make(chan shard.ID, len(requests))
 	for id, request := range requests {
-		calls.Go(func() {
-			s.retryUntilSuccess(ctx, "notify former groups", func() error { return s.sendSeal(ctx, id, request) })
-		})
+		t.startSeal(ctx, id, request, confirmations)
 	}
-	calls.Wait()
-	if err := ctx.Err(); err != nil {
-		return err
+	for range requests {
+		select {
+		case <-confirmations:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	return s.recordProgress(ctx, revocationCount, nil, true)
+	return t.recordProgress(ctx, revocationCount, nil, true)
+}
+
+// startSeal repeats request until the shard id confirms it, or ctx ends. confirmations must have room for id.
+func (t revocationTask) startSeal(ctx context.Context, id shard.ID, request *servicepb.SealRequest, confirmations chan<- shard.ID) {
+	if t.jobs != nil {
+		batch := &servicepb.RevocationBatch{Seals: []*servicepb.SealRequest{request}}
+		t.jobs.batches[id].addRequest(ctx, batch, func() { confirmations <- id })
+		return
+	}
+	go func() {
+		if t.retryUntilSuccess(ctx, "seal groups", func() error { return t.sendSeal(ctx, id, request) }) {
+			confirmations <- id
+		}
+	}()
 }
 
 func (s *service) sendSeal(ctx context.Context, id shard.ID, request *servicepb.SealRequest) error {
@@ -119,7 +129,7 @@ func (s *service) sendSeal(ctx context.Context, id shard.ID, request *servicepb.
 	return nil
 }
 
-func (s sealer) recordProgress(
+func (t revocationTask) recordProgress(
 	ctx context.Context, revocationCount uint64, unconfirmed map[shard.ID]*servicepb.SealRequest, areFormerGroupsNotified bool,
 ) error {
 	progress := &accountpb.SealProgress{RevocationCount: revocationCount}
@@ -127,12 +137,11 @@ func (s sealer) recordProgress(
 		unsealed := &accountpb.SealProgress_Shard{Id: uint32(id), GroupCount: uint32(len(request.GroupIds))}
 		progress.UnsealedShards = append(progress.UnsealedShards, unsealed)
 	}
-	command := &accountpb.Command{Caller: &servicepb.Caller{User: s.user}, Body: &accountpb.Command_RecordSeal{RecordSeal: progress}}
+	command := &accountpb.Command{Body: &accountpb.Command_RecordSeal{RecordSeal: progress}}
 	if areFormerGroupsNotified {
 		command.NotifiedCount = revocationCount
 	}
-	_, err := s.proposeCommand(ctx, command)
-	return err
+	return t.proposeStep(ctx, command)
 }
 
 // retryUntilSuccess returns false if ctx ends first.
@@ -154,7 +163,7 @@ type sealRun struct {
 
 // startSealer replaces the account's running sealer, whose work the new one includes. It is apart from the
 // revocationWorker, which may be waiting for an unavailable shard.
-func (r *reconciler) startSealer(ctx context.Context, user string, includesSealed bool) {
+func (r *reconciler) startSealer(ctx context.Context, user string, state *accountpb.Account, includesSealed bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if ctx.Err() != nil {
@@ -165,11 +174,11 @@ func (r *reconciler) startSealer(ctx context.Context, user string, includesSeale
 		includesSealed = includesSealed || previous.includesSealed
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	run := &sealRun{cancel, includesSealed}
+	run, task := &sealRun{cancel, includesSealed}, r.newTask(user, state)
 	r.sealRuns[user] = run
 	r.goroutines.Go(func() {
 		defer cancel()
-		r.retryUntilSuccess(ctx, "record seal", func() error { return sealer{r.service, user}.sealAccount(ctx, includesSealed) })
+		r.retryUntilSuccess(ctx, "record seal", func() error { return task.sealAccount(ctx, includesSealed) })
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if r.sealRuns[user] == run {

@@ -33,6 +33,9 @@ type TokenVerifier interface {
 	VerifyTokenOfAge(ctx context.Context, rawToken string, age time.Duration) (*signin.Identity, error)
 }
 
+// ListRequest is the request of an accountpb.ListCall.
+type ListRequest = interface{ SizeVT() int }
+
 // Config is shared by all account shards of a node. Issuer, KeySet and SignIn are required. The
 // callbacks must not block.
 type Config struct {
@@ -44,6 +47,8 @@ type Config struct {
 	// AuthenticateAdministrator returns the administrator whose proof permits the Request, which is nil for a deactivation.
 	// It may block, and is needed only with gateway-only nodes.
 	AuthenticateAdministrator func(context.Context, shard.Router, *servicepb.DeviceRequest) (*signin.Identity, error)
+	// AuthenticateList is the same for a request with a list.
+	AuthenticateList func(context.Context, *servicepb.AdministratorProof, ListRequest) (*signin.Identity, error)
 	// PublishUpdate receives the changes of an account, coalesced and in order, on the leader.
 	PublishUpdate func(id shard.ID, user string, update *korvelv1.AccountUpdate)
 	// IsOnline reports whether any gateway has a session of user. The default is always true.
@@ -131,6 +136,8 @@ type leader struct {
 	deactivated notifier
 	// restored wakes runKeyCopies.
 	restored notifier
+	// jobSaved wakes runJobs.
+	jobSaved notifier
 }
 
 // getLeader returns the state of the term whose context is ctx, or nil if that term has ended.
@@ -141,7 +148,7 @@ func (s *service) getLeader(ctx context.Context) *leader {
 		return nil
 	}
 	if s.leader == nil || s.leader.ctx.Done() != ctx.Done() {
-		s.leader = &leader{ctx, newLeaseTable(ctx, s), newPublisher(s), newReconciler(s), newNotifier(), newNotifier()}
+		s.leader = &leader{ctx, newLeaseTable(ctx, s), newPublisher(s), newReconciler(ctx, s), newNotifier(), newNotifier(), newNotifier()}
 	}
 	return s.leader
 }
@@ -160,6 +167,9 @@ func (s *service) ObserveApplied(results []any) {
 	for _, result := range results {
 		if result.(*account.Result).IsNewIncarnation {
 			leader.restored.notify()
+		}
+		if result.(*account.Result).Job != nil {
+			leader.jobSaved.notify()
 		}
 		for _, change := range result.(*account.Result).Changes {
 			if user, binding := change.User, change.Account.Binding; change.IsRebound { // A revocation must not wait for this.
@@ -183,7 +193,7 @@ func (s *service) ObserveApplied(results []any) {
 				leader.reconciler.startOffers(leader.ctx, change.User, change.Account)
 			}
 			if change.HasRevocation || change.NeedsAnnouncement() {
-				leader.reconciler.startSealer(leader.ctx, change.User, change.HasNewDevice)
+				leader.reconciler.startSealer(leader.ctx, change.User, change.Account, change.HasNewDevice)
 			}
 		}
 	}
@@ -202,6 +212,7 @@ func (s *service) RunLeader(ctx context.Context) {
 	loops.Go(func() { s.runExpiry(ctx) })
 	loops.Go(func() { s.runDeactivationCopies(ctx, leader.deactivated) })
 	loops.Go(func() { s.runKeyCopies(ctx, leader.restored) })
+	loops.Go(func() { s.runJobs(ctx, leader.jobSaved) })
 	loops.Wait()
 }
 
@@ -259,6 +270,20 @@ func (s *service) HandleRequest(request shard.Request) {
 		GetAccount.ServeInGoroutine(request, s.getAccount)
 	case ReadAuditLog.Method:
 		ReadAuditLog.ServeInGoroutine(request, newSnapshotHandler(s, readAuditLog))
+	case ServeList.Method:
+		s.serveList(request)
+	case LookUpMany.Method:
+		LookUpMany.ServeInGoroutine(request, s.lookUpMany)
+	case ListJobs.Method:
+		ListJobs.ServeInGoroutine(request, newSnapshotHandler(s, account.ListJobs))
+	case GetJob.Method:
+		GetJob.ServeInGoroutine(request, newSnapshotHandler(s, account.GetJob))
+	case revokeBatch.Method:
+		revokeBatch.ServeInGoroutine(request, s.revokeBatch)
+	case approveBatch.Method:
+		approveBatch.ServeInGoroutine(request, s.approveBatch)
+	case GetBatchProgress.Method:
+		GetBatchProgress.ServeInGoroutine(request, s.getBatchProgress)
 	case DeactivateAccount.Method:
 		s.serveDeactivation(request)
 	default:

@@ -7,6 +7,8 @@ import {
   renderUsers,
 } from "./render.js";
 import { submitErasure } from "./erasure.js";
+import { loadJob, loadJobs } from "./jobs.js";
+import "./lists.js";
 import { listLostRevocations, renderLostRevocation, watchRevocation } from "./lost_revocations.js";
 import { loadReview } from "./review.js";
 import { beginSignIn, callApi, endSession, finishSignIn, getSession } from "./session.js";
@@ -15,7 +17,7 @@ const idlePollMs = 2000;
 const pendingPollMs = 300;
 const staleAfterMs = idlePollMs + 3000;
 const pageSize = 30;
-const views = ["users", "audit", "cluster"];
+const views = ["users", "jobs", "audit", "cluster"];
 
 // A review and a count of changes ask every group shard, so they are read less often than the page polls.
 const reviewLifetimeMs = 10000;
@@ -150,12 +152,14 @@ async function loadCluster() {
 
 // listPanels returns the parts of view that load separately. One with a subject is hidden until it shows
 // that subject, and its heading then gets the focus.
-function listPanels(view, { user, before, review }) {
+function listPanels(view, { user, before, review, job }) {
   return [
     view === "users" && { id: "search", load: () => loadUsers(user) },
     view === "users" && user && { id: "account", subject: user, headingId: "user", load: () => loadAccount(user, before) },
     view === "users" && user && review &&
       { id: "review", subject: `${review} ${user}`, headingId: "review-title", load: () => loadReview(user, review) },
+    view === "jobs" && { id: "jobs", load: loadJobs },
+    view === "jobs" && job && { id: "job", subject: job, headingId: "job-title", load: () => loadJob(job) },
     view === "audit" && { id: "audit-view", load: () => loadAuditLog(before) },
     view === "cluster" && { id: "cluster-view", load: loadCluster },
   ].filter(Boolean);
@@ -169,7 +173,7 @@ function showRoute() {
   for (const name of views) getElement(`${name}-link`).ariaCurrent = name === view ? "page" : null;
   document.querySelector("nav").hidden = view === "sign-in";
   getElement("administrator").textContent = getSession()?.user;
-  for (const [id, subject] of [["account", route.user], ["review", `${route.review} ${route.user}`]]) {
+  for (const [id, subject] of [["account", route.user], ["job", route.job], ["review", `${route.review} ${route.user}`]]) {
     if (getElement(id).dataset.subject !== subject) getElement(id).hidden = true;
   }
   if (view !== "cluster") updateElement("cluster-view", null, () => [createNote("Loading the cluster's health.")]);

@@ -9,7 +9,7 @@ import { renderErasure } from "./erasure.js";
 
 const maxListedGroups = 50;
 
-const reasonDescriptions = {
+export const reasonDescriptions = {
   AWAITING_SIBLING: "Waiting for another device of this user to connect",
   AWAITING_REFRESH: "A device of this user is replacing the keys",
   JOIN_UNRESOLVED: "Waiting for the group's shard to resolve a join",
@@ -123,6 +123,10 @@ function describeActor(entry) {
   const { administrator, foreignUser, foreignOrganization } = entry;
   if (foreignUser && administrator) return createName(`administrator ${administrator} of ${foreignOrganization}, for user ${foreignUser}`);
   if (foreignUser) return createName(`user ${foreignUser} of ${foreignOrganization}`);
+  if (entry.jobId) {
+    return createElement("span", {}, createName(`administrator ${administrator}`), " ",
+      createLink(`job-${entry.cursor}`, { view: "jobs", job: entry.jobId }, `job ${entry.jobId}`));
+  }
   if (entry.administrator) return createName(`administrator ${entry.administrator}`);
   return entry.actorDeviceKey ? createDeviceName(entry.actorDeviceName, entry.actorDeviceKey) : "service";
 }

@@ -1,6 +1,8 @@
 // Sign-in and API calls. The ID token lives in sessionStorage, so it ends with the tab.
 
 const callTimeoutMs = 15000;
+// A list adds to the timeout.
+const minBytesPerMs = 100;
 
 const readStored = (key) => JSON.parse(sessionStorage.getItem(key));
 
@@ -26,6 +28,7 @@ function explainFailure(method, status, text, hadSession) {
       if (text.trim().endsWith("is deactivated")) return "Your own account is deactivated. Another administrator must continue.";
       return "This account is not an administrator. Sign in with another account, or ask for the administrator role.";
     case 404:
+      if (method === "GetRevocationJob") return "There is no such job. If a restore has lost it, revoke its file again.";
       return "Your organization has no such user or device. Search for the user by name.";
     default:
       return "The cluster cannot answer at the moment. If this lasts, check the Cluster page and tell its operator.";
@@ -35,7 +38,9 @@ function explainFailure(method, status, text, hadSession) {
 export async function callApi(method, request = {}) {
   const session = getSession();
   const headers = session ? { Authorization: `Bearer ${session.idToken}` } : {};
-  const options = { method: "POST", headers, body: JSON.stringify(request), signal: AbortSignal.timeout(callTimeoutMs) };
+  const body = JSON.stringify(request);
+  const signal = AbortSignal.timeout(callTimeoutMs + Math.floor(body.length / minBytesPerMs));
+  const options = { method: "POST", headers, body, signal };
   const { status, text } = await fetch(`api/${method}`, options)
     .then(async (response) => ({ status: response.status, text: await response.text() }))
     .catch((error) => ({ text: error.message }));

@@ -3,9 +3,14 @@
 package korvelgrpc
 
 import (
+	"fmt"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	korvelv1 "korvel.example/korvel/proto/korvel/v1"
 )
 
 // Codec is a gRPC codec for the standard protobuf encoding that uses generated, reflection-free
@@ -35,5 +40,35 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
+	if HasList(value) {
+		if err := checkRowCount(buffer.ReadOnlyData()); err != nil {
+			return err
+		}
+	}
 	return message.UnmarshalVT(buffer.ReadOnlyData())
+}
+
+// HasList reports whether request is one of the Admin service with up to korvelv1.MaxListRows elements in field 1.
+func HasList(request any) bool {
+	switch request.(type) {
+	case *korvelv1.ResolveDevicesRequest, *korvelv1.StartRevocationJobRequest, *korvelv1.ApproveRecoveriesRequest:
+		return true
+	}
+	return false
+}
+
+// checkRowCount precedes the decoding of a list, which allocates 50 times the size of an empty row.
+func checkRowCount(encoded []byte) error {
+	for rowCount := 0; len(encoded) > 0; {
+		number, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return protowire.ParseError(size)
+		} else if number == 1 {
+			rowCount++
+		}
+		if encoded = encoded[size:]; rowCount > korvelv1.MaxListRows {
+			return fmt.Errorf("the list has more than %d elements", korvelv1.MaxListRows)
+		}
+	}
+	return nil
 }

@@ -27,7 +27,7 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\n" +
 	")proto/korvel/v1/korvelgrpc/services.proto\x12\tkorvel.v1\x1a\x1dproto/korvel/v1/account.proto\x1a\x1bproto/korvel/v1/admin.proto\x1a\x1eproto/korvel/v1/delivery.proto\x1a'proto/korvel/v1/membership_change.proto\x1a$proto/korvel/v1/revocation_job.proto\x1a\"proto/korvel/v1/sent_message.proto2J\n" +
 	"\bDelivery\x12>\n" +
-	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xd1\f\n" +
+	"\bExchange\x12\x16.korvel.v1.ClientFrame\x1a\x16.korvel.v1.ServerFrame(\x010\x012\xb1\r\n" +
 	"\x05Admin\x12F\n" +
 	"\tFindUsers\x12\x1b.korvel.v1.FindUsersRequest\x1a\x1c.korvel.v1.FindUsersResponse\x12E\n" +
 	"\n" +
@@ -38,7 +38,8 @@ const file_proto_korvel_v1_korvelgrpc_services_proto_rawDesc = "" +
 	"\x12StartRevocationJob\x12$.korvel.v1.StartRevocationJobRequest\x1a\x18.korvel.v1.RevocationJob\x12P\n" +
 	"\x10GetRevocationJob\x12\".korvel.v1.GetRevocationJobRequest\x1a\x18.korvel.v1.RevocationJob\x12a\n" +
 	"\x12ListRevocationJobs\x12$.korvel.v1.ListRevocationJobsRequest\x1a%.korvel.v1.ListRevocationJobsResponse\x12V\n" +
-	"\x0fApproveRecovery\x12(.korvel.v1.ApproveAccountRecoveryRequest\x1a\x19.korvel.v1.AccountSummary\x12j\n" +
+	"\x0fApproveRecovery\x12(.korvel.v1.ApproveAccountRecoveryRequest\x1a\x19.korvel.v1.AccountSummary\x12^\n" +
+	"\x11ApproveRecoveries\x12#.korvel.v1.ApproveRecoveriesRequest\x1a$.korvel.v1.ApproveRecoveriesResponse\x12j\n" +
 	"\x15ListMembershipChanges\x12'.korvel.v1.ListMembershipChangesRequest\x1a(.korvel.v1.ListMembershipChangesResponse\x12j\n" +
 	"\x15UndoMembershipChanges\x12'.korvel.v1.UndoMembershipChangesRequest\x1a(.korvel.v1.UndoMembershipChangesResponse\x12;\n" +
 	"\tGetReview\x12\x1b.korvel.v1.GetReviewRequest\x1a\x11.korvel.v1.Review\x12X\n" +
@@ -61,30 +62,32 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_goTypes = []any{
 	(*v1.GetRevocationJobRequest)(nil),       // 7: korvel.v1.GetRevocationJobRequest
 	(*v1.ListRevocationJobsRequest)(nil),     // 8: korvel.v1.ListRevocationJobsRequest
 	(*v1.ApproveAccountRecoveryRequest)(nil), // 9: korvel.v1.ApproveAccountRecoveryRequest
-	(*v1.ListMembershipChangesRequest)(nil),  // 10: korvel.v1.ListMembershipChangesRequest
-	(*v1.UndoMembershipChangesRequest)(nil),  // 11: korvel.v1.UndoMembershipChangesRequest
-	(*v1.GetReviewRequest)(nil),              // 12: korvel.v1.GetReviewRequest
-	(*v1.DecideReviewRequest)(nil),           // 13: korvel.v1.DecideReviewRequest
-	(*v1.ListSentMessagesRequest)(nil),       // 14: korvel.v1.ListSentMessagesRequest
-	(*v1.RequestErasureRequest)(nil),         // 15: korvel.v1.RequestErasureRequest
-	(*v1.DeactivateAccountRequest)(nil),      // 16: korvel.v1.DeactivateAccountRequest
-	(*v1.ReadAuditLogRequest)(nil),           // 17: korvel.v1.ReadAuditLogRequest
-	(*v1.GetClusterHealthRequest)(nil),       // 18: korvel.v1.GetClusterHealthRequest
-	(*v1.GetNodeMetricsRequest)(nil),         // 19: korvel.v1.GetNodeMetricsRequest
-	(*v1.ServerFrame)(nil),                   // 20: korvel.v1.ServerFrame
-	(*v1.FindUsersResponse)(nil),             // 21: korvel.v1.FindUsersResponse
-	(*v1.AccountSummary)(nil),                // 22: korvel.v1.AccountSummary
-	(*v1.RevocationStatus)(nil),              // 23: korvel.v1.RevocationStatus
-	(*v1.ResolveDevicesResponse)(nil),        // 24: korvel.v1.ResolveDevicesResponse
-	(*v1.RevocationJob)(nil),                 // 25: korvel.v1.RevocationJob
-	(*v1.ListRevocationJobsResponse)(nil),    // 26: korvel.v1.ListRevocationJobsResponse
-	(*v1.ListMembershipChangesResponse)(nil), // 27: korvel.v1.ListMembershipChangesResponse
-	(*v1.UndoMembershipChangesResponse)(nil), // 28: korvel.v1.UndoMembershipChangesResponse
-	(*v1.Review)(nil),                        // 29: korvel.v1.Review
-	(*v1.ListSentMessagesResponse)(nil),      // 30: korvel.v1.ListSentMessagesResponse
-	(*v1.ReadAuditLogResponse)(nil),          // 31: korvel.v1.ReadAuditLogResponse
-	(*v1.ClusterHealth)(nil),                 // 32: korvel.v1.ClusterHealth
-	(*v1.NodeMetrics)(nil),                   // 33: korvel.v1.NodeMetrics
+	(*v1.ApproveRecoveriesRequest)(nil),      // 10: korvel.v1.ApproveRecoveriesRequest
+	(*v1.ListMembershipChangesRequest)(nil),  // 11: korvel.v1.ListMembershipChangesRequest
+	(*v1.UndoMembershipChangesRequest)(nil),  // 12: korvel.v1.UndoMembershipChangesRequest
+	(*v1.GetReviewRequest)(nil),              // 13: korvel.v1.GetReviewRequest
+	(*v1.DecideReviewRequest)(nil),           // 14: korvel.v1.DecideReviewRequest
+	(*v1.ListSentMessagesRequest)(nil),       // 15: korvel.v1.ListSentMessagesRequest
+	(*v1.RequestErasureRequest)(nil),         // 16: korvel.v1.RequestErasureRequest
+	(*v1.DeactivateAccountRequest)(nil),      // 17: korvel.v1.DeactivateAccountRequest
+	(*v1.ReadAuditLogRequest)(nil),           // 18: korvel.v1.ReadAuditLogRequest
+	(*v1.GetClusterHealthRequest)(nil),       // 19: korvel.v1.GetClusterHealthRequest
+	(*v1.GetNodeMetricsRequest)(nil),         // 20: korvel.v1.GetNodeMetricsRequest
+	(*v1.ServerFrame)(nil),                   // 21: korvel.v1.ServerFrame
+	(*v1.FindUsersResponse)(nil),             // 22: korvel.v1.FindUsersResponse
+	(*v1.AccountSummary)(nil),                // 23: korvel.v1.AccountSummary
+	(*v1.RevocationStatus)(nil),              // 24: korvel.v1.RevocationStatus
+	(*v1.ResolveDevicesResponse)(nil),        // 25: korvel.v1.ResolveDevicesResponse
+	(*v1.RevocationJob)(nil),                 // 26: korvel.v1.RevocationJob
+	(*v1.ListRevocationJobsResponse)(nil),    // 27: korvel.v1.ListRevocationJobsResponse
+	(*v1.ApproveRecoveriesResponse)(nil),     // 28: korvel.v1.ApproveRecoveriesResponse
+	(*v1.ListMembershipChangesResponse)(nil), // 29: korvel.v1.ListMembershipChangesResponse
+	(*v1.UndoMembershipChangesResponse)(nil), // 30: korvel.v1.UndoMembershipChangesResponse
+	(*v1.Review)(nil),                        // 31: korvel.v1.Review
+	(*v1.ListSentMessagesResponse)(nil),      // 32: korvel.v1.ListSentMessagesResponse
+	(*v1.ReadAuditLogResponse)(nil),          // 33: korvel.v1.ReadAuditLogResponse
+	(*v1.ClusterHealth)(nil),                 // 34: korvel.v1.ClusterHealth
+	(*v1.NodeMetrics)(nil),                   // 35: korvel.v1.NodeMetrics
 }
 var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	0,  // 0: korvel.v1.Delivery.Exchange:input_type -> korvel.v1.ClientFrame
@@ -97,38 +100,40 @@ var file_proto_korvel_v1_korvelgrpc_services_proto_depIdxs = []int32{
 	7,  // 7: korvel.v1.Admin.GetRevocationJob:input_type -> korvel.v1.GetRevocationJobRequest
 	8,  // 8: korvel.v1.Admin.ListRevocationJobs:input_type -> korvel.v1.ListRevocationJobsRequest
 	9,  // 9: korvel.v1.Admin.ApproveRecovery:input_type -> korvel.v1.ApproveAccountRecoveryRequest
-	10, // 10: korvel.v1.Admin.ListMembershipChanges:input_type -> korvel.v1.ListMembershipChangesRequest
-	11, // 11: korvel.v1.Admin.UndoMembershipChanges:input_type -> korvel.v1.UndoMembershipChangesRequest
-	12, // 12: korvel.v1.Admin.GetReview:input_type -> korvel.v1.GetReviewRequest
-	13, // 13: korvel.v1.Admin.DecideReview:input_type -> korvel.v1.DecideReviewRequest
-	14, // 14: korvel.v1.Admin.ListSentMessages:input_type -> korvel.v1.ListSentMessagesRequest
-	15, // 15: korvel.v1.Admin.RequestErasure:input_type -> korvel.v1.RequestErasureRequest
-	16, // 16: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
-	17, // 17: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
-	18, // 18: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
-	19, // 19: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
-	20, // 20: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
-	21, // 21: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
-	22, // 22: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
-	23, // 23: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
-	23, // 24: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
-	24, // 25: korvel.v1.Admin.ResolveDevices:output_type -> korvel.v1.ResolveDevicesResponse
-	25, // 26: korvel.v1.Admin.StartRevocationJob:output_type -> korvel.v1.RevocationJob
-	25, // 27: korvel.v1.Admin.GetRevocationJob:output_type -> korvel.v1.RevocationJob
-	26, // 28: korvel.v1.Admin.ListRevocationJobs:output_type -> korvel.v1.ListRevocationJobsResponse
-	22, // 29: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
-	27, // 30: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
-	28, // 31: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
-	29, // 32: korvel.v1.Admin.GetReview:output_type -> korvel.v1.Review
-	28, // 33: korvel.v1.Admin.DecideReview:output_type -> korvel.v1.UndoMembershipChangesResponse
-	30, // 34: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
-	22, // 35: korvel.v1.Admin.RequestErasure:output_type -> korvel.v1.AccountSummary
-	22, // 36: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
-	31, // 37: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
-	32, // 38: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
-	33, // 39: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
-	20, // [20:40] is the sub-list for method output_type
-	0,  // [0:20] is the sub-list for method input_type
+	10, // 10: korvel.v1.Admin.ApproveRecoveries:input_type -> korvel.v1.ApproveRecoveriesRequest
+	11, // 11: korvel.v1.Admin.ListMembershipChanges:input_type -> korvel.v1.ListMembershipChangesRequest
+	12, // 12: korvel.v1.Admin.UndoMembershipChanges:input_type -> korvel.v1.UndoMembershipChangesRequest
+	13, // 13: korvel.v1.Admin.GetReview:input_type -> korvel.v1.GetReviewRequest
+	14, // 14: korvel.v1.Admin.DecideReview:input_type -> korvel.v1.DecideReviewRequest
+	15, // 15: korvel.v1.Admin.ListSentMessages:input_type -> korvel.v1.ListSentMessagesRequest
+	16, // 16: korvel.v1.Admin.RequestErasure:input_type -> korvel.v1.RequestErasureRequest
+	17, // 17: korvel.v1.Admin.DeactivateAccount:input_type -> korvel.v1.DeactivateAccountRequest
+	18, // 18: korvel.v1.Admin.ReadAuditLog:input_type -> korvel.v1.ReadAuditLogRequest
+	19, // 19: korvel.v1.Admin.GetClusterHealth:input_type -> korvel.v1.GetClusterHealthRequest
+	20, // 20: korvel.v1.Admin.GetNodeMetrics:input_type -> korvel.v1.GetNodeMetricsRequest
+	21, // 21: korvel.v1.Delivery.Exchange:output_type -> korvel.v1.ServerFrame
+	22, // 22: korvel.v1.Admin.FindUsers:output_type -> korvel.v1.FindUsersResponse
+	23, // 23: korvel.v1.Admin.GetAccount:output_type -> korvel.v1.AccountSummary
+	24, // 24: korvel.v1.Admin.RevokeDevice:output_type -> korvel.v1.RevocationStatus
+	24, // 25: korvel.v1.Admin.GetRevocation:output_type -> korvel.v1.RevocationStatus
+	25, // 26: korvel.v1.Admin.ResolveDevices:output_type -> korvel.v1.ResolveDevicesResponse
+	26, // 27: korvel.v1.Admin.StartRevocationJob:output_type -> korvel.v1.RevocationJob
+	26, // 28: korvel.v1.Admin.GetRevocationJob:output_type -> korvel.v1.RevocationJob
+	27, // 29: korvel.v1.Admin.ListRevocationJobs:output_type -> korvel.v1.ListRevocationJobsResponse
+	23, // 30: korvel.v1.Admin.ApproveRecovery:output_type -> korvel.v1.AccountSummary
+	28, // 31: korvel.v1.Admin.ApproveRecoveries:output_type -> korvel.v1.ApproveRecoveriesResponse
+	29, // 32: korvel.v1.Admin.ListMembershipChanges:output_type -> korvel.v1.ListMembershipChangesResponse
+	30, // 33: korvel.v1.Admin.UndoMembershipChanges:output_type -> korvel.v1.UndoMembershipChangesResponse
+	31, // 34: korvel.v1.Admin.GetReview:output_type -> korvel.v1.Review
+	30, // 35: korvel.v1.Admin.DecideReview:output_type -> korvel.v1.UndoMembershipChangesResponse
+	32, // 36: korvel.v1.Admin.ListSentMessages:output_type -> korvel.v1.ListSentMessagesResponse
+	23, // 37: korvel.v1.Admin.RequestErasure:output_type -> korvel.v1.AccountSummary
+	23, // 38: korvel.v1.Admin.DeactivateAccount:output_type -> korvel.v1.AccountSummary
+	33, // 39: korvel.v1.Admin.ReadAuditLog:output_type -> korvel.v1.ReadAuditLogResponse
+	34, // 40: korvel.v1.Admin.GetClusterHealth:output_type -> korvel.v1.ClusterHealth
+	35, // 41: korvel.v1.Admin.GetNodeMetrics:output_type -> korvel.v1.NodeMetrics
+	21, // [21:42] is the sub-list for method output_type
+	0,  // [0:21] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

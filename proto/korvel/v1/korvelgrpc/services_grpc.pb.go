@@ -133,6 +133,7 @@ const (
 	Admin_GetRevocationJob_FullMethodName      = "/korvel.v1.Admin/GetRevocationJob"
 	Admin_ListRevocationJobs_FullMethodName    = "/korvel.v1.Admin/ListRevocationJobs"
 	Admin_ApproveRecovery_FullMethodName       = "/korvel.v1.Admin/ApproveRecovery"
+	Admin_ApproveRecoveries_FullMethodName     = "/korvel.v1.Admin/ApproveRecoveries"
 	Admin_ListMembershipChanges_FullMethodName = "/korvel.v1.Admin/ListMembershipChanges"
 	Admin_UndoMembershipChanges_FullMethodName = "/korvel.v1.Admin/UndoMembershipChanges"
 	Admin_GetReview_FullMethodName             = "/korvel.v1.Admin/GetReview"
@@ -169,6 +170,9 @@ type AdminClient interface {
 	ListRevocationJobs(ctx context.Context, in *v1.ListRevocationJobsRequest, opts ...grpc.CallOption) (*v1.ListRevocationJobsResponse, error)
 	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
 	ApproveRecovery(ctx context.Context, in *v1.ApproveAccountRecoveryRequest, opts ...grpc.CallOption) (*v1.AccountSummary, error)
+	// ApproveRecoveries refuses the rows of a user who has an active device, several codes in the list, or the help desk's
+	// approval of another code. It needs a recent sign-in too.
+	ApproveRecoveries(ctx context.Context, in *v1.ApproveRecoveriesRequest, opts ...grpc.CallOption) (*v1.ApproveRecoveriesResponse, error)
 	ListMembershipChanges(ctx context.Context, in *v1.ListMembershipChangesRequest, opts ...grpc.CallOption) (*v1.ListMembershipChangesResponse, error)
 	UndoMembershipChanges(ctx context.Context, in *v1.UndoMembershipChangesRequest, opts ...grpc.CallOption) (*v1.UndoMembershipChangesResponse, error)
 	GetReview(ctx context.Context, in *v1.GetReviewRequest, opts ...grpc.CallOption) (*v1.Review, error)
@@ -276,6 +280,16 @@ func (c *adminClient) ApproveRecovery(ctx context.Context, in *v1.ApproveAccount
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.AccountSummary)
 	err := c.cc.Invoke(ctx, Admin_ApproveRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ApproveRecoveries(ctx context.Context, in *v1.ApproveRecoveriesRequest, opts ...grpc.CallOption) (*v1.ApproveRecoveriesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.ApproveRecoveriesResponse)
+	err := c.cc.Invoke(ctx, Admin_ApproveRecoveries_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -406,6 +420,9 @@ type AdminServer interface {
 	ListRevocationJobs(context.Context, *v1.ListRevocationJobsRequest) (*v1.ListRevocationJobsResponse, error)
 	// ApproveRecovery lets one new device recover the account within an hour, despite a reported theft.
 	ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error)
+	// ApproveRecoveries refuses the rows of a user who has an active device, several codes in the list, or the help desk's
+	// approval of another code. It needs a recent sign-in too.
+	ApproveRecoveries(context.Context, *v1.ApproveRecoveriesRequest) (*v1.ApproveRecoveriesResponse, error)
 	ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error)
 	UndoMembershipChanges(context.Context, *v1.UndoMembershipChangesRequest) (*v1.UndoMembershipChangesResponse, error)
 	GetReview(context.Context, *v1.GetReviewRequest) (*v1.Review, error)
@@ -455,6 +472,9 @@ func (UnimplementedAdminServer) ListRevocationJobs(context.Context, *v1.ListRevo
 }
 func (UnimplementedAdminServer) ApproveRecovery(context.Context, *v1.ApproveAccountRecoveryRequest) (*v1.AccountSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApproveRecovery not implemented")
+}
+func (UnimplementedAdminServer) ApproveRecoveries(context.Context, *v1.ApproveRecoveriesRequest) (*v1.ApproveRecoveriesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApproveRecoveries not implemented")
 }
 func (UnimplementedAdminServer) ListMembershipChanges(context.Context, *v1.ListMembershipChangesRequest) (*v1.ListMembershipChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMembershipChanges not implemented")
@@ -665,6 +685,24 @@ func _Admin_ApproveRecovery_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ApproveRecovery(ctx, req.(*v1.ApproveAccountRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ApproveRecoveries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.ApproveRecoveriesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ApproveRecoveries(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ApproveRecoveries_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ApproveRecoveries(ctx, req.(*v1.ApproveRecoveriesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -891,6 +929,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ApproveRecovery",
 			Handler:    _Admin_ApproveRecovery_Handler,
+		},
+		{
+			MethodName: "ApproveRecoveries",
+			Handler:    _Admin_ApproveRecoveries_Handler,
 		},
 		{
 			MethodName: "ListMembershipChanges",

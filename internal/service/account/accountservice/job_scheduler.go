@@ -1,0 +1,184 @@
+package accountservice
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"korvel.example/korvel/internal/cluster/shard"
+	"korvel.example/korvel/internal/service/account"
+	"korvel.example/korvel/internal/service/account/accountpb"
+	"korvel.example/korvel/internal/service/servicepb"
+)
+
+const (
+	// maxBatchCost bounds the work of one call, in units of one sealed group, which takes about 15 µs.
+	maxBatchCost = 4096
+	// requestCost is added for each user.
+	requestCost     = 8
+	maxJobReads     = 2
+	maxJobProposals = 256
+)
+
+// jobScheduler bounds the work that the revocations of jobs have in flight on one leader, so that any other revocation
+// waits only for that much. It holds no slot while it waits for a group shard, so an unavailable one delays no other.
+type jobScheduler struct {
+	readSlots, proposalSlots *semaphore.Weighted
+	// batches has a queue for each group shard. checkpoints also has one for the leader's own shard.
+	batches, checkpoints map[shard.ID]*callQueue
+}
+
+func newJobScheduler(ctx context.Context, s *service) *jobScheduler {
+	j := &jobScheduler{
+		readSlots: semaphore.NewWeighted(maxJobReads), proposalSlots: semaphore.NewWeighted(maxJobProposals),
+		batches: map[shard.ID]*callQueue{}, checkpoints: map[shard.ID]*callQueue{},
+	}
+	for _, id := range append(s.router.Layout().ListShards(shard.KindGroup), s.replica.ShardID()) {
+		j.checkpoints[id] = &callQueue{call: func(*servicepb.RevocationBatch) bool { return s.waitForCheckpoint(ctx, id) }}
+		j.batches[id] = &callQueue{call: func(batch *servicepb.RevocationBatch) bool {
+			return s.retryUntilSuccess(ctx, "send a revocation batch", func() error {
+				_, err := servicepb.ApplyRevocationBatch.Call(ctx, s.router, id, batch)
+				return err
+			})
+		}}
+	}
+	return j
+}
+
+// revocationTask is the part of the service that works on the revocations of one account.
+type revocationTask struct {
+	*service
+	user string
+	// jobs is nil unless account.IsRevokedByJob.
+	jobs *jobScheduler
+}
+
+func (r *reconciler) newTask(user string, state *accountpb.Account) revocationTask {
+	if account.IsRevokedByJob(state) {
+		return revocationTask{r.service, user, r.jobs}
+	}
+	return revocationTask{r.service, user, nil}
+}
+
+// viewMemberships is Replica.ViewSnapshot for a read of all the user's memberships.
+func (t revocationTask) viewMemberships(ctx context.Context, read func(shard.Reader)) error {
+	if t.jobs != nil {
+		if err := t.jobs.readSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer t.jobs.readSlots.Release(1)
+	}
+	return t.replica.ViewSnapshot(func(reader shard.Reader) error {
+		read(reader)
+		return nil
+	})
+}
+
+// proposeStep replicates a command that records a step of the user's revocations.
+func (t revocationTask) proposeStep(ctx context.Context, command *accountpb.Command) error {
+	if t.jobs != nil {
+		if err := t.jobs.proposalSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer t.jobs.proposalSlots.Release(1)
+	}
+	command.Caller = &servicepb.Caller{User: t.user}
+	_, err := t.proposeCommand(ctx, command)
+	return err
+}
+
+// callQueue merges requests into one call at a time. Seals go first, and otherwise the order is FIFO.
+type callQueue struct {
+	// call repeats a failed call, and returns false once the term has ended.
+	call func(*servicepb.RevocationBatch) bool
+
+	mutex         sync.Mutex
+	seals, others []queuedRequest
+	isRunning     bool
+}
+
+type queuedRequest struct {
+	ctx       context.Context
+	batch     *servicepb.RevocationBatch
+	onSuccess func()
+}
+
+// addRequest calls onSuccess, which must not block, after a call that starts later. It drops batch if ctx ends first.
+func (q *callQueue) addRequest(ctx context.Context, batch *servicepb.RevocationBatch, onSuccess func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := &q.others
+	if len(batch.GetSeals()) > 0 && len(batch.Evictions) == 0 {
+		queue = &q.seals
+	}
+	*queue = append(*queue, queuedRequest{ctx, batch, onSuccess})
+	if !q.isRunning {
+		q.isRunning = true
+		go q.runCalls()
+	}
+}
+
+func (q *callQueue) runCalls() {
+	for requests := q.takeRequests(); len(requests) > 0; requests = q.takeRequests() {
+		merged := &servicepb.RevocationBatch{}
+		for _, request := range requests {
+			merged.Seals = append(merged.Seals, request.batch.GetSeals()...)
+			merged.Evictions = append(merged.Evictions, request.batch.GetEvictions()...)
+			merged.Offers = append(merged.Offers, request.batch.GetOffers()...)
+		}
+		if !q.call(merged) {
+			return
+		}
+		for _, request := range requests {
+			request.onSuccess()
+		}
+	}
+}
+
+// takeRequests returns the next batch, which has only seals if any are waiting. An empty one ends runCalls.
+func (q *callQueue) takeRequests() (requests []queuedRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, queue := range []*[]queuedRequest{&q.seals, &q.others} {
+		for cost := 0; len(*queue) > 0 && cost < maxBatchCost; {
+			request := (*queue)[0]
+			(*queue)[0], *queue = queuedRequest{}, (*queue)[1:]
+			if request.ctx.Err() == nil {
+				requests, cost = append(requests, request), cost+computeBatchCost(request.batch)
+			}
+		}
+		if len(requests) > 0 {
+			return requests
+		}
+	}
+	q.isRunning = false
+	return nil
+}
+
+func computeBatchCost(batch *servicepb.RevocationBatch) (cost int) {
+	for _, seal := range batch.GetSeals() {
+		cost += requestCost + len(seal.GroupIds)
+	}
+	for _, eviction := range batch.GetEvictions() {
+		cost += requestCost + len(eviction.GroupIds)
+	}
+	for _, offer := range batch.GetOffers() {
+		cost += requestCost + len(offer.GroupIds)
+	}
+	return cost
+}
+
+// requestRepeater enqueues the repetitions of one user's offers or evictions. A group shard keeps them only in memory.
+type requestRepeater map[shard.ID]*atomic.Bool
+
+// enqueueRequest skips batch while the previous one for the shard id is still queued.
+func (r requestRepeater) enqueueRequest(ctx context.Context, jobs *jobScheduler, id shard.ID, batch *servicepb.RevocationBatch) {
+	if r[id] == nil {
+		r[id] = new(atomic.Bool)
+	}
+	if isQueued := r[id]; !isQueued.Swap(true) {
+		jobs.batches[id].addRequest(ctx, batch, func() { isQueued.Store(false) })
+	}
+}
