@@ -83,7 +83,7 @@ func TestTheftInTheExampleChat(t *testing.T) {
 		phone.WaitForText("#notices", "The device tablet was linked")
 		laptop.submitForm("#add", "mallory")
 		ama.WaitForText("#messages", "mallory added")
-		ama.WaitForText("#groups", "kofi, ama, mallory")
+		ama.WaitUntil(`document.querySelector("#groups").textContent.includes("kofi, ama, mallory")`)
 		laptop.submitForm("#create", "mallory")
 		mallory.WaitUntil(`document.querySelector("#groups").length == 2`)
 
